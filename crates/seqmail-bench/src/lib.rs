@@ -1,0 +1,1 @@
+//! The vote mesh benchmark, its verifier and the seqmail binary.

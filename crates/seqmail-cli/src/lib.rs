@@ -1,0 +1,1 @@
+//! The seqmail subcommands, for any application binary.

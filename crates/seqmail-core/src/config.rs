@@ -1,0 +1,103 @@
+//! A node's identity, limits and timeouts.
+
+use std::time::Duration;
+
+use crate::id::{Incarnation, NodeId};
+
+/// The largest message payload.
+pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The most that one turn can send, by payload and recipient list.
+pub const MAX_TURN_SEND_BYTES: usize = 64 << 20;
+/// The largest saved state of one actor.
+pub const MAX_STATE_BYTES: usize = 128 << 20;
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub cluster_id: u64,
+    pub node_id: NodeId,
+    /// Fresh from a random source at every start. Also seeds the node's jitter.
+    pub incarnation: Incarnation,
+    /// The `host:port` at which other nodes and clients reach this node.
+    pub address: String,
+    /// The failure domain. The two copies of a commit are never on one machine.
+    pub machine: String,
+    /// Addresses to ask for the placement table until the node has joined.
+    pub seed_addresses: Vec<String>,
+    pub limits: Limits,
+    pub timeouts: Timeouts,
+}
+
+/// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Unacknowledged sends of one shard. Beyond it, the shard's sends are refused.
+    pub shard_outbox_bytes: usize,
+    /// Unacknowledged sends of this node to one shard. Beyond it, sends to that shard are refused.
+    pub lane_queue_bytes: usize,
+    /// Received, unacknowledged messages of this node, shared equally by its inbound lanes.
+    pub receive_window_bytes: usize,
+    /// Parked messages of one actor. Beyond it, sends to that actor are refused.
+    pub actor_backlog_bytes: usize,
+    /// The same for a named client, which may be disconnected for a long time.
+    pub client_backlog_bytes: usize,
+    /// Parked messages of one shard. Beyond it, messages wait in their senders' outboxes.
+    pub shard_inbox_bytes: usize,
+    /// Appended, uncommitted records of one shard. Beyond it, the shard starts no turns.
+    pub uncommitted_bytes: usize,
+    /// The size of one part of a checkpoint or replica transfer, and of one frame's messages.
+    pub part_bytes: usize,
+    /// The rate at which this node fills standbys, so that repair leaves room for live traffic.
+    pub repair_bytes_per_second: usize,
+    /// The journal is truncated to this size, or to three times its live data if that is larger.
+    pub journal_target_bytes: usize,
+    /// The size of one journal file. A multiple of 4,096.
+    pub journal_segment_bytes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            shard_outbox_bytes: 96 << 20,
+            lane_queue_bytes: 24 << 20,
+            receive_window_bytes: 128 << 20,
+            actor_backlog_bytes: 128 << 10,
+            client_backlog_bytes: 16 << 20,
+            shard_inbox_bytes: 64 << 20,
+            uncommitted_bytes: 8 << 20,
+            part_bytes: 512 << 10,
+            repair_bytes_per_second: 48 << 20,
+            journal_target_bytes: 256 << 20,
+            journal_segment_bytes: 32 << 20,
+        }
+    }
+}
+
+/// Timeouts. They affect availability and cost only.
+#[derive(Clone, Debug)]
+pub struct Timeouts {
+    /// Silence or a stalled disk for this long makes a replica's partners report it.
+    pub failure: Duration,
+    /// How long a receipt may stay unrecorded in the hope of sharing a record with a later send.
+    pub receipt_delay: Duration,
+    /// How long a message may wait unhandled before it is parked in the inbox journal.
+    pub park_delay: Duration,
+    /// The interval between a standby's deltas.
+    pub standby_interval: Duration,
+    /// After a restart of the whole cluster, how long the controller waits for one more node.
+    pub cold_start: Duration,
+    /// How long membership must be stable before shards move to restore balance.
+    pub rebalance_delay: Duration,
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            failure: Duration::from_millis(1000),
+            receipt_delay: Duration::from_millis(150),
+            park_delay: Duration::from_secs(2),
+            standby_interval: Duration::from_secs(1),
+            cold_start: Duration::from_secs(4),
+            rebalance_delay: Duration::from_secs(2),
+        }
+    }
+}

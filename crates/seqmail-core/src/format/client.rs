@@ -1,0 +1,150 @@
+//! The client protocol. After the handshake, each frame is one `postcard` value.
+//!
+//! A client gets the table from any node and then talks to primaries directly. Every response that
+//! depends on a shard is sent only after a commit that covers it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ActorId, GroupId, NodeId, ShardId};
+use crate::placement::Table;
+use crate::status::NodeStatus;
+use crate::turn::SendError;
+
+/// Chosen by the client, and echoed in the response.
+pub type RequestId = u64;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered by `Response::Table`, which is `None` unless the node's table is newer.
+    GetTable {
+        known_version: u64,
+    },
+    /// Creates the cluster. A node that has a table ignores it. Answered by `Response::Table`.
+    Create(Box<Table>),
+    /// Asks the controller for a change. There is no response: repeat it until the table shows it.
+    Administer(Administration),
+    GetStatus {
+        request_id: RequestId,
+    },
+    /// Passed to the node's driver, and answered by `Response::Query`.
+    Query {
+        request_id: RequestId,
+        body: Bytes,
+    },
+    /// Reads committed data of actors that all belong to `shard`.
+    Read {
+        request_id: RequestId,
+        shard: ShardId,
+        actors: Vec<ActorId>,
+        kind: ReadKind,
+    },
+    /// Lets a suspended actor run again. Answered by an empty `Response::Read`.
+    Resume {
+        request_id: RequestId,
+        actor: ActorId,
+    },
+    /// Binds this connection to the client `name` and fences every earlier connection of that name.
+    /// Sent to the primary of `ActorId::for_client(name)`; answered by `SessionOpened`,
+    /// `SessionMoved` or `SessionFenced`. Send nothing for the session until then.
+    OpenSession {
+        name: String,
+        /// Random for each client object.
+        instance: u64,
+        /// Increases with each `OpenSession` of the instance, so that a delayed one is ignored.
+        attempt: u64,
+        /// True once this instance has seen `SessionOpened`: it then never takes the name back.
+        is_reconnect: bool,
+    },
+    /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
+    /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
+    /// refusal also discards every later pipelined batch.
+    Send {
+        first_number: u64,
+        messages: Bytes,
+    },
+    /// Durably removes the name's incoming messages up to number `count`.
+    /// Answered by `Response::Consumed`.
+    Consume {
+        count: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Administration {
+    /// Sets a graph-placed group's map, indexed by key. Ignored if the group has one.
+    PlaceGraph { group: GroupId, shards: Vec<ShardId> },
+    /// Moves every replica and controller seat off the node, or lets it take them again.
+    SetDraining { node_id: NodeId, is_draining: bool },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadKind {
+    /// The actor's saved state.
+    State,
+    /// The actor's `PairCounts`, as `postcard`.
+    PairCounts,
+}
+
+/// How many messages an actor has had accepted for, and has handled from, each peer.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PairCounts {
+    pub accepted: Vec<(ActorId, u64)>,
+    pub handled: Vec<(ActorId, u64)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Response {
+    Table(Option<Box<Table>>),
+    Status {
+        request_id: RequestId,
+        status: NodeStatus,
+    },
+    Query {
+        request_id: RequestId,
+        body: Bytes,
+    },
+    /// Values for a prefix of the requested actors, at least one, cut to bound the frame. `None`
+    /// is an actor that has committed nothing.
+    Read {
+        request_id: RequestId,
+        values: Vec<Option<Bytes>>,
+    },
+    /// The node is not, or no longer, that shard's primary. Refresh the table and ask again.
+    NotPrimary {
+        request_id: RequestId,
+    },
+    /// Sends `1..=accepted_count` are accepted, and no other send from an earlier connection ever
+    /// will be. `Messages` follow from number `consumed_count + 1`.
+    SessionOpened {
+        attempt: u64,
+        accepted_count: u64,
+        consumed_count: u64,
+    },
+    /// The node is not, or no longer, the name's primary. Refresh the table and open again.
+    SessionMoved {
+        attempt: u64,
+    },
+    /// Another client object, or another name with the same hash, owns the address.
+    SessionFenced {
+        attempt: u64,
+    },
+    /// Sends `1..=count` are accepted.
+    Accepted {
+        count: u64,
+    },
+    /// Sends before `number` are accepted. This one is refused and consumed no number.
+    Refused {
+        number: u64,
+        error: SendError,
+    },
+    /// Concatenated `Message`s to this name. Their numbering is durable. The node stops once
+    /// several MiB are unconsumed.
+    Messages {
+        first_number: u64,
+        messages: Bytes,
+    },
+    Consumed {
+        count: u64,
+    },
+}

@@ -1,0 +1,128 @@
+//! LEB128 varints and byte strings, read in place.
+
+use serde::Deserialize;
+
+use super::DecodeError;
+use crate::id::ActorId;
+
+const TRUNCATED: DecodeError = DecodeError("truncated input");
+
+/// Appends fields to a buffer.
+pub trait Writer {
+    fn write_varint(&mut self, value: u64);
+    fn write_length(&mut self, length: usize);
+    /// Writes a length, then the bytes.
+    fn write_bytes(&mut self, bytes: &[u8]);
+    fn write_actor(&mut self, actor: ActorId);
+}
+
+impl Writer for Vec<u8> {
+    #[inline(always)]
+    fn write_varint(&mut self, mut value: u64) {
+        while value >= 0x80 {
+            self.push(value as u8 | 0x80);
+            value >>= 7;
+        }
+        self.push(value as u8);
+    }
+
+    #[inline(always)]
+    fn write_length(&mut self, length: usize) {
+        self.write_varint(length as u64);
+    }
+
+    #[inline(always)]
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.write_length(bytes.len());
+        self.extend_from_slice(bytes);
+    }
+
+    #[inline(always)]
+    fn write_actor(&mut self, actor: ActorId) {
+        self.write_varint(actor.group.into());
+        self.write_varint(actor.key);
+    }
+}
+
+/// A cursor over untrusted bytes.
+#[derive(Clone)]
+pub struct Reader<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self::with_offset(bytes, 0)
+    }
+
+    #[inline(always)]
+    pub fn with_offset(bytes: &'a [u8], offset: usize) -> Self {
+        Self { bytes, offset }
+    }
+
+    #[inline(always)]
+    pub fn get_offset(&self) -> usize {
+        self.offset
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.offset >= self.bytes.len()
+    }
+
+    pub fn get_remainder(&self) -> &'a [u8] {
+        self.bytes.get(self.offset..).unwrap_or_default()
+    }
+
+    #[inline(always)]
+    pub fn read_byte(&mut self) -> Result<u8, DecodeError> {
+        let byte = *self.bytes.get(self.offset).ok_or(TRUNCATED)?;
+        self.offset += 1;
+        Ok(byte)
+    }
+
+    #[inline(always)]
+    pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
+        let mut value = 0;
+        let mut shift = 0;
+        loop {
+            let byte = self.read_byte()?;
+            value |= u64::from(byte & 0x7f) << shift;
+            if byte < 0x80 {
+                return Ok(value);
+            }
+            shift += 7;
+            if shift > 63 {
+                return Err(DecodeError("varint longer than 64 bits"));
+            }
+        }
+    }
+
+    /// Reads a varint that must fit `T`.
+    #[inline(always)]
+    pub fn read_integer<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
+        T::try_from(self.read_varint()?).map_err(|_| DecodeError("integer out of range"))
+    }
+
+    #[inline(always)]
+    pub fn read_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
+        let length = self.read_integer()?;
+        let bytes = self.get_remainder().get(..length).ok_or(TRUNCATED)?;
+        self.offset += length;
+        Ok(bytes)
+    }
+
+    #[inline(always)]
+    pub fn read_actor(&mut self) -> Result<ActorId, DecodeError> {
+        Ok(ActorId { group: self.read_integer()?, key: self.read_varint()? })
+    }
+
+    /// Reads one `postcard` value.
+    pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
+        let (value, remainder) = postcard::take_from_bytes(self.get_remainder())
+            .map_err(|_| DecodeError("invalid control value"))?;
+        self.offset = self.bytes.len() - remainder.len();
+        Ok(value)
+    }
+}

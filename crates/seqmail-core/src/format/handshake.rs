@@ -1,0 +1,69 @@
+//! The first frame that each end of a connection sends.
+
+use serde::{Deserialize, Serialize};
+
+use super::{DecodeError, FORMAT_VERSION, append_value, decode_value};
+use crate::id::{Incarnation, NodeId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Hello {
+    pub cluster_id: u64,
+    /// The application's name and version. `None` from a tool that works with any application.
+    pub application: Option<String>,
+    /// `None` from a client.
+    pub node: Option<NodeHello>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeHello {
+    pub node_id: NodeId,
+    pub incarnation: Incarnation,
+    pub address: String,
+    pub machine: String,
+    /// 0 while the node has no table.
+    pub table_version: u64,
+}
+
+/// Why a peer is rejected. Retrying does not help.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum HandshakeError {
+    #[error("the peer uses format version {0}, and this program uses {FORMAT_VERSION}")]
+    FormatVersion(u32),
+    #[error("the peer belongs to cluster {peer:016x}, not to cluster {local:016x}")]
+    ClusterId { local: u64, peer: u64 },
+    #[error("the peer runs application {peer:?}, and this program is {local:?}")]
+    Application { local: String, peer: String },
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+impl Hello {
+    /// The version comes first, at a fixed size, so that every release can name a mismatch.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut buffer = FORMAT_VERSION.to_le_bytes().to_vec();
+        append_value(&mut buffer, self);
+        buffer
+    }
+
+    /// Decodes the peer's first frame and checks it against `self`.
+    pub fn accept_peer(&self, frame: &[u8]) -> Result<Self, HandshakeError> {
+        let (version, body) = frame.split_first_chunk().ok_or(DecodeError("truncated hello"))?;
+        let version = u32::from_le_bytes(*version);
+        if version != FORMAT_VERSION {
+            return Err(HandshakeError::FormatVersion(version));
+        }
+        let peer: Self = decode_value(body)?;
+        if peer.cluster_id != self.cluster_id {
+            return Err(HandshakeError::ClusterId {
+                local: self.cluster_id,
+                peer: peer.cluster_id,
+            });
+        }
+        match (&self.application, &peer.application) {
+            (Some(local), Some(peer)) if local != peer => {
+                Err(HandshakeError::Application { local: local.clone(), peer: peer.clone() })
+            }
+            _ => Ok(peer),
+        }
+    }
+}

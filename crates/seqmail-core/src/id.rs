@@ -1,0 +1,84 @@
+//! Identifiers and log positions.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+/// An actor type. Group 0 is reserved for clients.
+pub type GroupId = u16;
+
+/// The group whose members are named clients.
+pub const CLIENT_GROUP: GroupId = 0;
+
+/// The untyped address of an actor or a named client. Stable for the life of the cluster.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ActorId {
+    pub group: GroupId,
+    pub key: u64,
+}
+
+impl ActorId {
+    /// Returns the address of the client `name`. The hash (FNV-1a) is part of the stored format.
+    pub fn for_client(name: &str) -> Self {
+        let key = name.bytes().fold(0xcbf2_9ce4_8422_2325_u64, |hash, byte| {
+            (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
+        });
+        Self { group: CLIENT_GROUP, key }
+    }
+}
+
+impl fmt::Display for ActorId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.group, self.key)
+    }
+}
+
+/// A node, identified by its disk: random, nonzero, and chosen when a data directory is formatted.
+/// A node that loses its disk returns under another id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u64);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
+/// One run of a node's process. Random, so a table that contains it is newer than that start.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Incarnation(pub u64);
+
+/// The unit of placement, replication and takeover.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct ShardId(pub u16);
+
+impl ShardId {
+    pub fn to_index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl fmt::Display for ShardId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// Numbers the successive (primary, backup) pairs of one shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+/// A point in a shard's history. Ordered by epoch first; the default is the empty shard.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub epoch: Epoch,
+    pub index: u64,
+}
+
+/// One connection of a node or client. Allocated by the state machine and never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);

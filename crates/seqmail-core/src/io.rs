@@ -1,0 +1,65 @@
+//! What the state machines ask of the network, and what the network reports back.
+
+use bytes::Bytes;
+
+use crate::id::ConnectionId;
+
+/// The largest frame that a transport accepts. It holds the largest record: one turn's state and
+/// sends, each at its limit.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+/// An outgoing frame, as parts that the receiver gets concatenated in one buffer.
+#[derive(Clone, Debug, Default)]
+pub struct Frame {
+    pub parts: Vec<Bytes>,
+}
+
+impl Frame {
+    pub fn get_length(&self) -> usize {
+        self.parts.iter().map(Bytes::len).sum()
+    }
+}
+
+impl From<Vec<u8>> for Frame {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { parts: vec![bytes.into()] }
+    }
+}
+
+/// A request to the transport. A connection delivers a prefix of its frames, intact and in order.
+#[derive(Debug)]
+pub enum NetworkCommand {
+    /// Dial `address` (`host:port`). Frames may be sent at once; the transport queues them.
+    Connect { connection: ConnectionId, address: String },
+    /// Queue a frame. Ignored if the connection is closed.
+    Send { connection: ConnectionId, frame: Frame },
+    /// Write what the socket takes without blocking, then close. No event follows.
+    Close { connection: ConnectionId },
+}
+
+/// A report from the transport.
+#[derive(Debug)]
+pub enum NetworkEvent {
+    Received {
+        connection: ConnectionId,
+        frame: Bytes,
+    },
+    /// `byte_count` more bytes of queued frames, by `Frame::get_length`, have left the queue.
+    Drained {
+        connection: ConnectionId,
+        byte_count: usize,
+    },
+    Closed {
+        connection: ConnectionId,
+        reason: CloseReason,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum CloseReason {
+    /// The host answered that nothing listens on the port, so the process is not running.
+    Refused,
+    /// The peer does not hold the cluster key. Retrying does not help.
+    Unauthenticated(String),
+    Failed(String),
+}

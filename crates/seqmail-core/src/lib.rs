@@ -1,0 +1,13 @@
+//! The seqmail protocol as sans-IO state machines.
+//!
+//! Nothing in this crate touches a socket, file, thread, clock or OS random source, so the
+//! production drivers and the simulator run the same code.
+
+pub mod config;
+pub mod format;
+pub mod id;
+pub mod io;
+pub mod placement;
+pub mod status;
+pub mod time;
+pub mod turn;

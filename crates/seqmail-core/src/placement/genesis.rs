@@ -1,0 +1,82 @@
+//! The first table of a cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ring::Ring;
+use super::{Assignment, Member, ShardMap, Table};
+use crate::format::handshake::NodeHello;
+use crate::id::{Epoch, Position, ShardId};
+
+/// Shards `n * SHARDS_PER_NODE..(n + 1) * SHARDS_PER_NODE` start on one node.
+pub const SHARDS_PER_NODE: usize = 8;
+
+const MAX_NODE_COUNT: usize = u16::MAX as usize / SHARDS_PER_NODE;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("a cluster needs nodes on at least 2 machines, and these are on {0}")]
+    TooFewMachines(usize),
+    #[error("a cluster has at most {MAX_NODE_COUNT} nodes, not {0}")]
+    TooManyNodes(usize),
+    #[error("the node at {0} shares its address or data directory with another node")]
+    DuplicateNode(String),
+}
+
+/// Builds table version 1. The result does not depend on the order of `nodes`.
+pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
+    if nodes.len() > MAX_NODE_COUNT {
+        return Err(GenesisError::TooManyNodes(nodes.len()));
+    }
+    let machine_count = nodes.iter().map(|node| &node.machine).collect::<BTreeSet<_>>().len();
+    if machine_count < 2 {
+        return Err(GenesisError::TooFewMachines(machine_count));
+    }
+    let mut members = BTreeMap::new();
+    let mut addresses = BTreeSet::new();
+    for node in nodes {
+        if members.insert(node.node_id, Member::new(node, 1)).is_some()
+            || !addresses.insert(&node.address)
+        {
+            return Err(GenesisError::DuplicateNode(node.address.clone()));
+        }
+    }
+    let shard_count = (nodes.len() * SHARDS_PER_NODE) as u16;
+    let shard_map = ShardMap { shard_count, graphs: BTreeMap::new() };
+    let table = Table { version: 1, members, controllers: vec![], assignments: vec![], shard_map };
+    let ring = Ring::new(&table);
+    let controllers = ring.choose_controllers(&[]);
+    let assignments =
+        (0..shard_count).map(|shard| build_assignment(&ring, ShardId(shard))).collect();
+    Ok(Table { controllers, assignments, ..table })
+}
+
+fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
+    let home = ring.get_nodes()[shard.to_index() / SHARDS_PER_NODE];
+    let [primary, backup, standby] = ring.choose_replicas(shard, home);
+    Assignment {
+        epoch: Epoch(1),
+        primary_epoch: Epoch(1),
+        primary,
+        backup,
+        standby,
+        is_standby_ready: false,
+        complete: [primary, backup].map(|node| node.expect("the cluster has two machines")),
+        complete_epoch: Epoch(0),
+        floor: Position::default(),
+        is_halted: false,
+        home,
+    }
+}
+
+impl Member {
+    pub(crate) fn new(node: &NodeHello, join_version: u64) -> Self {
+        Self {
+            address: node.address.clone(),
+            machine: node.machine.clone(),
+            incarnation: node.incarnation,
+            is_up: true,
+            is_draining: false,
+            join_version,
+        }
+    }
+}

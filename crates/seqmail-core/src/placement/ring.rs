@@ -1,0 +1,113 @@
+//! The preferred replicas of each shard.
+//!
+//! Nodes form a ring in which neighbors are on different machines. A shard prefers its home, then
+//! the nodes in a short window after it, starting at an offset that differs from shard to shard.
+//! A lost node's shards therefore go to different successors, while each node has few partners.
+
+use std::collections::BTreeMap;
+
+use super::Table;
+use crate::id::{NodeId, ShardId};
+
+/// How many nodes share the backups of one node's shards.
+const SCATTER_WIDTH: usize = 8;
+
+pub(crate) struct Ring<'a> {
+    table: &'a Table,
+    nodes: Vec<NodeId>,
+    indexes: BTreeMap<NodeId, usize>,
+}
+
+impl<'a> Ring<'a> {
+    /// Members that are down keep their index, so a failure moves only their own shards.
+    pub fn new(table: &'a Table) -> Self {
+        let mut members: Vec<_> = table.members.iter().collect();
+        members.sort_by_key(|(_, member)| (&member.address, !member.is_up));
+        members.dedup_by_key(|(_, member)| &member.address);
+        let mut machine_sizes = BTreeMap::<&str, usize>::new();
+        let mut ranked: Vec<_> = (members.into_iter())
+            .map(|(node_id, member)| {
+                let size = machine_sizes.entry(&member.machine).or_default();
+                *size += 1;
+                (*size, &member.machine, *node_id)
+            })
+            .collect();
+        ranked.sort();
+        let nodes: Vec<_> = ranked.into_iter().map(|(_, _, node_id)| node_id).collect();
+        let indexes = nodes.iter().enumerate().map(|(index, id)| (*id, index)).collect();
+        Self { table, nodes, indexes }
+    }
+
+    pub fn get_nodes(&self) -> &[NodeId] {
+        &self.nodes
+    }
+
+    /// Whether the node is up and may be given replicas.
+    pub fn is_eligible(&self, node_id: NodeId) -> bool {
+        self.table.members.get(&node_id).is_some_and(|member| member.is_up && !member.is_draining)
+    }
+
+    pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
+        let get_machine = |node_id| self.table.members.get(&node_id).map(|member| &member.machine);
+        get_machine(left) == get_machine(right)
+    }
+
+    /// Iterates over all nodes in the shard's order of preference.
+    pub fn iter_preferences(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
+        let start = self.indexes.get(&home).copied().unwrap_or_default();
+        let node_count = self.nodes.len();
+        let width = SCATTER_WIDTH.min(node_count.saturating_sub(1));
+        (0..node_count).map(move |rank| {
+            let is_in_window = (1..=width).contains(&rank);
+            let offset = if is_in_window { 1 + (shard.to_index() + rank) % width } else { rank };
+            self.nodes[(start + offset) % node_count]
+        })
+    }
+
+    /// Returns the most preferred eligible node that shares no machine with `excluded`.
+    pub fn choose_node(
+        &self,
+        shard: ShardId,
+        home: NodeId,
+        excluded: &[Option<NodeId>],
+    ) -> Option<NodeId> {
+        self.iter_preferences(shard, home).find(|&candidate| {
+            self.is_eligible(candidate)
+                && !excluded.iter().flatten().any(|&other| self.is_same_machine(candidate, other))
+        })
+    }
+
+    /// Returns the preferred primary, backup and standby.
+    pub fn choose_replicas(&self, shard: ShardId, home: NodeId) -> [Option<NodeId>; 3] {
+        let primary = self.choose_node(shard, home, &[]);
+        let backup = self.choose_node(shard, home, &[primary]);
+        [primary, backup, self.choose_node(shard, home, &[primary, backup])]
+    }
+
+    /// Returns five controller members on different machines, or three if there are fewer
+    /// machines. Eligible members of `current` keep their seats, and the group never shrinks:
+    /// a member that is down stays until there is a replacement.
+    pub fn choose_controllers(&self, current: &[NodeId]) -> Vec<NodeId> {
+        let mut chosen: Vec<NodeId> = Vec::new();
+        // The stride spreads the members over the ring, away from each other's partners.
+        let stride = (self.nodes.len() / 5).max(1);
+        let spread = (0..stride).flat_map(|start| self.nodes.iter().skip(start).step_by(stride));
+        for &candidate in current.iter().chain(spread) {
+            if chosen.len() < 5
+                && self.is_eligible(candidate)
+                && !chosen.iter().any(|&other| self.is_same_machine(candidate, other))
+            {
+                chosen.push(candidate);
+            }
+        }
+        let size = current.len().max(if chosen.len() == 4 { 3 } else { chosen.len() });
+        chosen.truncate(size);
+        let mut remaining: Vec<_> = current.iter().filter(|id| !chosen.contains(id)).collect();
+        remaining.sort_by_key(|node_id| {
+            (!self.table.is_up(**node_id), !self.indexes.contains_key(node_id))
+        });
+        chosen.extend(remaining.into_iter().take(size - chosen.len()));
+        chosen.sort();
+        chosen
+    }
+}

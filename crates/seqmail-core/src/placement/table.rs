@@ -1,0 +1,210 @@
+//! The placement table: membership, the replicas of each shard, and the map from actors to shards.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::format::DecodeError;
+use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    /// 1 at creation, and one higher with each delta.
+    pub version: u64,
+    pub members: BTreeMap<NodeId, Member>,
+    /// The nodes that receive controller requests: the Raft voters and their replacements.
+    pub controllers: Vec<NodeId>,
+    /// Indexed by shard. The length never changes.
+    pub assignments: Vec<Assignment>,
+    pub shard_map: ShardMap,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    pub address: String,
+    pub machine: String,
+    pub incarnation: Incarnation,
+    pub is_up: bool,
+    pub is_draining: bool,
+    /// The table version that last admitted the node. Older reports about it are void.
+    pub join_version: u64,
+}
+
+/// The replicas of one shard.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Raised whenever the primary or the backup changes or restarts.
+    pub epoch: Epoch,
+    /// The epoch in which the primary started. Lanes are bound to it.
+    pub primary_epoch: Epoch,
+    /// Always one of `complete`. `None` while neither of them is up.
+    pub primary: Option<NodeId>,
+    pub backup: Option<NodeId>,
+    pub standby: Option<NodeId>,
+    /// Whether the standby holds a recent copy.
+    pub is_standby_ready: bool,
+    /// The two disks that hold everything that the shard has committed.
+    pub complete: [NodeId; 2],
+    /// The epoch in which `complete` was recorded. No later epoch has released anything.
+    pub complete_epoch: Epoch,
+    /// A position known to be committed. A replica that is behind it is stale.
+    pub floor: Position,
+    /// The primary found only stale replicas, and refuses to continue from them.
+    pub is_halted: bool,
+    /// The preferred primary.
+    pub home: NodeId,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ShardHealth {
+    /// Commits, and has a ready standby if the cluster has a machine for one.
+    Redundant,
+    /// Commits on two machines while a standby is being filled.
+    Repairing,
+    /// Waits for a takeover, or for a second machine.
+    Recovering,
+    /// Stopped: no reachable replica has all committed data. Resumes if such a replica returns.
+    Stopped,
+}
+
+/// Maps actors to shards. An actor's shard never changes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardMap {
+    pub shard_count: u16,
+    /// For each graph-placed group, the shards of keys `0..len`. Other keys are hashed.
+    pub graphs: BTreeMap<GroupId, Arc<[ShardId]>>,
+}
+
+/// The change from one table version to the next.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct TableDelta {
+    pub base_version: u64,
+    /// `None` removes the member.
+    pub members: Vec<(NodeId, Option<Member>)>,
+    pub controllers: Option<Vec<NodeId>>,
+    pub assignments: Vec<(ShardId, Assignment)>,
+    pub graphs: Vec<(GroupId, Arc<[ShardId]>)>,
+}
+
+impl Table {
+    pub fn get_assignment(&self, shard: ShardId) -> Option<&Assignment> {
+        self.assignments.get(shard.to_index())
+    }
+
+    pub fn iter_assignments(&self) -> impl Iterator<Item = (ShardId, &Assignment)> {
+        self.assignments.iter().enumerate().map(|(index, entry)| (ShardId(index as u16), entry))
+    }
+
+    pub fn is_up(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_some_and(|member| member.is_up)
+    }
+
+    /// Checks the references that the rest of the code indexes by.
+    pub fn validate(&self) -> Result<(), DecodeError> {
+        let shard_count = self.shard_map.shard_count;
+        let is_valid = self.version > 0
+            && shard_count > 0
+            && self.assignments.len() == usize::from(shard_count)
+            && self.shard_map.graphs.values().all(|graph| self.shard_map.is_valid_graph(graph));
+        if is_valid { Ok(()) } else { Err(DecodeError("inconsistent placement table")) }
+    }
+
+    /// Applies `delta` if it follows this version and refers to existing shards.
+    pub fn apply_delta(&mut self, delta: &TableDelta) -> bool {
+        if delta.base_version != self.version
+            || self.version == u64::MAX
+            || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
+            || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
+        {
+            return false;
+        }
+        self.version += 1;
+        for (node_id, member) in &delta.members {
+            match member {
+                Some(member) => self.members.insert(*node_id, member.clone()),
+                None => self.members.remove(node_id),
+            };
+        }
+        if let Some(controllers) = &delta.controllers {
+            self.controllers.clone_from(controllers);
+        }
+        for (shard, assignment) in &delta.assignments {
+            self.assignments[shard.to_index()] = assignment.clone();
+        }
+        self.shard_map.graphs.extend(delta.graphs.iter().cloned());
+        true
+    }
+
+    /// Returns the delta that turns `self` into `next`, or `None` if they are equal.
+    pub(crate) fn compute_delta(&self, next: &Table) -> Option<TableDelta> {
+        let removed = self.members.keys().filter(|node_id| !next.members.contains_key(node_id));
+        let changed = next.members.iter().filter(|(id, new)| self.members.get(id) != Some(new));
+        let delta = TableDelta {
+            base_version: self.version,
+            members: (removed.map(|node_id| (*node_id, None)))
+                .chain(changed.map(|(node_id, member)| (*node_id, Some(member.clone()))))
+                .collect(),
+            controllers: (self.controllers != next.controllers).then(|| next.controllers.clone()),
+            assignments: (next.iter_assignments())
+                .filter(|(shard, new)| self.assignments[shard.to_index()] != **new)
+                .map(|(shard, new)| (shard, new.clone()))
+                .collect(),
+            graphs: (next.shard_map.graphs.iter())
+                .filter(|(group, _)| !self.shard_map.graphs.contains_key(group))
+                .map(|(group, graph)| (*group, graph.clone()))
+                .collect(),
+        };
+        (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)
+    }
+}
+
+impl Assignment {
+    /// Whether the current pair is recorded as complete, and so may release its commits.
+    pub fn is_active(&self) -> bool {
+        self.complete_epoch == self.epoch
+    }
+
+    /// Returns the primary once it has finished its takeover and serves lanes and clients.
+    pub fn get_serving_primary(&self) -> Option<NodeId> {
+        self.primary.filter(|_| self.complete_epoch >= self.primary_epoch)
+    }
+
+    /// Iterates over the nodes that must keep their copy. A node can appear twice.
+    pub fn iter_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
+        [self.primary, self.backup, self.standby].into_iter().flatten().chain(self.complete)
+    }
+
+    pub fn get_health(&self) -> ShardHealth {
+        if self.primary.is_none() || self.is_halted {
+            ShardHealth::Stopped
+        } else if !self.is_active() {
+            ShardHealth::Recovering
+        } else if self.standby.is_some() && !self.is_standby_ready {
+            ShardHealth::Repairing
+        } else {
+            ShardHealth::Redundant
+        }
+    }
+}
+
+impl ShardMap {
+    /// The hash (the SplitMix64 finalizer) is part of the stored format.
+    #[inline]
+    pub fn get_shard(&self, actor: ActorId) -> ShardId {
+        if let Some(graph) = self.graphs.get(&actor.group)
+            && let Some(shard) = usize::try_from(actor.key).ok().and_then(|key| graph.get(key))
+        {
+            return *shard;
+        }
+        let mut hash =
+            actor.key.wrapping_add(u64::from(actor.group).wrapping_mul(0x9e37_79b9_7f4a_7c15));
+        hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+        hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+        ShardId((((hash >> 32) * u64::from(self.shard_count)) >> 32) as u16)
+    }
+
+    pub(crate) fn is_valid_graph(&self, graph: &[ShardId]) -> bool {
+        graph.iter().all(|shard| shard.0 < self.shard_count)
+    }
+}

@@ -1,0 +1,42 @@
+//! What a node reports about itself.
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ActorId, NodeId, ShardId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NodeStatus {
+    pub node_id: NodeId,
+    /// Whether the controller has admitted this run of the process.
+    pub is_joined: bool,
+    pub is_controller_leader: bool,
+    /// 0 while the node has no table.
+    pub table_version: u64,
+    /// Journal bytes that recovery would read.
+    pub journal_bytes: u64,
+    /// Deliveries that this node has put on a lane a second time.
+    pub retransmitted_count: u64,
+    /// The shards of which this node is the running primary.
+    pub shards: Vec<ShardStatus>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShardStatus {
+    pub shard: ShardId,
+    pub actor_count: u64,
+    /// Received messages whose receipt is not recorded yet, parked ones included.
+    pub mailbox_count: u64,
+    pub outbox_bytes: u64,
+    pub parked_bytes: u64,
+    pub uncommitted_records: u64,
+    pub faults: Vec<ActorFault>,
+}
+
+/// An actor that makes no progress until an operator acts. Its messages are retained.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ActorFault {
+    /// The handler failed repeatedly.
+    Suspended { actor: ActorId, error: String },
+    /// Message `expected` of the pair no longer exists: data was lost beyond the fault guarantee.
+    SequenceGap { sender: ActorId, recipient: ActorId, expected: u64, received: u64 },
+}

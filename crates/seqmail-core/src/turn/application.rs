@@ -1,0 +1,45 @@
+//! The type-erased actor types that a node runs.
+
+use std::collections::BTreeMap;
+
+use super::{Messages, Timer, TurnContext};
+use crate::id::GroupId;
+
+/// One live actor. An error or a panic rolls it back to its last recorded state.
+pub trait Behavior: Send {
+    /// Handles at least one of `messages`.
+    fn handle_messages(
+        &mut self,
+        context: &mut TurnContext,
+        messages: &mut Messages<'_>,
+    ) -> Result<(), String>;
+
+    fn handle_timer(&mut self, context: &mut TurnContext, timer: Timer) -> Result<(), String>;
+
+    /// Appends the whole state to the empty `buffer`.
+    fn save_state(&self, buffer: &mut Vec<u8>) -> Result<(), String>;
+}
+
+type LoadFunction = dyn Fn(u64, Option<&[u8]>) -> Result<Box<dyn Behavior>, String> + Send + Sync;
+
+pub struct Group {
+    pub placement: Placement,
+    /// Builds the actor with a key from its saved state, or a new one if it has none.
+    pub load: Box<LoadFunction>,
+}
+
+/// How a group's keys map to shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// By a hash of the key.
+    Hash,
+    /// By a partition of a graph that a client declares once. Until then, sends are refused.
+    Graph,
+}
+
+pub struct Application {
+    /// The name and version. Nodes and clients with another value are rejected.
+    pub version: String,
+    /// Must not contain `CLIENT_GROUP`.
+    pub groups: BTreeMap<GroupId, Group>,
+}

@@ -1,0 +1,130 @@
+//! One handler call, as a value that runs without access to the node.
+//!
+//! The node fills a [`Turn`], the driver runs it on any thread, and the node records its effects.
+//! A turn that fails has no effects.
+
+mod admission;
+mod application;
+mod context;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+pub(crate) use admission::Admission;
+pub use admission::SendError;
+pub use application::{Application, Behavior, Group, Placement};
+pub use context::{Timer, TimerId, TurnContext};
+
+use crate::config::MAX_STATE_BYTES;
+use crate::format::message::Message;
+use crate::id::{Epoch, ShardId};
+
+/// A reusable slot for one turn. Keep one for each thread, so that its buffers stay warm.
+#[derive(Default)]
+pub struct Turn {
+    pub(crate) owner: TurnOwner,
+    /// `None` on activation and after a rollback: the turn then loads `saved_state`.
+    pub(crate) behavior: Option<Box<dyn Behavior>>,
+    pub(crate) saved_state: Option<Arc<Vec<u8>>>,
+    pub(crate) timer: Option<Timer>,
+    pub(crate) buffers: Vec<Bytes>,
+    /// The messages, as (index in `buffers`, offset).
+    pub(crate) inputs: Vec<(u32, u32)>,
+    /// Before the run: save even if the turn has no outputs. After it: `state` is filled.
+    pub(crate) should_save: bool,
+    pub(crate) context: TurnContext,
+    pub(crate) handled_count: usize,
+    pub(crate) state: Vec<u8>,
+    pub(crate) error: Option<String>,
+}
+
+/// Names the actor's cell, and the run of the primary that the cell belongs to.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TurnOwner {
+    pub shard: ShardId,
+    pub primary_epoch: Epoch,
+    pub slot: u32,
+}
+
+/// The messages of a batch turn, in pair order. Those that are not taken stay in the mailbox.
+pub struct Messages<'a> {
+    buffers: &'a [Bytes],
+    inputs: &'a [(u32, u32)],
+    taken_count: usize,
+    should_yield: &'a AtomicBool,
+}
+
+impl<'a> Iterator for Messages<'a> {
+    type Item = Message<'a>;
+
+    #[inline]
+    fn next(&mut self) -> Option<Message<'a>> {
+        let &(buffer, offset) = self.inputs.get(self.taken_count)?;
+        if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
+            return None;
+        }
+        self.taken_count += 1;
+        Some(Message::read_validated(&self.buffers[buffer as usize], offset))
+    }
+}
+
+impl Turn {
+    /// Calls the handler. Once `should_yield` is set, a batch ends after its current message.
+    pub fn run(&mut self, application: &Application, should_yield: &AtomicBool) {
+        let result =
+            catch_unwind(AssertUnwindSafe(|| self.call_handler(application, should_yield)));
+        self.error = result.unwrap_or_else(|panic| Err(describe_panic(&*panic))).err();
+        self.buffers.clear();
+    }
+
+    fn call_handler(
+        &mut self,
+        application: &Application,
+        should_yield: &AtomicBool,
+    ) -> Result<(), String> {
+        let actor = self.context.get_actor();
+        // Owned by this frame, so that a failure drops the half-updated actor inside the unwind guard.
+        let mut behavior = match self.behavior.take() {
+            Some(behavior) => behavior,
+            None => {
+                let group = (application.groups.get(&actor.group))
+                    .ok_or_else(|| format!("the application has no group {}", actor.group))?;
+                (group.load)(actor.key, self.saved_state.take().as_deref().map(Vec::as_slice))?
+            }
+        };
+        self.handled_count = 0;
+        if let Some(timer) = self.timer {
+            behavior.handle_timer(&mut self.context, timer)?;
+        } else if !self.inputs.is_empty() {
+            let (buffers, inputs) = (&self.buffers, &self.inputs);
+            let mut messages = Messages { buffers, inputs, taken_count: 0, should_yield };
+            behavior.handle_messages(&mut self.context, &mut messages)?;
+            if messages.taken_count == 0 {
+                return Err("the batch handler returned without taking a message".into());
+            }
+            self.handled_count = messages.taken_count;
+        }
+        self.should_save |= self.context.has_outputs();
+        if self.should_save {
+            self.state.clear();
+            behavior.save_state(&mut self.state)?;
+            if self.state.len() > MAX_STATE_BYTES {
+                let length = self.state.len();
+                return Err(format!(
+                    "the state has {length} bytes; the limit is {MAX_STATE_BYTES}"
+                ));
+            }
+        }
+        self.behavior = Some(behavior);
+        Ok(())
+    }
+}
+
+fn describe_panic(panic: &(dyn std::any::Any + Send)) -> String {
+    let message = (panic.downcast_ref::<String>().map(String::as_str))
+        .or_else(|| panic.downcast_ref::<&str>().copied());
+    format!("the handler panicked: {}", message.unwrap_or("no message"))
+}

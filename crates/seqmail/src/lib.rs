@@ -1,0 +1,1 @@
+//! Actors with exactly-once, ordered delivery across machine failures.
