@@ -1,1 +1,21 @@
 //! Actors with exactly-once, ordered delivery across machine failures.
+
+mod actor;
+mod address;
+mod app;
+mod codec;
+mod context;
+mod query;
+
+pub use seqmail_core::config::{Limits, Timeouts};
+pub use seqmail_core::id::{ActorId, NodeId, ShardId};
+pub use seqmail_core::placement::{Assignment, Member, ShardHealth, Table};
+pub use seqmail_core::status::{ActorFault, NodeStatus, ShardStatus};
+pub use seqmail_core::turn::{Placement, SendError, TimerId};
+
+pub use actor::{Actor, Batch};
+pub use address::Address;
+pub use app::App;
+pub use codec::{CodecError, Payload, State};
+pub use context::{Context, Refusals, Timer};
+pub use query::Usage;

@@ -50,6 +50,7 @@ pub(crate) struct TurnOwner {
 }
 
 /// The messages of a batch turn, in pair order. Those that are not taken stay in the mailbox.
+#[derive(Clone)]
 pub struct Messages<'a> {
     buffers: &'a [Bytes],
     inputs: &'a [(u32, u32)],

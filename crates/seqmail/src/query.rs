@@ -1,0 +1,26 @@
+//! Questions that a node's driver answers without the core.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The resources that a node has used since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    /// User and system time of the whole process.
+    pub cpu_time: Duration,
+    /// Of the whole process.
+    pub peak_rss_bytes: u64,
+    pub network_bytes_sent: u64,
+    pub disk_bytes_written: u64,
+}
+
+/// The body of `Request::Query`, as `postcard`.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Query {
+    /// Answered by a `Usage`, as `postcard`.
+    Usage,
+    /// Answered by the bytes that the `App::on_query` function returns: none if there is no such
+    /// function or if it panics.
+    Application(Vec<u8>),
+}
