@@ -7,6 +7,7 @@ pub mod config;
 pub mod format;
 pub mod id;
 pub mod io;
+pub mod journal;
 pub mod placement;
 pub mod status;
 pub mod time;

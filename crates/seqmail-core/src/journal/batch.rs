@@ -1,0 +1,198 @@
+//! The encoding of one batch, which is one write. See `docs/journal-format.md`.
+
+use std::fmt;
+
+use bytes::{Buf, BufMut, Bytes};
+use crc_fast::crc32_iscsi;
+
+use super::{BLOCK_BYTES, Lsn, MAX_WRITE_BYTES};
+use crate::id::NodeId;
+
+pub(super) const HEADER_BYTES: usize = 76;
+pub(super) const FRAGMENT_PREFIX_BYTES: usize = 4;
+
+const MAGIC: [u8; 4] = *b"SQMJ";
+const HEADER_CHECKSUM_OFFSET: usize = HEADER_BYTES - 4;
+
+/// One batch to write at `offset` of file `segment`, followed by `fdatasync`.
+pub struct JournalWrite {
+    /// If this equals the file count, first create the file atomically, with `segment_bytes` zeros.
+    pub segment: u32,
+    /// A multiple of [`BLOCK_BYTES`]. The write ends inside the file.
+    pub offset: u64,
+    header: Header,
+    body: Body,
+}
+
+impl JournalWrite {
+    /// Returns a multiple of [`BLOCK_BYTES`], at most [`MAX_WRITE_BYTES`].
+    pub fn get_length(&self) -> usize {
+        self.header.get_batch_bytes()
+    }
+
+    /// Overwrites the first [`get_length`](Self::get_length) bytes of `buffer`. This is the only
+    /// copy and the only checksum pass over the entries, so call it off the event loop.
+    pub fn encode_into(&self, buffer: &mut [u8]) {
+        let (header, remainder) = buffer[..self.get_length()].split_at_mut(HEADER_BYTES);
+        let (body, padding) = remainder.split_at_mut(self.body.length);
+        self.body.encode_into(body);
+        padding.fill(0);
+        Header { body_checksum: crc32_iscsi(body), ..self.header }.encode_into(header);
+    }
+
+    pub(super) fn new(header: Header, body: Body) -> Self {
+        Self { segment: header.segment, offset: header.get_offset(), header, body }
+    }
+}
+
+impl fmt::Debug for JournalWrite {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("JournalWrite").field(&self.header).finish()
+    }
+}
+
+/// Where recovery starts.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct ReleaseMark {
+    /// The first entry to recover.
+    pub lsn: Lsn,
+    /// The batch in which that entry starts, or an earlier one.
+    pub batch_number: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Header {
+    pub version: u32,
+    /// With `segment` and `block`, tells a header from a copy of one inside an entry.
+    pub node_id: NodeId,
+    pub segment: u32,
+    pub block: u32,
+    /// The size of the file, which exposes a truncation.
+    pub segment_blocks: u32,
+    pub number: u64,
+    pub release: ReleaseMark,
+    /// The entry to which the first fragment belongs.
+    pub first_lsn: Lsn,
+    /// Whether that entry started in an earlier batch.
+    pub is_continuation: bool,
+    pub body_bytes: u32,
+    pub body_checksum: u32,
+}
+
+impl Header {
+    /// Returns the header at the start of `block` if its magic number and checksum are valid.
+    /// In another format version, only `version` and `node_id` are meaningful.
+    pub fn decode(block: &[u8]) -> Option<Self> {
+        let (covered, mut checksum) = block.get(..HEADER_BYTES)?.split_at(HEADER_CHECKSUM_OFFSET);
+        let mut fields = covered.strip_prefix(&MAGIC)?;
+        (checksum.get_u32_le() == crc32_iscsi(covered)).then(|| Self {
+            version: fields.get_u32_le(),
+            node_id: NodeId(fields.get_u64_le()),
+            number: fields.get_u64_le(),
+            first_lsn: Lsn(fields.get_u64_le()),
+            release: ReleaseMark {
+                lsn: Lsn(fields.get_u64_le()),
+                batch_number: fields.get_u64_le(),
+            },
+            segment: fields.get_u32_le(),
+            block: fields.get_u32_le(),
+            segment_blocks: fields.get_u32_le(),
+            is_continuation: fields.get_u32_le() != 0,
+            body_bytes: fields.get_u32_le(),
+            body_checksum: fields.get_u32_le(),
+        })
+    }
+
+    pub fn encode_into(&self, buffer: &mut [u8]) {
+        let (covered, mut checksum) = buffer[..HEADER_BYTES].split_at_mut(HEADER_CHECKSUM_OFFSET);
+        let mut fields = &mut *covered;
+        fields.put_slice(&MAGIC);
+        fields.put_u32_le(self.version);
+        fields.put_u64_le(self.node_id.0);
+        fields.put_u64_le(self.number);
+        fields.put_u64_le(self.first_lsn.0);
+        fields.put_u64_le(self.release.lsn.0);
+        fields.put_u64_le(self.release.batch_number);
+        fields.put_u32_le(self.segment);
+        fields.put_u32_le(self.block);
+        fields.put_u32_le(self.segment_blocks);
+        fields.put_u32_le(self.is_continuation.into());
+        fields.put_u32_le(self.body_bytes);
+        fields.put_u32_le(self.body_checksum);
+        checksum.put_u32_le(crc32_iscsi(covered));
+    }
+
+    /// Returns whether the fields are in range, so that arithmetic on them cannot overflow.
+    pub fn is_consistent(&self) -> bool {
+        self.get_batch_bytes() <= MAX_WRITE_BYTES
+            && self.get_end_block() <= self.segment_blocks.into()
+            && self.release.batch_number <= self.number
+            && self.number.max(self.first_lsn.0) < 1 << 63
+    }
+
+    pub fn get_offset(&self) -> u64 {
+        u64::from(self.block) * BLOCK_BYTES as u64
+    }
+
+    /// Returns the size on disk, with header and padding.
+    pub fn get_batch_bytes(&self) -> usize {
+        (HEADER_BYTES + self.body_bytes as usize).next_multiple_of(BLOCK_BYTES)
+    }
+
+    pub fn get_end_block(&self) -> u64 {
+        u64::from(self.block) + (self.get_batch_bytes() / BLOCK_BYTES) as u64
+    }
+
+    /// Returns the lowest entry that does not start before this batch.
+    pub fn get_start_lsn(&self) -> Lsn {
+        Lsn(self.first_lsn.0 + u64::from(self.is_continuation))
+    }
+
+    /// Returns this header's body, from the content of its file, if the checksum matches.
+    pub fn read_body(&self, segment: &Bytes) -> Option<Bytes> {
+        let start = self.get_offset() as usize + HEADER_BYTES;
+        let body = segment.get(start..start + self.body_bytes as usize)?;
+        (crc32_iscsi(body) == self.body_checksum).then(|| segment.slice_ref(body))
+    }
+}
+
+/// The part of one entry that is in one batch.
+#[derive(Clone, Copy)]
+pub(super) struct Fragment {
+    pub length: usize,
+    /// Whether the entry ends with this fragment.
+    pub is_last: bool,
+}
+
+impl Fragment {
+    /// Removes one fragment from the front of `body`. Returns `None` if it is truncated.
+    pub fn read(body: &mut Bytes) -> Option<(Self, Bytes)> {
+        let prefix = body.try_get_u32_le().ok()?;
+        let fragment = Self { length: (prefix >> 1) as usize, is_last: prefix & 1 == 1 };
+        (fragment.length <= body.len()).then(|| (fragment, body.split_to(fragment.length)))
+    }
+}
+
+/// The body of a batch before encoding. It shares the caller's buffers.
+#[derive(Default)]
+pub(super) struct Body {
+    pub fragments: Vec<Fragment>,
+    /// The content of the fragments. None is empty, and none spans two fragments.
+    pub parts: Vec<Bytes>,
+    /// The encoded length.
+    pub length: usize,
+}
+
+impl Body {
+    fn encode_into(&self, mut buffer: &mut [u8]) {
+        let mut parts = self.parts.iter();
+        for fragment in &self.fragments {
+            buffer.put_u32_le((fragment.length as u32) << 1 | u32::from(fragment.is_last));
+            let remaining_bytes = buffer.len() - fragment.length;
+            while buffer.len() > remaining_bytes {
+                buffer.put_slice(parts.next().expect("the parts cover every fragment"));
+            }
+        }
+        assert!(buffer.is_empty(), "{} bytes of the batch body are unwritten", buffer.len());
+    }
+}

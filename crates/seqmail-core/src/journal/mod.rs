@@ -1,0 +1,235 @@
+//! An append-only log of opaque entries on recycled segment files.
+//!
+//! One write is one checksummed batch, and one is outstanding at a time. A write never touches a
+//! block that recovery needs, so a crash can tear only the newest batch; any other invalid batch is
+//! damage. `docs/journal-format.md` has the layout and `journal/journal-format.md` the reasons.
+
+mod batch;
+mod error;
+mod queue;
+mod scan;
+mod segments;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub use self::batch::JournalWrite;
+use self::batch::{HEADER_BYTES, Header, ReleaseMark};
+pub use self::error::{Damage, JournalError};
+use self::queue::EntryQueue;
+use self::scan::Scan;
+pub use self::scan::{JournalSummary, summarize_journal};
+use self::segments::SegmentAllocator;
+use crate::format::FORMAT_VERSION;
+use crate::id::NodeId;
+
+/// The alignment of every write's offset and length.
+pub const BLOCK_BYTES: usize = 4096;
+/// The largest write. It bounds the disk thread's buffer and the latency of one commit.
+pub const MAX_WRITE_BYTES: usize = 4 << 20;
+/// The largest segment file. Recovery holds whole files in memory.
+pub const MAX_SEGMENT_BYTES: usize = 1 << 30;
+
+/// A log sequence number: the index of an entry. Dense, from zero.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Lsn(pub u64);
+
+pub struct Journal {
+    node_id: NodeId,
+    queue: EntryQueue,
+    allocator: SegmentAllocator,
+    /// The batches from the newest written release mark onward.
+    batches: VecDeque<BatchPosition>,
+    next_batch_number: u64,
+    /// The sum of the sizes of all batches that `batches` has held.
+    end_position: u64,
+    /// Releases that wait for earlier entries. Both fields ascend.
+    pending_releases: VecDeque<PendingRelease>,
+    /// The mark in the newest write. It is durable whenever no write is outstanding.
+    release: ReleaseMark,
+    durable_end: Lsn,
+    /// What the outstanding write has taken from `queue`.
+    outstanding_bytes: Option<u64>,
+    has_torn_tail: bool,
+}
+
+impl Journal {
+    /// Returns the journal and its entries from the last durable release mark onward, in order.
+    ///
+    /// `segments[i]` is the durable content of file `i`. `segment_bytes` is the size of files that
+    /// are created from now on. An entry inside one batch shares its file's buffer, so copy what
+    /// stays in memory.
+    pub fn recover(
+        node_id: NodeId,
+        segment_bytes: usize,
+        segments: Vec<Bytes>,
+    ) -> Result<(Self, Vec<(Lsn, Bytes)>), JournalError> {
+        if !(BLOCK_BYTES..=MAX_SEGMENT_BYTES).contains(&segment_bytes)
+            || !segment_bytes.is_multiple_of(BLOCK_BYTES)
+        {
+            return Err(JournalError::InvalidSegmentBytes(segment_bytes));
+        }
+        let mut entries = Vec::new();
+        let scan = Scan::run(node_id, segments, |lsn, fragments| match fragments {
+            [entry] => entries.push((lsn, entry.clone())),
+            _ => entries.push((lsn, fragments.concat().into())),
+        })?;
+        let segment_blocks = (segment_bytes / BLOCK_BYTES) as u32;
+        let mut journal = Self {
+            node_id,
+            queue: EntryQueue::new(scan.next_lsn),
+            allocator: SegmentAllocator::new(scan.segments, segment_blocks, scan.current_segment),
+            batches: VecDeque::new(),
+            next_batch_number: scan.release.batch_number,
+            end_position: 0,
+            pending_releases: VecDeque::new(),
+            release: scan.release,
+            durable_end: scan.next_lsn,
+            outstanding_bytes: None,
+            has_torn_tail: scan.has_torn_tail,
+        };
+        scan.chain.iter().for_each(|header| journal.record_batch(header));
+        Ok((journal, entries))
+    }
+
+    /// Queues one entry, the concatenation of `parts`, without copying it. Recovery returns all of
+    /// it or none of it, whatever its size.
+    pub fn append(&mut self, parts: impl IntoIterator<Item = Bytes>) -> Lsn {
+        let lsn = self.get_next_lsn();
+        self.queue.push_entry(parts);
+        lsn
+    }
+
+    /// Returns what the next [`append`](Self::append) returns.
+    pub fn get_next_lsn(&self) -> Lsn {
+        self.queue.get_next_lsn()
+    }
+
+    /// Entries below the result are fsynced.
+    pub fn get_durable_end(&self) -> Lsn {
+        self.durable_end
+    }
+
+    /// Returns whether recovery dropped a last batch with a bad checksum or an unfinished entry.
+    /// Corruption of the last batch looks like a crash during its write, and a destroyed header
+    /// like no write at all, so even `false` does not prove that no durable entry was lost.
+    pub fn has_torn_tail(&self) -> bool {
+        self.has_torn_tail
+    }
+
+    /// Gives up the entries below `lsn`, which is at most [`get_next_lsn`](Self::get_next_lsn).
+    ///
+    /// On disk this takes effect no earlier than every entry appended so far is durable, so those
+    /// may replace the released ones. It causes no write of its own.
+    pub fn release_before(&mut self, lsn: Lsn) {
+        let required_end = self.get_next_lsn();
+        assert!(lsn <= required_end, "release of {lsn:?} beyond the end, {required_end:?}");
+        if lsn <= self.get_requested_release() {
+            return;
+        }
+        match self.pending_releases.back_mut() {
+            Some(pending) if pending.required_end == required_end => pending.lsn = lsn,
+            _ => self.pending_releases.push_back(PendingRelease { lsn, required_end }),
+        }
+    }
+
+    /// Returns the disk space, with padding and queued entries, from the start of the batch that
+    /// holds the first unreleased entry. It reflects `release_before` at once.
+    pub fn get_retained_bytes(&self) -> u64 {
+        let lsn = self.get_requested_release();
+        self.queue.get_bytes_from(lsn).unwrap_or_else(|| {
+            self.end_position - self.batches[self.find_batch(lsn)].position + self.queue.get_bytes()
+        })
+    }
+
+    /// Returns the size of what is appended and not yet durable, with 4 bytes of prefix an entry.
+    pub fn get_queued_bytes(&self) -> usize {
+        (self.queue.get_bytes() + self.outstanding_bytes.unwrap_or(0)) as usize
+    }
+
+    /// Returns the next write, unless one is outstanding or no entry is queued.
+    pub fn poll_write(&mut self) -> Option<JournalWrite> {
+        if self.outstanding_bytes.is_some() || self.queue.is_empty() {
+            return None;
+        }
+        let (segment_index, segment) = self.allocator.select_segment(self.release.batch_number);
+        let free_bytes = (segment.block_count - segment.end_block) as usize * BLOCK_BYTES;
+        let first_lsn = self.queue.get_first_lsn();
+        let is_continuation = self.queue.is_first_started();
+        let queued_bytes = self.queue.get_bytes();
+        let body = self.queue.pop_body(free_bytes.min(MAX_WRITE_BYTES) - HEADER_BYTES);
+        self.outstanding_bytes = Some(queued_bytes - self.queue.get_bytes());
+        let header = Header {
+            version: FORMAT_VERSION,
+            node_id: self.node_id,
+            segment: segment_index,
+            block: segment.end_block,
+            segment_blocks: segment.block_count,
+            number: self.next_batch_number,
+            release: self.release,
+            first_lsn,
+            is_continuation,
+            body_bytes: body.length as u32,
+            body_checksum: 0,
+        };
+        segment.record_batch(&header);
+        self.record_batch(&header);
+        self.advance_release();
+        Some(JournalWrite::new(Header { release: self.release, ..header }, body))
+    }
+
+    /// Reports that the outstanding write is durable.
+    pub fn handle_synced(&mut self) {
+        self.outstanding_bytes.take().expect("handle_synced requires an outstanding write");
+        self.durable_end = self.queue.get_first_lsn();
+    }
+
+    fn get_requested_release(&self) -> Lsn {
+        self.pending_releases.back().map_or(self.release.lsn, |pending| pending.lsn)
+    }
+
+    fn record_batch(&mut self, header: &Header) {
+        let start_lsn = header.get_start_lsn();
+        // The batches of a dropped, unfinished entry are ahead of the one that reuses its number.
+        for batch in self.batches.iter_mut().rev().take_while(|batch| batch.start_lsn > start_lsn) {
+            batch.start_lsn = start_lsn;
+        }
+        self.batches.push_back(BatchPosition { start_lsn, position: self.end_position });
+        self.end_position += header.get_batch_bytes() as u64;
+        self.next_batch_number += 1;
+    }
+
+    /// Applies the releases whose required entries are complete in the newest batch. The mark is in
+    /// that batch's header, so it and those entries become durable together.
+    fn advance_release(&mut self) {
+        while let Some(pending) = self.pending_releases.front()
+            && pending.required_end <= self.queue.get_first_lsn()
+        {
+            self.release.lsn = pending.lsn;
+            self.pending_releases.pop_front();
+        }
+        self.batches.drain(..self.find_batch(self.release.lsn));
+        self.release.batch_number = self.next_batch_number - self.batches.len() as u64;
+    }
+
+    /// Returns the index in `batches` of the last batch before which entry `lsn` does not start.
+    fn find_batch(&self, lsn: Lsn) -> usize {
+        self.batches.partition_point(|batch| batch.start_lsn <= lsn) - 1
+    }
+}
+
+struct BatchPosition {
+    /// No entry from this one onward starts in an earlier batch.
+    start_lsn: Lsn,
+    position: u64,
+}
+
+struct PendingRelease {
+    lsn: Lsn,
+    /// The release waits for the entries below this.
+    required_end: Lsn,
+}
