@@ -3,9 +3,11 @@
 mod actor;
 mod address;
 mod app;
+mod cluster_file;
 mod codec;
 mod context;
 mod query;
+mod transport;
 
 pub use seqmail_core::config::{Limits, Timeouts};
 pub use seqmail_core::id::{ActorId, NodeId, ShardId};
@@ -16,6 +18,7 @@ pub use seqmail_core::turn::{Placement, SendError, TimerId};
 pub use actor::{Actor, Batch};
 pub use address::Address;
 pub use app::App;
+pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use codec::{CodecError, Payload, State};
 pub use context::{Context, Refusals, Timer};
 pub use query::Usage;

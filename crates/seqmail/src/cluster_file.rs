@@ -1,0 +1,221 @@
+//! The cluster file: the identity, seed addresses and key of one cluster.
+
+use std::collections::HashSet;
+use std::fmt;
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Read, Write};
+use std::net::SocketAddr;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use rustls::pki_types::DnsName;
+use serde::{Deserialize, Serialize};
+
+use crate::transport::tls::{self, TlsConfig};
+
+const FORMAT_VERSION: i64 = 1;
+/// Far above the size of a file that lists thousands of nodes.
+const MAX_FILE_BYTES: u64 = 4 << 20;
+const HEADER: &str =
+    "# A seqmail cluster file. Keep it secret: it grants full access to the cluster.\n";
+
+/// Everything that a node or client needs to join one cluster. It contains the cluster's key.
+#[derive(Clone)]
+pub struct ClusterFile {
+    cluster_id: u64,
+    addresses: Vec<String>,
+    certificate: String,
+    private_key: String,
+    tls_config: TlsConfig,
+}
+
+/// Why a cluster file could not be generated, loaded or saved.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClusterFileError {
+    #[error("cannot read cluster file {path}: {error}")]
+    Read { path: PathBuf, error: io::Error },
+    #[error("cannot write cluster file {path}: {error}")]
+    Write { path: PathBuf, error: io::Error },
+    #[error("cluster file {path} already exists")]
+    AlreadyExists { path: PathBuf },
+    #[error("invalid cluster file {path}: {reason}")]
+    Invalid { path: PathBuf, reason: String },
+    #[error("invalid node address {address:?}: {reason}")]
+    InvalidAddress { address: String, reason: &'static str },
+    #[error("node address {address:?} is listed more than once")]
+    DuplicateAddress { address: String },
+    #[error("a cluster needs at least 2 node addresses, found {count}")]
+    TooFewAddresses { count: usize },
+    #[error("cannot generate the cluster key: {0}")]
+    GenerateKey(String),
+}
+
+impl ClusterFile {
+    /// Generates a new cluster id and key for the nodes at `addresses` (each `HOST:PORT`).
+    pub fn generate(addresses: Vec<String>) -> Result<Self, ClusterFileError> {
+        let addresses = validate_addresses(addresses)?;
+        let generate = || -> Result<Self, Box<dyn std::error::Error>> {
+            let cluster_id = aws_lc_rs::rand::generate(&aws_lc_rs::rand::SystemRandom::new())?;
+            let cluster_id = u64::from_le_bytes(cluster_id.expose());
+            let (certificate, private_key) = tls::generate_credentials()?;
+            let tls_config = TlsConfig::new(&certificate, &private_key)?;
+            Ok(Self { cluster_id, addresses, certificate, private_key, tls_config })
+        };
+        generate().map_err(|error| ClusterFileError::GenerateKey(error.to_string()))
+    }
+
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, ClusterFileError> {
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+            .map_err(|error| ClusterFileError::Read { path: path.into(), error })?;
+        Self::parse(&bytes)
+            .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })
+    }
+
+    /// Writes a new file at `path`, readable only by its owner. Never overwrites a file.
+    pub fn save_new(&self, path: &Path) -> Result<(), ClusterFileError> {
+        let convert_error = |error: io::Error| match error.kind() {
+            io::ErrorKind::AlreadyExists => ClusterFileError::AlreadyExists { path: path.into() },
+            _ => ClusterFileError::Write { path: path.into(), error },
+        };
+        let mut file = OpenOptions::new()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)
+            .map_err(convert_error)?;
+        // The data directories are unusable without this file, so it must survive a power loss.
+        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        file.write_all(self.format().as_bytes())
+            .and_then(|()| file.sync_all())
+            .and_then(|()| File::open(directory.unwrap_or(Path::new(".")))?.sync_all())
+            .map_err(|error| {
+                let _ = fs::remove_file(path);
+                convert_error(error)
+            })
+    }
+
+    /// The random id that distinguishes this cluster from every other.
+    pub fn get_cluster_id(&self) -> u64 {
+        self.cluster_id
+    }
+
+    /// The `HOST:PORT` of each listed node.
+    pub fn get_addresses(&self) -> &[String] {
+        &self.addresses
+    }
+
+    pub(crate) fn get_tls_config(&self) -> &TlsConfig {
+        &self.tls_config
+    }
+
+    fn parse(bytes: &[u8]) -> Result<Self, String> {
+        if bytes.len() as u64 > MAX_FILE_BYTES {
+            return Err(format!("it exceeds the limit of {MAX_FILE_BYTES} bytes"));
+        }
+        let text = str::from_utf8(bytes).map_err(|error| format!("expected UTF-8: {error}"))?;
+        // The version comes first, because another version may have other keys.
+        let Version { format_version } = parse_toml(text)?;
+        if format_version != FORMAT_VERSION {
+            return Err(format!(
+                "format_version is {format_version}, but this program reads version {FORMAT_VERSION}"
+            ));
+        }
+        let Document { cluster_id, addresses, certificate, private_key, .. } = parse_toml(text)?;
+        Ok(Self {
+            cluster_id: u64::from_str_radix(&cluster_id, 16)
+                .ok()
+                .filter(|_| cluster_id.len() == 16)
+                .ok_or_else(|| format!("cluster_id {cluster_id:?} is not 16 hexadecimal digits"))?,
+            addresses: validate_addresses(addresses).map_err(|error| error.to_string())?,
+            tls_config: TlsConfig::new(&certificate, &private_key)
+                .map_err(|error| error.to_string())?,
+            certificate,
+            private_key,
+        })
+    }
+
+    fn format(&self) -> String {
+        let document = Document {
+            format_version: FORMAT_VERSION,
+            cluster_id: format!("{:016x}", self.cluster_id),
+            addresses: self.addresses.clone(),
+            certificate: self.certificate.clone(),
+            private_key: self.private_key.clone(),
+        };
+        HEADER.to_owned() + &toml::to_string_pretty(&document).expect("every field is valid TOML")
+    }
+}
+
+impl fmt::Debug for ClusterFile {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("ClusterFile")
+            .field("cluster_id", &format_args!("{:016x}", self.cluster_id))
+            .field("addresses", &self.addresses)
+            .finish_non_exhaustive()
+    }
+}
+
+#[derive(Deserialize)]
+struct Version {
+    format_version: i64,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Document {
+    format_version: i64,
+    /// Hexadecimal, because TOML integers are signed.
+    cluster_id: String,
+    addresses: Vec<String>,
+    certificate: String,
+    private_key: String,
+}
+
+/// Reports only the line number: the parser's own message quotes the line, which may hold the key.
+fn parse_toml<'a, T: Deserialize<'a>>(text: &'a str) -> Result<T, String> {
+    toml::from_str(text).map_err(|error| match error.span() {
+        Some(span) if span != (0..0) => {
+            let newline_count = text.bytes().take(span.start).filter(|&byte| byte == b'\n').count();
+            format!("line {}: {}", newline_count + 1, error.message())
+        }
+        _ => error.message().to_owned(),
+    })
+}
+
+/// Returns the addresses without surrounding whitespace.
+fn validate_addresses(addresses: Vec<String>) -> Result<Vec<String>, ClusterFileError> {
+    let addresses: Vec<String> = addresses.iter().map(|address| address.trim().into()).collect();
+    let mut canonical_addresses = HashSet::new();
+    for address in &addresses {
+        let canonical = canonicalize_address(address).map_err(|reason| {
+            ClusterFileError::InvalidAddress { address: address.clone(), reason }
+        })?;
+        if !canonical_addresses.insert(canonical) {
+            return Err(ClusterFileError::DuplicateAddress { address: address.clone() });
+        }
+    }
+    match addresses.len() {
+        count @ ..2 => Err(ClusterFileError::TooFewAddresses { count }),
+        _ => Ok(addresses),
+    }
+}
+
+/// Returns a spelling of `address` that is equal for equal hosts and ports.
+fn canonicalize_address(address: &str) -> Result<String, &'static str> {
+    let (host, port) = address.rsplit_once(':').ok_or("expected HOST:PORT")?;
+    let port =
+        port.parse::<std::num::NonZeroU16>().map_err(|_| "expected a port from 1 to 65535")?;
+    match address.parse::<SocketAddr>() {
+        Ok(parsed) if parsed.ip().is_unspecified() => Err("peers cannot dial a wildcard address"),
+        Ok(parsed) => Ok(parsed.to_string()),
+        Err(_) if DnsName::try_from(host).is_ok() => {
+            Ok(format!("{}:{port}", host.to_ascii_lowercase()))
+        }
+        Err(_) => Err("expected a host name, an IPv4 address, or an IPv6 address in brackets"),
+    }
+}

@@ -1,0 +1,142 @@
+//! Frames on a byte stream: a little-endian `u32` length, then that many bytes.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use bytes::{Buf, Bytes};
+use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
+
+use super::tls::RECORD_BYTES;
+
+const HEADER_BYTES: usize = 4;
+/// The most address space that a header reserves. A longer frame grows as its bytes arrive.
+const MAX_RESERVATION_BYTES: usize = 1 << 20;
+
+/// The outgoing frames of one connection, consumed as a byte stream.
+#[derive(Default)]
+pub struct FrameQueue {
+    pieces: VecDeque<Piece>,
+    drained_bytes: usize,
+}
+
+impl FrameQueue {
+    pub fn push_frame(&mut self, frame: Frame) {
+        self.pieces.push_back(Piece::Header { frame_bytes: frame.get_length() });
+        self.pieces
+            .extend(frame.parts.into_iter().filter(|part| !part.is_empty()).map(Piece::Part));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Removes the next bytes of the stream and passes them to `consume`: at most `max_bytes`,
+    /// which is at least `RECORD_BYTES`. Whole records of one part are passed without a copy, and
+    /// smaller pieces are gathered in `staging`, so that they share a record.
+    pub fn pop_chunk<T>(
+        &mut self,
+        max_bytes: usize,
+        staging: &mut Vec<u8>,
+        consume: impl FnOnce(&[u8]) -> Result<T, CloseReason>,
+    ) -> Result<T, CloseReason> {
+        if let Some(Piece::Part(part)) = self.pieces.front()
+            && part.len() >= RECORD_BYTES
+        {
+            let length = part.len().min(max_bytes) / RECORD_BYTES * RECORD_BYTES;
+            let result = consume(&part[..length]);
+            self.advance_part(length);
+            return result;
+        }
+        staging.clear();
+        while let Some(piece) = self.pieces.front() {
+            let free_bytes = RECORD_BYTES - staging.len();
+            match piece {
+                &Piece::Header { frame_bytes } if free_bytes >= HEADER_BYTES => {
+                    check_frame_length(frame_bytes)?;
+                    staging.extend_from_slice(&(frame_bytes as u32).to_le_bytes());
+                    self.pieces.pop_front();
+                }
+                Piece::Part(part) if free_bytes > 0 => {
+                    let length = part.len().min(free_bytes);
+                    staging.extend_from_slice(&part[..length]);
+                    self.advance_part(length);
+                }
+                _ => break,
+            }
+        }
+        consume(staging)
+    }
+
+    /// The frame bytes, headers excluded, that were popped since the last call.
+    pub fn take_drained_bytes(&mut self) -> usize {
+        mem::take(&mut self.drained_bytes)
+    }
+
+    fn advance_part(&mut self, length: usize) {
+        self.drained_bytes += length;
+        match self.pieces.front_mut() {
+            Some(Piece::Part(part)) if length < part.len() => part.advance(length),
+            _ => drop(self.pieces.pop_front()),
+        }
+    }
+}
+
+/// Reassembles frames. Each gets an allocation of its exact size, so that it pins no other bytes.
+#[derive(Default)]
+pub struct FrameDecoder {
+    header: [u8; HEADER_BYTES],
+    header_length: usize,
+    body: Vec<u8>,
+}
+
+impl FrameDecoder {
+    /// Takes the next bytes of the stream, and appends the frames that they complete to `frames`.
+    pub fn decode(&mut self, mut input: &[u8], frames: &mut Vec<Bytes>) -> Result<(), CloseReason> {
+        while !input.is_empty() {
+            let header_part = take_prefix(&mut input, HEADER_BYTES - self.header_length);
+            self.header[self.header_length..][..header_part.len()].copy_from_slice(header_part);
+            self.header_length += header_part.len();
+            if self.header_length < HEADER_BYTES {
+                break;
+            }
+            let frame_bytes = u32::from_le_bytes(self.header) as usize;
+            check_frame_length(frame_bytes)?;
+
+            let body_part = take_prefix(&mut input, frame_bytes - self.body.len());
+            let received_bytes = self.body.len() + body_part.len();
+            if received_bytes > self.body.capacity() {
+                let capacity = (2 * received_bytes).max(MAX_RESERVATION_BYTES).min(frame_bytes);
+                self.body.reserve_exact(capacity - self.body.len());
+            }
+            self.body.extend_from_slice(body_part);
+            if received_bytes == frame_bytes {
+                self.header_length = 0;
+                frames.push(mem::take(&mut self.body).into());
+            }
+        }
+        Ok(())
+    }
+}
+
+enum Piece {
+    Header {
+        frame_bytes: usize,
+    },
+    /// Never empty.
+    Part(Bytes),
+}
+
+fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
+    let prefix;
+    (prefix, *input) = input.split_at(max_bytes.min(input.len()));
+    prefix
+}
+
+fn check_frame_length(frame_bytes: usize) -> Result<(), CloseReason> {
+    if frame_bytes > MAX_FRAME_BYTES {
+        return Err(CloseReason::Failed(format!(
+            "frame length {frame_bytes} exceeds the limit of {MAX_FRAME_BYTES} bytes"
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,489 @@
+//! Framed, mutually authenticated connections on one readiness loop.
+//!
+//! Connections take turns: each gets one read or one write of bounded size, then goes to the back
+//! of its queue. `journal/transport.md` has the measurements behind the design.
+
+mod dialer;
+mod framing;
+mod listener;
+mod resolver;
+mod stream;
+#[cfg(test)]
+mod tests;
+pub mod tls;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use mio::net::TcpStream;
+use mio::{Events, Interest, Poll, Token, Waker};
+use rustc_hash::FxHashMap;
+use seqmail_core::id::ConnectionId;
+use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
+use slab::Slab;
+
+use self::dialer::{DialProgress, Dialer};
+use self::framing::FrameQueue;
+use self::listener::Listener;
+pub use self::listener::bind_listener;
+use self::resolver::{Resolution, Resolver};
+use self::stream::{Scratch, Stream, describe_error};
+use self::tls::TlsConfig;
+use crate::cluster_file::ClusterFile;
+
+/// After this long, `poll` and `flush` leave the remaining work to the next `poll`.
+const TIME_SLICE: Duration = Duration::from_millis(1);
+
+// Every other token is an index into `Transport::connections`.
+const WAKER_TOKEN: Token = Token(usize::MAX - 1);
+const LISTENER_TOKEN: Token = Token(usize::MAX - 2);
+
+/// Executes `NetworkCommand`s and reports `NetworkEvent`s. Only `poll` blocks.
+pub struct Transport {
+    poll: Poll,
+    readiness_events: Events,
+    waker: Arc<Waker>,
+    listener: Option<Listener>,
+    resolver: Resolver,
+    tls_config: TlsConfig,
+    limits: Limits,
+    connections: Slab<Connection>,
+    indexes: FxHashMap<ConnectionId, usize>,
+    read_queue: VecDeque<usize>,
+    write_queue: VecDeque<usize>,
+    /// The deadlines of the dialed connections that have not finished their handshake.
+    outbound_deadlines: BTreeSet<(Instant, usize)>,
+    /// The same for accepted connections, which also orders them by age.
+    inbound_deadlines: BTreeSet<(Instant, usize)>,
+    /// Accepted connections that have finished their handshake and wait for an id.
+    unadopted: Vec<usize>,
+    scratch: Scratch,
+    bytes_sent: u64,
+}
+
+impl Transport {
+    /// Also raises the process's soft limit on open files to its hard limit.
+    pub fn new(cluster: &ClusterFile, listener: Option<std::net::TcpListener>) -> io::Result<Self> {
+        if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
+            tracing::debug!(%error, "cannot raise the limit on open files");
+        }
+        let poll = Poll::new()?;
+        let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
+        let listener =
+            listener.map(|socket| Listener::new(socket, poll.registry(), LISTENER_TOKEN));
+        Ok(Self {
+            poll,
+            readiness_events: Events::with_capacity(1024),
+            resolver: Resolver::new(waker.clone()),
+            waker,
+            listener: listener.transpose()?,
+            tls_config: cluster.get_tls_config().clone(),
+            limits: Limits::default(),
+            connections: Slab::new(),
+            indexes: FxHashMap::default(),
+            read_queue: VecDeque::new(),
+            write_queue: VecDeque::new(),
+            outbound_deadlines: BTreeSet::new(),
+            inbound_deadlines: BTreeSet::new(),
+            unadopted: Vec::new(),
+            scratch: Scratch::new(),
+            bytes_sent: 0,
+        })
+    }
+
+    /// Makes the current or next `poll` return, from any thread.
+    pub fn get_waker(&self) -> Arc<Waker> {
+        self.waker.clone()
+    }
+
+    /// The bytes written to sockets, TLS overhead included.
+    pub fn get_bytes_sent(&self) -> u64 {
+        self.bytes_sent
+    }
+
+    /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.
+    pub fn execute(&mut self, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Connect { connection, address } => {
+                self.open_connection(connection, address)
+            }
+            NetworkCommand::Send { connection, frame } => {
+                if let Some(&index) = self.indexes.get(&connection) {
+                    self.connections[index].outgoing.push_frame(frame);
+                    self.schedule_connection(index);
+                }
+            }
+            NetworkCommand::Close { connection } => {
+                if let Some(&index) = self.indexes.get(&connection) {
+                    let Connection { state, outgoing, .. } = &mut self.connections[index];
+                    while let State::Connected(stream) = state
+                        && stream.can_write(outgoing)
+                        && let Ok(byte_count) = stream.write_batch(outgoing, &mut self.scratch)
+                    {
+                        self.bytes_sent += byte_count as u64;
+                    }
+                    self.remove_connection(index);
+                }
+            }
+        }
+    }
+
+    /// Writes to every connection that has queued frames: once, and more while `TIME_SLICE` lasts.
+    pub fn flush(&mut self, events: &mut Vec<NetworkEvent>) {
+        if self.write_queue.is_empty() {
+            return;
+        }
+        let end = Instant::now() + TIME_SLICE;
+        for _ in 0..self.write_queue.len() {
+            self.write_next(events);
+        }
+        while !self.write_queue.is_empty() && Instant::now() < end {
+            self.write_next(events);
+        }
+    }
+
+    /// Waits up to `timeout`, rounded up to a millisecond, unless work is pending. Then accepts,
+    /// reads and writes for up to `TIME_SLICE`. It may return early and without events.
+    pub fn poll(
+        &mut self,
+        timeout: Option<Duration>,
+        events: &mut Vec<NetworkEvent>,
+    ) -> io::Result<()> {
+        let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
+        match self.poll.poll(&mut self.readiness_events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
+        }
+        let start = Instant::now();
+        self.handle_readiness(start);
+        while let Some(resolution) = self.resolver.poll_resolution() {
+            self.handle_resolution(resolution, events);
+        }
+        let mut now = start;
+        loop {
+            let socket = self.listener.as_mut().and_then(|listener| listener.accept_socket(now));
+            if socket.is_none() && !self.has_queued_work() {
+                break;
+            }
+            if let Some(socket) = socket
+                && let Err(reason) = self.start_inbound(socket, now)
+            {
+                tracing::debug!(?reason, "cannot set up an inbound connection");
+            }
+            self.read_next(events);
+            self.write_next(events);
+            now = Instant::now();
+            if now >= start + TIME_SLICE {
+                break;
+            }
+        }
+        self.handle_timeouts(now, events);
+        Ok(())
+    }
+
+    /// Calls `allocate_id` for each inbound connection that has finished its handshake. Call it
+    /// after `poll`. The connection's frames start with the next `poll`, which then does not block.
+    pub fn adopt_connections(&mut self, mut allocate_id: impl FnMut() -> ConnectionId) {
+        while let Some(index) = self.unadopted.pop() {
+            let id = allocate_id();
+            self.connections[index].id = Some(id);
+            self.indexes.insert(id, index);
+            self.schedule_connection(index);
+        }
+    }
+
+    fn open_connection(&mut self, id: ConnectionId, address: String) {
+        let state = match address.parse() {
+            Ok(socket_address) => State::Dialing(Dialer::new(vec![socket_address])),
+            Err(_) => {
+                self.resolver.start_lookup(&address);
+                State::Resolving { address }
+            }
+        };
+        let index = self.connections.insert(Connection::new(Some(id), state));
+        assert!(self.indexes.insert(id, index).is_none(), "{id:?} is already open");
+        self.set_deadline(index, Some(Instant::now() + self.limits.handshake_timeout));
+        self.schedule_dial(index);
+    }
+
+    fn start_inbound(&mut self, mut socket: TcpStream, now: Instant) -> Result<(), CloseReason> {
+        // Evicting the oldest keeps stalled peers from locking out new ones.
+        if self.inbound_deadlines.len() >= self.limits.max_inbound_handshakes
+            && let Some(&(_, oldest_index)) = self.inbound_deadlines.first()
+        {
+            self.remove_connection(oldest_index);
+        }
+        let token = Token(self.connections.vacant_key());
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poll.registry().register(&mut socket, token, interest).map_err(describe_error)?;
+        let stream = Stream::new(socket, self.tls_config.start_server()?)?;
+        let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
+        self.set_deadline(index, Some(now + self.limits.handshake_timeout));
+        self.schedule_connection(index);
+        Ok(())
+    }
+
+    fn has_queued_work(&self) -> bool {
+        !self.read_queue.is_empty() || !self.write_queue.is_empty()
+    }
+
+    fn get_max_wait(&self) -> Option<Duration> {
+        if self.has_queued_work() {
+            return Some(Duration::ZERO);
+        }
+        let handshake_deadline = self.get_first_deadline().map(|(deadline, _)| deadline);
+        let accept_deadline = self.listener.as_ref().and_then(Listener::get_deadline);
+        let deadline = handshake_deadline.into_iter().chain(accept_deadline).min()?;
+        Some(deadline.saturating_duration_since(Instant::now()))
+    }
+
+    fn get_first_deadline(&self) -> Option<(Instant, usize)> {
+        self.inbound_deadlines
+            .first()
+            .into_iter()
+            .chain(self.outbound_deadlines.first())
+            .min()
+            .copied()
+    }
+
+    /// Only records readiness. No connection closes here, so no event reaches a reused index.
+    fn handle_readiness(&mut self, now: Instant) {
+        // An `Events` without capacity does not allocate.
+        let readiness_events =
+            std::mem::replace(&mut self.readiness_events, Events::with_capacity(0));
+        for event in &readiness_events {
+            let Token(index) = event.token();
+            if let (LISTENER_TOKEN, Some(listener)) = (event.token(), &mut self.listener) {
+                listener.handle_event(now);
+            } else if let Some(connection) = self.connections.get_mut(index) {
+                if let State::Connected(stream) = &mut connection.state {
+                    stream.handle_event(event);
+                    self.schedule_connection(index);
+                } else {
+                    self.schedule_dial(index);
+                }
+            }
+        }
+        self.readiness_events = readiness_events;
+    }
+
+    fn handle_resolution(&mut self, resolution: Resolution, events: &mut Vec<NetworkEvent>) {
+        let waiting_indexes: Vec<usize> = (self.outbound_deadlines.iter().map(|&(_, index)| index))
+            .filter(|&index| {
+                matches!(&self.connections[index].state, State::Resolving { address } if *address == resolution.address)
+            })
+            .collect();
+        for index in waiting_indexes {
+            match resolution.result.clone() {
+                Ok(addresses) => {
+                    self.connections[index].state = State::Dialing(Dialer::new(addresses));
+                    self.schedule_dial(index);
+                }
+                Err(message) => self.fail_connection(index, CloseReason::Failed(message), events),
+            }
+        }
+    }
+
+    fn handle_timeouts(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
+        while let Some((deadline, index)) = self.get_first_deadline()
+            && deadline <= now
+        {
+            let message = match &mut self.connections[index].state {
+                State::Dialing(dialer) => {
+                    dialer.handle_timeout();
+                    self.set_deadline(index, None);
+                    self.schedule_dial(index);
+                    continue;
+                }
+                State::Resolving { address } => format!("cannot resolve {address}: timed out"),
+                State::Connected(_) => "the TLS handshake timed out".to_owned(),
+            };
+            self.fail_connection(index, CloseReason::Failed(message), events);
+        }
+    }
+
+    fn read_next(&mut self, events: &mut Vec<NetworkEvent>) {
+        let Some(index) = self.read_queue.pop_front() else { return };
+        let connection = &mut self.connections[index];
+        connection.is_read_queued = false;
+        let State::Connected(stream) = &mut connection.state else { return };
+        let result = stream.read_batch(&mut self.scratch, &mut connection.incoming);
+        if let Some(id) = connection.id {
+            let frames = connection.incoming.drain(..);
+            events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
+        }
+        if let Err(reason) = result {
+            return self.fail_connection(index, reason, events);
+        }
+        if connection.deadline.is_some() && !stream.is_handshaking() {
+            if connection.id.is_none() {
+                self.unadopted.push(index);
+            }
+            self.set_deadline(index, None);
+        }
+        self.schedule_connection(index);
+    }
+
+    fn write_next(&mut self, events: &mut Vec<NetworkEvent>) {
+        let Some(index) = self.write_queue.pop_front() else { return };
+        self.connections[index].is_write_queued = false;
+        match self.advance_dial(index).and_then(|()| self.write_connection(index, events)) {
+            Ok(()) => self.schedule_connection(index),
+            Err(reason) => self.fail_connection(index, reason, events),
+        }
+    }
+
+    fn advance_dial(&mut self, index: usize) -> Result<(), CloseReason> {
+        let state = &mut self.connections[index].state;
+        let State::Dialing(dialer) = state else { return Ok(()) };
+        let timeout = match dialer.advance(self.poll.registry(), Token(index))? {
+            DialProgress::Waiting => return Ok(()),
+            DialProgress::Started if dialer.has_untried_address() => self.limits.fallback_timeout,
+            DialProgress::Started => self.limits.handshake_timeout,
+            DialProgress::Connected(socket) => {
+                *state =
+                    State::Connected(Stream::new(socket, self.tls_config.start_client()?)?.into());
+                self.limits.handshake_timeout
+            }
+        };
+        self.set_deadline(index, Some(Instant::now() + timeout));
+        Ok(())
+    }
+
+    fn write_connection(
+        &mut self,
+        index: usize,
+        events: &mut Vec<NetworkEvent>,
+    ) -> Result<(), CloseReason> {
+        let Connection { id, state, outgoing, .. } = &mut self.connections[index];
+        if let State::Connected(stream) = state
+            && stream.can_write(outgoing)
+        {
+            self.bytes_sent += stream.write_batch(outgoing, &mut self.scratch)? as u64;
+            if let (Some(connection), byte_count @ 1..) = (*id, outgoing.take_drained_bytes()) {
+                events.push(NetworkEvent::Drained { connection, byte_count });
+            }
+        }
+        Ok(())
+    }
+
+    /// Queues the connection for each direction in which it can make progress.
+    fn schedule_connection(&mut self, index: usize) {
+        let connection = &mut self.connections[index];
+        let State::Connected(stream) = &connection.state else { return };
+        let can_read = match connection.id {
+            Some(_) => stream.can_read() || !connection.incoming.is_empty(),
+            None => stream.can_read() && stream.is_handshaking(),
+        };
+        if can_read && !connection.is_read_queued {
+            connection.is_read_queued = true;
+            self.read_queue.push_back(index);
+        }
+        if stream.can_write(&connection.outgoing) && !connection.is_write_queued {
+            connection.is_write_queued = true;
+            self.write_queue.push_back(index);
+        }
+    }
+
+    fn schedule_dial(&mut self, index: usize) {
+        if !std::mem::replace(&mut self.connections[index].is_write_queued, true) {
+            self.write_queue.push_back(index);
+        }
+    }
+
+    fn set_deadline(&mut self, index: usize, deadline: Option<Instant>) {
+        let connection = &mut self.connections[index];
+        let deadlines = match connection.id {
+            Some(_) => &mut self.outbound_deadlines,
+            None => &mut self.inbound_deadlines,
+        };
+        if let Some(old_deadline) = std::mem::replace(&mut connection.deadline, deadline) {
+            deadlines.remove(&(old_deadline, index));
+        }
+        deadlines.extend(deadline.map(|deadline| (deadline, index)));
+    }
+
+    fn fail_connection(
+        &mut self,
+        index: usize,
+        reason: CloseReason,
+        events: &mut Vec<NetworkEvent>,
+    ) {
+        match self.connections[index].id {
+            Some(connection) => events.push(NetworkEvent::Closed { connection, reason }),
+            None => tracing::debug!(?reason, "rejected an inbound connection"),
+        }
+        self.remove_connection(index);
+    }
+
+    /// Closes the socket, which also deregisters it, and forgets every reference to `index`.
+    fn remove_connection(&mut self, index: usize) {
+        self.set_deadline(index, None);
+        let connection = self.connections.remove(index);
+        match connection.id {
+            Some(id) => drop(self.indexes.remove(&id)),
+            None => self.unadopted.retain(|&other| other != index),
+        }
+        if connection.is_read_queued {
+            self.read_queue.retain(|&other| other != index);
+        }
+        if connection.is_write_queued {
+            self.write_queue.retain(|&other| other != index);
+        }
+    }
+}
+
+struct Limits {
+    /// For each of name resolution, the TCP connect and the TLS handshake.
+    handshake_timeout: Duration,
+    /// For a TCP connect while the host has another address to try.
+    fallback_timeout: Duration,
+    /// Bounds the memory and file descriptors that unauthenticated peers can hold.
+    max_inbound_handshakes: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            handshake_timeout: Duration::from_secs(10),
+            fallback_timeout: Duration::from_secs(2),
+            max_inbound_handshakes: 1024,
+        }
+    }
+}
+
+struct Connection {
+    /// `None` for an inbound connection until it is adopted.
+    id: Option<ConnectionId>,
+    state: State,
+    /// Set until the handshake is complete.
+    deadline: Option<Instant>,
+    outgoing: FrameQueue,
+    /// Frames that were received and not yet reported. They stay here only until adoption.
+    incoming: Vec<Bytes>,
+    is_read_queued: bool,
+    is_write_queued: bool,
+}
+
+impl Connection {
+    fn new(id: Option<ConnectionId>, state: State) -> Self {
+        Self {
+            id,
+            state,
+            deadline: None,
+            outgoing: FrameQueue::default(),
+            incoming: Vec::new(),
+            is_read_queued: false,
+            is_write_queued: false,
+        }
+    }
+}
+
+enum State {
+    Resolving { address: String },
+    Dialing(Dialer),
+    Connected(Box<Stream>),
+}

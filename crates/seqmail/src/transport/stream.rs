@@ -1,0 +1,196 @@
+//! A connected socket with its TLS session.
+
+use std::io::{self, Read, Write};
+
+use bytes::{Buf, Bytes};
+use mio::event::Event;
+use mio::net::TcpStream;
+use seqmail_core::io::CloseReason;
+
+use super::framing::{FrameDecoder, FrameQueue};
+use super::tls::{RECORD_BYTES, Session, get_ciphertext_bound};
+
+/// The most bytes in one read or write, and so one connection's share of a scheduling round.
+const BATCH_BYTES: usize = 256 << 10;
+/// The kernel accepts no more bytes while this many are unsent, which bounds a new frame's wait.
+#[cfg(target_os = "linux")]
+const MAX_UNSENT_BYTES: u32 = 256 << 10;
+/// Holds an incomplete record. Only an oversized handshake message needs more.
+const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
+
+/// Buffers that all streams share. They hold nothing between calls.
+pub struct Scratch {
+    ciphertext: Box<[u8]>,
+    plaintext: Vec<u8>,
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self {
+            ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into(),
+            plaintext: Vec::with_capacity(RECORD_BYTES),
+        }
+    }
+}
+
+pub struct Stream {
+    socket: TcpStream,
+    session: Session,
+    decoder: FrameDecoder,
+    /// Received ciphertext that does not complete a record or handshake message.
+    remainder: Vec<u8>,
+    /// Ciphertext that the socket has not accepted.
+    backlog: Bytes,
+    is_readable: bool,
+    is_writable: bool,
+    /// The end of the stream, or an error, waits behind the data and causes no further event.
+    is_end_pending: bool,
+    /// Reported once the data that arrived earlier is read: it may say why the peer closed.
+    write_error: Option<io::Error>,
+}
+
+impl Stream {
+    pub fn new(socket: TcpStream, mut session: Session) -> Result<Self, CloseReason> {
+        socket.set_nodelay(true).map_err(describe_error)?;
+        // Some sandboxed kernels lack the option, and it affects only latency.
+        #[cfg(target_os = "linux")]
+        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let mut client_hello = Vec::new();
+        session.decrypt(&mut [], &mut client_hello, |_| Ok(()))?;
+        Ok(Self {
+            socket,
+            session,
+            decoder: FrameDecoder::default(),
+            remainder: Vec::new(),
+            backlog: client_hello.into(),
+            is_readable: true,
+            is_writable: true,
+            is_end_pending: false,
+            write_error: None,
+        })
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.session.is_handshaking()
+    }
+
+    pub fn can_read(&self) -> bool {
+        self.is_readable
+    }
+
+    pub fn can_write(&self, queue: &FrameQueue) -> bool {
+        self.is_writable
+            && self.write_error.is_none()
+            && (!self.backlog.is_empty() || !(queue.is_empty() || self.is_handshaking()))
+    }
+
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_end_pending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_end_pending;
+        self.is_writable |= event.is_writable();
+    }
+
+    /// Reads once, and appends the completed frames to `frames`, also ahead of an error.
+    pub fn read_batch(
+        &mut self,
+        scratch: &mut Scratch,
+        frames: &mut Vec<Bytes>,
+    ) -> Result<(), CloseReason> {
+        let start = self.remainder.len();
+        let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
+            Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
+            Ok(length) => length,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.is_readable = false;
+                return self.write_error.take().map(describe_error).map_or(Ok(()), Err);
+            }
+            Err(error) => return Err(describe_error(error)),
+        };
+        // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
+        // that arrived before the last event does not, but that event reported it.
+        self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;
+
+        let input = &mut scratch.ciphertext[..start + length];
+        input[..start].copy_from_slice(&self.remainder);
+        let mut response = Vec::new();
+        let result = self
+            .session
+            .decrypt(input, &mut response, |plaintext| self.decoder.decode(plaintext, frames));
+        if !response.is_empty() {
+            self.backlog = [&self.backlog[..], &response].concat().into();
+        }
+        let processed_bytes = result.inspect_err(|_| {
+            self.write_backlog(); // Ends with the alert, which tells the peer the reason.
+        })?;
+        let remainder = &input[processed_bytes..];
+        if remainder.len() > MAX_REMAINDER_BYTES {
+            return Err(CloseReason::Failed(format!(
+                "a TLS handshake message exceeds the limit of {MAX_REMAINDER_BYTES} bytes"
+            )));
+        }
+        self.remainder = remainder.to_vec();
+        Ok(())
+    }
+
+    /// Writes once, and returns the number of bytes that the socket accepted.
+    pub fn write_batch(
+        &mut self,
+        queue: &mut FrameQueue,
+        scratch: &mut Scratch,
+    ) -> Result<usize, CloseReason> {
+        if !self.backlog.is_empty() {
+            return Ok(self.write_backlog());
+        }
+        const {
+            assert!(
+                get_ciphertext_bound(BATCH_BYTES + RECORD_BYTES)
+                    <= BATCH_BYTES + MAX_REMAINDER_BYTES
+            )
+        };
+        let mut length = 0;
+        while length < BATCH_BYTES && !queue.is_empty() {
+            let max_bytes = (BATCH_BYTES - length).next_multiple_of(RECORD_BYTES);
+            length += queue.pop_chunk(max_bytes, &mut scratch.plaintext, |chunk| {
+                self.session.encrypt(chunk, &mut self.remainder, &mut scratch.ciphertext[length..])
+            })?;
+        }
+        let written_bytes = self.write_socket(&scratch.ciphertext[..length]);
+        if written_bytes < length {
+            self.backlog = Bytes::copy_from_slice(&scratch.ciphertext[written_bytes..length]);
+        }
+        Ok(written_bytes)
+    }
+
+    fn write_backlog(&mut self) -> usize {
+        let mut backlog = std::mem::take(&mut self.backlog);
+        let written_bytes = self.write_socket(&backlog);
+        if written_bytes < backlog.len() {
+            backlog.advance(written_bytes);
+            self.backlog = backlog;
+        }
+        written_bytes
+    }
+
+    fn write_socket(&mut self, bytes: &[u8]) -> usize {
+        match self.socket.write(bytes) {
+            Ok(length) => {
+                // A short write has filled the socket, so free space causes a new event.
+                self.is_writable = length == bytes.len();
+                return length;
+            }
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+            Err(error) => {
+                self.write_error = Some(error);
+                self.is_readable = true;
+                self.is_end_pending = true;
+            }
+        }
+        0
+    }
+}
+
+pub fn describe_error(error: io::Error) -> CloseReason {
+    CloseReason::Failed(error.to_string())
+}
