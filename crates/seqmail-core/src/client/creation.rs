@@ -1,0 +1,106 @@
+//! Explicit creation of a cluster. A second table must never be built while a first may exist.
+
+use std::time::Duration;
+
+use super::links::Links;
+use super::routing::Routing;
+use super::{CreationError, OperationError, OperationId};
+use crate::format::client::Request;
+use crate::format::handshake::NodeHello;
+use crate::id::ConnectionId;
+use crate::placement::{Table, build_genesis_table};
+use crate::time::Instant;
+
+const REPEAT_DELAY: Duration = Duration::from_millis(250);
+
+pub(super) struct Creation {
+    pub operation_id: OperationId,
+    /// Chosen once, and then sent to each node until it has a table.
+    genesis: Option<Table>,
+    repeat_time: Instant,
+}
+
+/// A seed node that has completed its handshake.
+struct Seed<'a> {
+    address: &'a str,
+    connection: ConnectionId,
+    node: NodeHello,
+}
+
+impl Creation {
+    pub fn new(operation_id: OperationId) -> Self {
+        Self { operation_id, genesis: None, repeat_time: Instant::default() }
+    }
+
+    /// Returns the result once there is one.
+    pub fn advance(
+        &mut self,
+        links: &mut Links,
+        routing: &Routing,
+    ) -> Option<Result<(), OperationError>> {
+        let mut seeds = Vec::new();
+        for address in routing.get_seed_addresses() {
+            if let Some(failure) = links.get_failure(address).filter(|f| f.is_mismatch()) {
+                return Some(Err(OperationError::Node { address: address.clone(), failure }));
+            }
+            if let Some(connection) = links.connect_shared(address) {
+                links.probe_if_quiet(connection, routing.get_version());
+                let node = links.get_node(connection).cloned();
+                seeds.extend(node.map(|node| Seed { address, connection, node }));
+            }
+        }
+        if self.genesis.is_none() {
+            match choose_genesis(&seeds, links, routing) {
+                Ok(genesis) => self.genesis = Some(genesis?),
+                Err(error) => return Some(Err(error.into())),
+            }
+        }
+        let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
+        if created_count == routing.get_seed_addresses().len() {
+            return Some(Ok(()));
+        }
+        if links.now >= self.repeat_time {
+            self.repeat_time = links.now + REPEAT_DELAY;
+            let genesis = self.genesis.as_ref()?;
+            let request = Request::Create(Box::new(genesis.clone()));
+            for seed in seeds.iter().filter(|seed| seed.node.table_version == 0) {
+                if genesis.members.contains_key(&seed.node.node_id) {
+                    links.send(seed.connection, &request);
+                } else {
+                    // Its disk was replaced meanwhile, so it joins like any new node.
+                    links.request_table(seed.connection, 0);
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Returns the table to send, or `None` while more answers are needed.
+fn choose_genesis(
+    seeds: &[Seed],
+    links: &mut Links,
+    routing: &Routing,
+) -> Result<Option<Table>, CreationError> {
+    let has_all_seeds = seeds.len() == routing.get_seed_addresses().len();
+    let newest = seeds.iter().max_by_key(|seed| seed.node.table_version);
+    let Some(newest) = newest.filter(|seed| seed.node.table_version > 0) else {
+        let nodes: Vec<_> = seeds.iter().map(|seed| seed.node.clone()).collect();
+        return Ok(has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?);
+    };
+    let table_version = newest.node.table_version.max(routing.get_version());
+    // Past version 1 the controller runs, and admits the remaining nodes by itself.
+    if table_version == 1 {
+        let Some(table) = routing.get_table() else {
+            links.request_table(newest.connection, 0);
+            return Ok(None);
+        };
+        let is_interrupted = seeds.iter().any(|Seed { node, .. }| {
+            node.table_version == 0 && table.members.contains_key(&node.node_id)
+        });
+        if is_interrupted || !has_all_seeds {
+            return Ok(has_all_seeds.then(|| Table::clone(table)));
+        }
+    }
+    Err(CreationError::AlreadyExists { address: newest.address.to_owned(), table_version })
+}

@@ -1,0 +1,58 @@
+//! Why a node, an operation or a session fails.
+
+use crate::format::DecodeError;
+use crate::format::handshake::HandshakeError;
+use crate::placement::GenesisError;
+
+/// Why one node did not answer.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NodeFailure {
+    #[error("connection refused")]
+    Refused,
+    #[error("no response")]
+    Silent,
+    #[error("connection failed: {0}")]
+    Disconnected(String),
+    #[error("the peer does not use this cluster file's key: {0}")]
+    Unauthenticated(String),
+    #[error(transparent)]
+    Handshake(#[from] HandshakeError),
+    #[error(transparent)]
+    Malformed(#[from] DecodeError),
+}
+
+impl NodeFailure {
+    /// Whether the two ends are configured differently, so that retrying does not help.
+    pub fn is_mismatch(&self) -> bool {
+        matches!(self, Self::Unauthenticated(_) | Self::Handshake(_))
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum OperationError {
+    #[error("node {address}: {failure}")]
+    Node { address: String, failure: NodeFailure },
+    #[error(transparent)]
+    Creation(#[from] CreationError),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum CreationError {
+    #[error("the cluster already exists: node {address} has table version {table_version}")]
+    AlreadyExists { address: String, table_version: u64 },
+    #[error(transparent)]
+    Genesis(#[from] GenesisError),
+}
+
+/// Why a named client can no longer send or receive. Final for that client object.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SessionError {
+    #[error("client name {name:?} is fenced: another client has connected under it or its hash")]
+    Fenced { name: String },
+    /// Possible only beyond the fault guarantee, for example after all disks were restored.
+    #[error(
+        "the cluster reports {reported} accepted sends of client {name:?}, \
+         which has had {confirmed} confirmed and has transmitted {transmitted}"
+    )]
+    Diverged { name: String, reported: u64, confirmed: u64, transmitted: u64 },
+}

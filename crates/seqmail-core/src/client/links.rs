@@ -1,0 +1,280 @@
+//! Connections to nodes: handshakes, silence detection and the pacing of redials.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::{NodeFailure, SLOW_THRESHOLD};
+use crate::format::client::{Request, RequestId, Response};
+use crate::format::handshake::{Hello, NodeHello};
+use crate::format::{DecodeError, encode_value};
+use crate::id::ConnectionId;
+use crate::io::NetworkCommand;
+use crate::time::Instant;
+
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(320);
+/// A connection that is waited on gets a `GetTable` as a probe after being quiet for this long.
+const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// Only replaces half-open connections: failover follows the table and does not wait for this.
+const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(64);
+/// Other nodes get this long to accept the client after one rejected it, because a single listed
+/// address may have been reused by another cluster.
+const MISMATCH_GRACE: Duration = Duration::from_millis(200);
+
+pub(super) struct Links {
+    pub now: Instant,
+    hello: Hello,
+    links: BTreeMap<ConnectionId, Link>,
+    peers: BTreeMap<String, Peer>,
+    /// The first mismatch since the last successful handshake.
+    mismatch: Option<(Instant, String, NodeFailure)>,
+    commands: VecDeque<NetworkCommand>,
+    next_connection_id: u64,
+    next_request_id: RequestId,
+}
+
+struct Link {
+    address: String,
+    /// `table_version` is raised as later responses show more.
+    node: Option<NodeHello>,
+    progress_time: Instant,
+    /// When the unanswered `GetTable` was sent.
+    probe_time: Option<Instant>,
+}
+
+/// What outlives the connections to one address.
+struct Peer {
+    /// The connection that all operations except the session share.
+    shared: Option<ConnectionId>,
+    failure: Option<NodeFailure>,
+    retry_time: Instant,
+    retry_delay: Duration,
+    silence_timeout: Duration,
+}
+
+impl Links {
+    pub fn new(hello: Hello, now: Instant) -> Self {
+        Self {
+            now,
+            hello,
+            links: BTreeMap::new(),
+            peers: BTreeMap::new(),
+            mismatch: None,
+            commands: VecDeque::new(),
+            next_connection_id: 0,
+            next_request_id: 0,
+        }
+    }
+
+    /// Returns the shared connection to `address`, or `None` while a redial has to wait.
+    pub fn connect_shared(&mut self, address: &str) -> Option<ConnectionId> {
+        self.get_shared(address)
+            .or_else(|| self.can_dial(address).then(|| self.connect_now(address)))
+    }
+
+    /// Returns the shared connection to `address`, ignoring the retry delay.
+    pub fn connect_now(&mut self, address: &str) -> ConnectionId {
+        self.get_shared(address).unwrap_or_else(|| {
+            let connection = self.dial(address);
+            self.get_peer(address).shared = Some(connection);
+            connection
+        })
+    }
+
+    /// Opens a connection for one user, or returns `None` while a redial has to wait.
+    pub fn connect_exclusive(&mut self, address: &str) -> Option<ConnectionId> {
+        self.can_dial(address).then(|| self.dial(address))
+    }
+
+    pub fn allocate_request_id(&mut self) -> RequestId {
+        self.next_request_id += 1;
+        self.next_request_id
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, request: &Request) {
+        let frame = encode_value(request).into();
+        self.commands.push_back(NetworkCommand::Send { connection, frame });
+    }
+
+    /// Sends `GetTable` unless one is unanswered. Returns whether it did.
+    pub fn request_table(&mut self, connection: ConnectionId, known_version: u64) -> bool {
+        let Some(link) = self.links.get_mut(&connection).filter(|link| link.probe_time.is_none())
+        else {
+            return false;
+        };
+        link.probe_time = Some(self.now);
+        self.send(connection, &Request::GetTable { known_version });
+        true
+    }
+
+    pub fn probe_if_quiet(&mut self, connection: ConnectionId, known_version: u64) {
+        let link = self.links.get(&connection);
+        if link.is_some_and(|link| self.now - link.progress_time >= PROBE_INTERVAL) {
+            self.request_table(connection, known_version);
+        }
+    }
+
+    pub fn is_probe_late(&self, connection: ConnectionId) -> bool {
+        let Some(link) = self.links.get(&connection) else { return false };
+        link.probe_time
+            .is_some_and(|time| self.now - time.max(link.progress_time) >= SLOW_THRESHOLD)
+    }
+
+    pub fn find_silent(&self) -> Vec<ConnectionId> {
+        let is_silent = |link: &Link| {
+            let wait_start = link.probe_time.or(link.node.is_none().then_some(link.progress_time));
+            wait_start.is_some_and(|time| {
+                self.now - time.max(link.progress_time) >= self.peers[&link.address].silence_timeout
+            })
+        };
+        self.links.iter().filter(|(_, link)| is_silent(link)).map(|(id, _)| *id).collect()
+    }
+
+    /// Returns an idle connection whose node has shown a table version above `known_version`.
+    pub fn find_newer_table(&self, known_version: u64) -> Option<ConnectionId> {
+        let has_newer_table =
+            |link: &Link| link.node.as_ref().is_some_and(|node| node.table_version > known_version);
+        let mut links = self.links.iter();
+        links
+            .find(|(_, link)| link.probe_time.is_none() && has_newer_table(link))
+            .map(|(id, _)| *id)
+    }
+
+    pub fn get_node(&self, connection: ConnectionId) -> Option<&NodeHello> {
+        self.links.get(&connection)?.node.as_ref()
+    }
+
+    pub fn get_failure(&self, address: &str) -> Option<NodeFailure> {
+        let peer = self.peers.get(address)?;
+        let is_dialing = peer.shared.is_some_and(|shared| self.get_node(shared).is_none());
+        let is_late = peer.shared.is_some_and(|shared| self.is_probe_late(shared));
+        peer.failure.clone().or((is_dialing || is_late).then_some(NodeFailure::Silent))
+    }
+
+    pub fn get_mismatch(&self) -> Option<(&str, &NodeFailure)> {
+        let (time, address, failure) = self.mismatch.as_ref()?;
+        let is_final = self.now - *time >= MISMATCH_GRACE
+            && self.links.values().all(|link| link.node.is_none());
+        is_final.then_some((address, failure))
+    }
+
+    /// Consumes the node's `Hello`. Returns whether `frame` is a response on a live connection.
+    pub fn accept_frame(
+        &mut self,
+        connection: ConnectionId,
+        frame: &[u8],
+    ) -> Result<bool, NodeFailure> {
+        let Some(link) = self.links.get_mut(&connection) else { return Ok(false) };
+        link.progress_time = self.now;
+        if link.node.is_some() {
+            return Ok(true);
+        }
+        let node = self.hello.accept_peer(frame)?.node;
+        link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
+        self.peers.get_mut(&link.address).expect("each link has a peer").failure = None;
+        self.mismatch = None;
+        Ok(false)
+    }
+
+    pub fn record_response(&mut self, connection: ConnectionId, response: &Response) {
+        let link = self.links.get_mut(&connection).expect("accept_frame found the link");
+        let peer = self.peers.get_mut(&link.address).expect("each link has a peer");
+        let node = link.node.as_mut().expect("responses follow the handshake");
+        peer.retry_delay = MIN_RETRY_DELAY;
+        peer.failure = None;
+        match response {
+            Response::Table(table) => {
+                link.probe_time = None;
+                if let Some(table) = table {
+                    node.table_version = table.version;
+                }
+            }
+            Response::Status { status, .. } => node.table_version = status.table_version,
+            Response::Read { .. } | Response::Messages { .. } | Response::Accepted { .. } => {
+                peer.silence_timeout = MIN_SILENCE_TIMEOUT;
+            }
+            _ => {}
+        }
+    }
+
+    pub fn record_progress(&mut self, connection: ConnectionId) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.progress_time = self.now;
+        }
+    }
+
+    /// Tells the transport to close. Follow it with `handle_failure` or `remove`.
+    pub fn close(&mut self, connection: ConnectionId) {
+        self.commands.push_back(NetworkCommand::Close { connection });
+    }
+
+    /// Forgets an exclusive connection, so that its remaining events are ignored.
+    pub fn remove(&mut self, connection: ConnectionId) {
+        self.links.remove(&connection);
+    }
+
+    pub fn handle_failure(&mut self, connection: ConnectionId, failure: NodeFailure) {
+        let Some(link) = self.links.remove(&connection) else { return };
+        let now = self.now;
+        if failure.is_mismatch() && self.mismatch.is_none() {
+            self.mismatch = Some((now, link.address.clone(), failure.clone()));
+        }
+        let peer = self.get_peer(&link.address);
+        peer.shared.take_if(|shared| *shared == connection);
+        peer.retry_time = now + peer.retry_delay;
+        peer.retry_delay = (peer.retry_delay * 2).min(MAX_RETRY_DELAY);
+        // A large frame on a slow network looks like silence, and must eventually get through.
+        if failure == NodeFailure::Silent && link.node.is_some() {
+            peer.silence_timeout = (peer.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
+        }
+        peer.failure = Some(failure);
+    }
+
+    /// Allows one immediate redial of every node: a new table may name one that has just returned.
+    pub fn reset_retry_delays(&mut self) {
+        for peer in self.peers.values_mut() {
+            peer.retry_time = self.now;
+        }
+    }
+
+    pub fn poll_command(&mut self) -> Option<NetworkCommand> {
+        self.commands.pop_front()
+    }
+
+    fn get_shared(&self, address: &str) -> Option<ConnectionId> {
+        self.peers.get(address)?.shared
+    }
+
+    fn can_dial(&self, address: &str) -> bool {
+        self.peers.get(address).is_none_or(|peer| self.now >= peer.retry_time)
+    }
+
+    fn dial(&mut self, address: &str) -> ConnectionId {
+        self.next_connection_id += 1;
+        let connection = ConnectionId(self.next_connection_id);
+        self.get_peer(address);
+        let address = address.to_owned();
+        let link = Link {
+            address: address.clone(),
+            node: None,
+            progress_time: self.now,
+            probe_time: None,
+        };
+        self.links.insert(connection, link);
+        self.commands.push_back(NetworkCommand::Connect { connection, address });
+        let frame = self.hello.encode().into();
+        self.commands.push_back(NetworkCommand::Send { connection, frame });
+        connection
+    }
+
+    fn get_peer(&mut self, address: &str) -> &mut Peer {
+        self.peers.entry(address.to_owned()).or_insert(Peer {
+            shared: None,
+            failure: None,
+            retry_time: Instant::default(),
+            retry_delay: MIN_RETRY_DELAY,
+            silence_timeout: MIN_SILENCE_TIMEOUT,
+        })
+    }
+}

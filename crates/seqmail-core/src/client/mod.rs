@@ -1,0 +1,435 @@
+//! The client side of [`crate::format::client`], as a deterministic state machine.
+//!
+//! Drive it like a node: `set_time`, then events and operations, then `flush`, then drain
+//! `poll_output`, and come back by `get_deadline`. Operations are retried across failovers until
+//! they complete or are cancelled, so their timeouts belong to the caller.
+
+mod administration;
+mod creation;
+mod error;
+mod links;
+mod node_calls;
+mod reads;
+mod routing;
+mod send_queue;
+mod session;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::administration::Administrations;
+use self::creation::Creation;
+pub use self::error::{CreationError, NodeFailure, OperationError, SessionError};
+use self::links::Links;
+use self::node_calls::NodeCalls;
+use self::reads::{ReadAction, Reads};
+use self::routing::{Routing, Urgency};
+use self::session::Session;
+use crate::format::client::{Administration, ReadKind, Response};
+use crate::format::handshake::Hello;
+use crate::format::{DecodeError, decode_value};
+use crate::id::{ActorId, ConnectionId, ShardId};
+use crate::io::{CloseReason, NetworkCommand, NetworkEvent};
+use crate::placement::Table;
+use crate::status::NodeStatus;
+use crate::time::Instant;
+use crate::turn::SendError;
+
+/// The resolution of retries and timeouts while an operation is outstanding.
+const BUSY_TICK: Duration = Duration::from_millis(10);
+/// The same for an idle session, which only has to notice that its primary has changed.
+const IDLE_TICK: Duration = Duration::from_millis(50);
+/// An operation without progress for this long makes the client poll for a newer table.
+const SLOW_THRESHOLD: Duration = Duration::from_millis(50);
+/// The pause before asking again a node that said that it is not the primary.
+const REDIRECT_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    pub cluster_id: u64,
+    /// The application's name and version. `None` works with any application.
+    pub application: Option<String>,
+    /// The durable name. A client without one cannot send or receive.
+    pub name: Option<String>,
+    /// Fresh from a random source for each `ClientCore`.
+    pub instance: u64,
+    /// Addresses to ask for the placement table.
+    pub seed_addresses: Vec<String>,
+}
+
+/// Identifies a send of one `ClientCore`. Counts up from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SendId(pub u64);
+
+/// Identifies any other operation of one `ClientCore`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct OperationId(pub u64);
+
+#[derive(Debug)]
+pub enum Output {
+    Network(NetworkCommand),
+    Event(Event),
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// Reported once for each send. The outcomes of one recipient's sends come in send order.
+    SendResolved { send_id: SendId, recipient: ActorId, outcome: SendOutcome },
+    /// Reported once for each operation that is not cancelled.
+    Completed { operation_id: OperationId, result: Result<Reply, OperationError> },
+    /// The next incoming message: numbers are consecutive, also across reconnects.
+    Message(IncomingMessage),
+    /// Incoming messages up to number `count` will never be delivered again.
+    Consumed { count: u64 },
+    /// The name is bound to this client, and no send of an earlier client of that name can be
+    /// accepted any more. Reported once. Incoming messages start at `consumed_count + 1`.
+    SessionOpened { accepted_count: u64, consumed_count: u64 },
+    /// The client can no longer send or receive.
+    SessionFailed(SessionError),
+    /// `get_table` returns a newer table.
+    TableChanged,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendOutcome {
+    Accepted,
+    /// Later sends to the recipient get the same error until [`ClientCore::acknowledge_refusal`].
+    Refused(SendError),
+    /// The session failed first. The name's next client can read whether it was accepted.
+    Unknown,
+}
+
+#[derive(Debug)]
+pub enum Reply {
+    Done,
+    /// In the order of the requested actors. `None` is an actor that has committed nothing.
+    Values(Vec<Option<Bytes>>),
+    Status(NodeStatus),
+    Query(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct IncomingMessage {
+    /// Durable: a message has the same number when it is delivered again after a client restart.
+    pub number: u64,
+    pub sender: ActorId,
+    pub payload: Bytes,
+}
+
+pub struct ClientCore {
+    links: Links,
+    routing: Routing,
+    session: Option<Session>,
+    reads: Reads,
+    node_calls: NodeCalls,
+    administrations: Administrations,
+    creation: Option<Creation>,
+    events: VecDeque<Event>,
+    next_operation_id: u64,
+    last_tick: Instant,
+    needs_flush: bool,
+}
+
+impl ClientCore {
+    /// A named client starts to open its session at once.
+    pub fn new(config: ClientConfig, now: Instant) -> Self {
+        let ClientConfig { cluster_id, application, name, instance, seed_addresses } = config;
+        Self {
+            links: Links::new(Hello { cluster_id, application, node: None }, now),
+            routing: Routing::new(seed_addresses, instance),
+            session: name.map(|name| Session::new(name, instance, now)),
+            reads: Reads::default(),
+            node_calls: NodeCalls::default(),
+            administrations: Administrations::default(),
+            creation: None,
+            events: VecDeque::new(),
+            next_operation_id: 0,
+            last_tick: now,
+            needs_flush: true,
+        }
+    }
+
+    /// Queues a message. The caller bounds the queue by waiting for `has_send_capacity`.
+    ///
+    /// # Panics
+    /// If the client has no name.
+    pub fn send(&mut self, recipient: ActorId, payload: Vec<u8>) -> SendId {
+        let session = self.session.as_mut().expect("only a client with a name can send");
+        session.send(recipient, payload, self.links.now, &mut self.events)
+    }
+
+    pub fn has_send_capacity(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.sends.has_capacity())
+    }
+
+    /// Records that the application has seen the refusal of `send_id`, so that sends to `recipient`
+    /// from now on are attempted again. No effect if a later refusal is still unseen.
+    pub fn acknowledge_refusal(&mut self, recipient: ActorId, send_id: SendId) {
+        if let Some(session) = &mut self.session {
+            session.sends.acknowledge_refusal(recipient, send_id);
+        }
+    }
+
+    /// Durably removes the incoming messages up to number `count`, of those reported so far.
+    pub fn consume(&mut self, count: u64) {
+        if let Some(session) = &mut self.session {
+            self.needs_flush |= session.consume(count, self.links.now);
+        }
+    }
+
+    /// Reads each actor linearizably, not all as one snapshot. Completes with `Reply::Values`.
+    pub fn read(&mut self, actors: Vec<ActorId>, kind: ReadKind) -> OperationId {
+        let operation_id = self.start_operation();
+        self.reads.start(operation_id, actors, ReadAction::Read(kind), self.links.now);
+        operation_id
+    }
+
+    /// Lets a suspended actor run again. Completes with `Reply::Done`.
+    pub fn resume(&mut self, actor: ActorId) -> OperationId {
+        let operation_id = self.start_operation();
+        self.reads.start(operation_id, vec![actor], ReadAction::Resume, self.links.now);
+        operation_id
+    }
+
+    /// Asks one node, once. Completes with `Reply::Status` or fails by `timeout`.
+    pub fn request_status(&mut self, address: &str, timeout: Duration) -> OperationId {
+        let operation_id = self.start_operation();
+        self.node_calls.start(operation_id, address, None, timeout, &mut self.links);
+        operation_id
+    }
+
+    /// Asks one node's driver, once. Completes with `Reply::Query` or fails by `timeout`.
+    pub fn query(&mut self, address: &str, body: Bytes, timeout: Duration) -> OperationId {
+        let operation_id = self.start_operation();
+        self.node_calls.start(operation_id, address, Some(body), timeout, &mut self.links);
+        operation_id
+    }
+
+    /// Completes with `Reply::Done` once the table shows the change. For `PlaceGraph`, that is any
+    /// map of the group: compare it with the requested one.
+    pub fn administer(&mut self, administration: Administration) -> OperationId {
+        let operation_id = self.start_operation();
+        self.administrations.start(operation_id, Some(administration));
+        operation_id
+    }
+
+    /// Keeps `get_table` current until the operation is cancelled. Never completes.
+    pub fn watch_table(&mut self) -> OperationId {
+        let operation_id = self.start_operation();
+        self.administrations.start(operation_id, None);
+        operation_id
+    }
+
+    /// Creates a cluster of the seed nodes once all of them answer, or finishes an interrupted
+    /// creation. Completes with `Reply::Done` once each has a table.
+    ///
+    /// # Panics
+    /// If another creation is outstanding.
+    pub fn create_cluster(&mut self) -> OperationId {
+        assert!(self.creation.is_none(), "a cluster creation is already outstanding");
+        let operation_id = self.start_operation();
+        self.creation = Some(Creation::new(operation_id));
+        operation_id
+    }
+
+    /// Stops retrying. A request that has been transmitted may still take effect.
+    pub fn cancel(&mut self, operation_id: OperationId) {
+        self.reads.cancel(operation_id);
+        self.node_calls.cancel(operation_id);
+        self.administrations.cancel(operation_id);
+        self.creation.take_if(|creation| creation.operation_id == operation_id);
+    }
+
+    /// Returns the newest table that any node has shown.
+    pub fn get_table(&self) -> Option<&Arc<Table>> {
+        self.routing.get_table()
+    }
+
+    /// Returns the shards that a read or a resume is waiting for.
+    pub fn get_pending_shards(&self, operation_id: OperationId) -> Vec<ShardId> {
+        self.reads.get_pending_shards(operation_id)
+    }
+
+    /// Returns why the node at `address` is unreachable, or `None` if it is connected or has not
+    /// been dialed.
+    pub fn get_node_failure(&self, address: &str) -> Option<NodeFailure> {
+        self.links.get_failure(address)
+    }
+
+    /// Returns a key or handshake mismatch, if no node accepts this client.
+    pub fn get_mismatch(&self) -> Option<(&str, &NodeFailure)> {
+        self.links.get_mismatch()
+    }
+
+    pub fn set_time(&mut self, now: Instant) {
+        self.links.now = self.links.now.max(now);
+    }
+
+    pub fn handle_network_event(&mut self, event: NetworkEvent) {
+        match event {
+            NetworkEvent::Received { connection, frame } => {
+                if let Err(failure) = self.handle_frame(connection, &frame) {
+                    self.links.close(connection);
+                    self.handle_failure(connection, failure);
+                }
+            }
+            NetworkEvent::Drained { connection, .. } => self.links.record_progress(connection),
+            NetworkEvent::Closed { connection, reason } => {
+                let failure = match reason {
+                    CloseReason::Refused => NodeFailure::Refused,
+                    CloseReason::Unauthenticated(cause) => NodeFailure::Unauthenticated(cause),
+                    CloseReason::Failed(cause) => NodeFailure::Disconnected(cause),
+                };
+                self.handle_failure(connection, failure);
+            }
+        }
+        self.needs_flush = true;
+    }
+
+    /// Runs timeouts and builds frames. Call it after a batch of events or operations.
+    pub fn flush(&mut self) {
+        self.needs_flush = false;
+        if self.links.now - self.last_tick >= BUSY_TICK {
+            self.last_tick = self.links.now;
+            self.handle_tick();
+        }
+        let Self { links, routing, events, .. } = self;
+        if let Some(session) = &mut self.session {
+            session.flush(links, routing);
+        }
+        self.reads.flush(links, routing, events);
+        self.administrations.flush(links, routing, events);
+        if let Some(creation) = &mut self.creation
+            && let Some(result) = creation.advance(links, routing)
+        {
+            let result = result.map(|()| Reply::Done);
+            events.push_back(Event::Completed { operation_id: creation.operation_id, result });
+            self.creation = None;
+        }
+        let urgency = self.get_urgency();
+        self.routing.poll_nodes(urgency, &mut self.links);
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        let command = self.links.poll_command().map(Output::Network);
+        command.or_else(|| self.events.pop_front().map(Output::Event))
+    }
+
+    /// Whether a `flush` at this time may produce output, whatever the deadline was.
+    pub fn needs_flush(&self) -> bool {
+        self.needs_flush
+            || !self.events.is_empty()
+            || self.session.as_ref().is_some_and(Session::has_batch_ready)
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        let session = self.session.as_ref().filter(|session| !session.has_failed());
+        let is_busy = session.is_some_and(Session::is_busy)
+            || !self.reads.is_empty()
+            || !self.node_calls.is_empty()
+            || !self.administrations.is_empty()
+            || self.creation.is_some();
+        if self.needs_flush() {
+            self.links.now
+        } else if is_busy {
+            self.last_tick + BUSY_TICK
+        } else if session.is_some() {
+            self.last_tick + IDLE_TICK
+        } else {
+            Instant::NEVER
+        }
+    }
+
+    fn start_operation(&mut self) -> OperationId {
+        self.needs_flush = true;
+        self.next_operation_id += 1;
+        OperationId(self.next_operation_id)
+    }
+
+    fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) -> Result<(), NodeFailure> {
+        if !self.links.accept_frame(connection, frame)? {
+            return Ok(());
+        }
+        let response = decode_value(frame)?;
+        self.links.record_response(connection, &response);
+        Ok(self.handle_response(connection, response)?)
+    }
+
+    fn handle_response(
+        &mut self,
+        connection: ConnectionId,
+        response: Response,
+    ) -> Result<(), DecodeError> {
+        let Self { links, routing, events, .. } = self;
+        match response {
+            Response::Table(None) => {}
+            Response::Table(Some(table)) => {
+                if routing.adopt_table(*table)? {
+                    links.reset_retry_delays();
+                    self.reads.handle_table_change(routing);
+                    events.push_back(Event::TableChanged);
+                }
+            }
+            Response::Status { request_id, status } => {
+                self.node_calls.handle_reply(request_id, Reply::Status(status), events);
+            }
+            Response::Query { request_id, body } => {
+                self.node_calls.handle_reply(request_id, Reply::Query(body), events);
+            }
+            Response::Read { request_id, values } => {
+                self.reads.handle_values(request_id, values, events)?;
+            }
+            Response::NotPrimary { request_id } => {
+                self.reads.handle_not_primary(request_id, links.now);
+            }
+            response => {
+                if let Some(session) = &mut self.session {
+                    session.handle_response(connection, response, links, routing, events)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_failure(&mut self, connection: ConnectionId, failure: NodeFailure) {
+        self.node_calls.handle_failure(connection, &failure, &mut self.events);
+        self.reads.handle_failure(connection);
+        if let Some(session) = &mut self.session {
+            session.handle_failure(connection);
+        }
+        self.links.handle_failure(connection, failure);
+    }
+
+    fn handle_tick(&mut self) {
+        for connection in self.links.find_silent() {
+            self.links.close(connection);
+            self.handle_failure(connection, NodeFailure::Silent);
+        }
+        self.node_calls.expire(self.links.now, &mut self.events);
+        let session_connection = self.session.as_ref().and_then(Session::get_connection);
+        let connections = self.reads.iter_connections().chain(self.node_calls.iter_connections());
+        for connection in connections.chain(session_connection) {
+            self.links.probe_if_quiet(connection, self.routing.get_version());
+        }
+    }
+
+    fn get_urgency(&self) -> Urgency {
+        let now = self.links.now;
+        let session = self.session.as_ref().filter(|session| !session.has_failed());
+        let lacks_table = self.routing.get_table().is_none() && !self.reads.is_empty();
+        if lacks_table
+            || session.is_some_and(|session| session.is_slow(&self.links))
+            || self.reads.is_slow(now)
+            || !self.administrations.is_empty()
+        {
+            Urgency::Stalled
+        } else if session.is_some() {
+            Urgency::Background
+        } else {
+            Urgency::None
+        }
+    }
+}

@@ -1,0 +1,208 @@
+//! The unresolved sends of a named client, in order.
+//!
+//! A send has no stored number: the one at index `i` has number `accepted_count + 1 + i`. Removing
+//! refused sends therefore renumbers the rest. That is safe because a refusal is reported only
+//! after a commit, on the one connection whose sends can still be accepted, and that connection
+//! delivers the discarded batches, all numbered too high, before the renumbered ones.
+
+use std::collections::VecDeque;
+
+use rustc_hash::FxHashMap;
+
+use super::{Event, SendId, SendOutcome};
+use crate::config::MAX_MESSAGE_BYTES;
+use crate::format::client::Request;
+use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
+use crate::id::ActorId;
+use crate::turn::SendError;
+
+/// The limit on unresolved sends, by `Message::get_cost`.
+pub(super) const MAX_QUEUE_BYTES: usize = 8 << 20;
+pub(super) const MAX_BATCH_BYTES: usize = 256 << 10;
+/// With this many batches unanswered, only full ones are transmitted. A lone send leaves at once,
+/// and a fast caller's sends accumulate for as long as a commit takes.
+pub(super) const MAX_PARTIAL_BATCHES: usize = 8;
+/// A refusal discards everything in flight, so the window restarts at this size and grows by each
+/// accepted byte. That bounds the discarded bytes by the accepted ones plus this per refusal.
+pub(super) const MIN_WINDOW_BYTES: usize = 16 << 10;
+
+pub(super) struct SendQueue {
+    sends: VecDeque<QueuedSend>,
+    queued_bytes: usize,
+    accepted_count: u64,
+    /// The prefix of `sends` that the current connection carries.
+    in_flight_count: usize,
+    in_flight_bytes: usize,
+    /// The number of the last send of each batch in flight.
+    batch_ends: VecDeque<u64>,
+    window_bytes: usize,
+    /// For each recipient with a refusal that the application has not seen, the first such send.
+    unseen_refusals: FxHashMap<ActorId, (SendId, SendError)>,
+    next_send_id: u64,
+}
+
+struct QueuedSend {
+    send_id: SendId,
+    recipient: ActorId,
+    payload: Vec<u8>,
+}
+
+impl SendQueue {
+    pub fn new() -> Self {
+        Self {
+            sends: VecDeque::new(),
+            queued_bytes: 0,
+            accepted_count: 0,
+            in_flight_count: 0,
+            in_flight_bytes: 0,
+            batch_ends: VecDeque::new(),
+            window_bytes: MAX_QUEUE_BYTES,
+            unseen_refusals: FxHashMap::default(),
+            next_send_id: 0,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.sends.is_empty()
+    }
+
+    pub fn has_capacity(&self) -> bool {
+        self.queued_bytes < MAX_QUEUE_BYTES
+    }
+
+    /// Returns the least and the most sends that the cluster can have accepted.
+    pub fn get_count_bounds(&self) -> (u64, u64) {
+        (self.accepted_count, self.accepted_count + self.in_flight_count as u64)
+    }
+
+    pub fn push(
+        &mut self,
+        recipient: ActorId,
+        payload: Vec<u8>,
+        events: &mut VecDeque<Event>,
+    ) -> SendId {
+        let send = QueuedSend { send_id: SendId(self.next_send_id), recipient, payload };
+        let send_id = send.send_id;
+        self.next_send_id += 1;
+        if let Some((_, error)) = self.unseen_refusals.get(&recipient) {
+            events.push_back(send.resolve(SendOutcome::Refused(*error)));
+        } else {
+            self.queued_bytes += send.get_cost();
+            self.sends.push_back(send);
+        }
+        send_id
+    }
+
+    pub fn acknowledge_refusal(&mut self, recipient: ActorId, send_id: SendId) {
+        if self.unseen_refusals.get(&recipient).is_some_and(|(first, _)| *first <= send_id) {
+            self.unseen_refusals.remove(&recipient);
+        }
+    }
+
+    /// Sets the count that earlier clients of the name have reached.
+    pub fn set_initial_count(&mut self, accepted_count: u64) {
+        self.accepted_count = accepted_count;
+    }
+
+    /// Resolves the sends up to number `count`, which is within `get_count_bounds`.
+    pub fn accept(&mut self, count: u64, events: &mut VecDeque<Event>) {
+        let send_count = (count - self.accepted_count) as usize;
+        let mut byte_count = 0;
+        for send in self.sends.drain(..send_count) {
+            byte_count += send.get_cost();
+            events.push_back(send.resolve(SendOutcome::Accepted));
+        }
+        self.accepted_count = count;
+        self.queued_bytes -= byte_count;
+        self.in_flight_count -= send_count;
+        self.in_flight_bytes -= byte_count;
+        self.window_bytes = (self.window_bytes + byte_count).min(MAX_QUEUE_BYTES);
+        while self.batch_ends.front().is_some_and(|end| *end <= count) {
+            self.batch_ends.pop_front();
+        }
+    }
+
+    /// Refuses the first send, and every other one to its recipient or to one for which
+    /// `is_affected`. The rest will be transmitted again.
+    pub fn refuse_first(
+        &mut self,
+        error: SendError,
+        is_affected: impl Fn(ActorId) -> bool,
+        events: &mut VecDeque<Event>,
+    ) {
+        let first_recipient = self.sends[0].recipient;
+        self.sends.retain(|send| {
+            let is_refused = send.recipient == first_recipient || is_affected(send.recipient);
+            if is_refused {
+                self.queued_bytes -= send.get_cost();
+                self.unseen_refusals.entry(send.recipient).or_insert((send.send_id, error));
+                events.push_back(send.resolve(SendOutcome::Refused(error)));
+            }
+            !is_refused
+        });
+        self.rewind();
+        self.window_bytes = MIN_WINDOW_BYTES;
+    }
+
+    /// Refuses an oversized send once it is first, which keeps a recipient's outcomes in order.
+    /// It is never transmitted, because it might exceed the frame limit.
+    pub fn refuse_oversized(&mut self, events: &mut VecDeque<Event>) {
+        while let Some(send) = self.sends.front().filter(|send| send.is_oversized()) {
+            self.refuse_first(SendError::TooLarge(send.payload.len() as u64), |_| false, events);
+        }
+    }
+
+    /// Records that nothing in flight can be accepted any more.
+    pub fn rewind(&mut self) {
+        self.in_flight_count = 0;
+        self.in_flight_bytes = 0;
+        self.batch_ends.clear();
+    }
+
+    pub fn abandon_all(&mut self, events: &mut VecDeque<Event>) {
+        events.extend(self.sends.drain(..).map(|send| send.resolve(SendOutcome::Unknown)));
+        self.queued_bytes = 0;
+        self.rewind();
+    }
+
+    pub fn has_batch_ready(&self) -> bool {
+        self.sends.get(self.in_flight_count).is_some_and(|send| !send.is_oversized())
+            && self.in_flight_bytes < self.window_bytes
+            && (self.batch_ends.len() < MAX_PARTIAL_BATCHES
+                || self.queued_bytes - self.in_flight_bytes >= MAX_BATCH_BYTES)
+    }
+
+    pub fn poll_batch(&mut self) -> Option<Request> {
+        if !self.has_batch_ready() {
+            return None;
+        }
+        let first_number = self.get_count_bounds().1 + 1;
+        let byte_limit = self.window_bytes.min(self.in_flight_bytes + MAX_BATCH_BYTES);
+        let mut messages =
+            Vec::with_capacity(byte_limit.min(self.queued_bytes) - self.in_flight_bytes);
+        for send in self.sends.range(self.in_flight_count..) {
+            if self.in_flight_bytes >= byte_limit || send.is_oversized() {
+                break;
+            }
+            Message { actor: send.recipient, payload: &send.payload }.write(&mut messages);
+            self.in_flight_count += 1;
+            self.in_flight_bytes += send.get_cost();
+        }
+        self.batch_ends.push_back(self.get_count_bounds().1);
+        Some(Request::Send { first_number, messages: messages.into() })
+    }
+}
+
+impl QueuedSend {
+    fn get_cost(&self) -> usize {
+        self.payload.len() + DELIVERY_OVERHEAD_BYTES
+    }
+
+    fn is_oversized(&self) -> bool {
+        self.payload.len() > MAX_MESSAGE_BYTES
+    }
+
+    fn resolve(&self, outcome: SendOutcome) -> Event {
+        Event::SendResolved { send_id: self.send_id, recipient: self.recipient, outcome }
+    }
+}

@@ -1,0 +1,316 @@
+//! A durable name's binding to its primary: sends out, incoming messages in.
+//!
+//! Each opened session has a connection of its own. `Accepted` and `Refused` name no session, so
+//! this is what keeps a response to an earlier numbering from being applied to the current one.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::links::Links;
+use super::routing::{Route, Routing};
+use super::send_queue::SendQueue;
+use super::{Event, IncomingMessage, REDIRECT_DELAY, SLOW_THRESHOLD, SendId, SessionError};
+use crate::format::DecodeError;
+use crate::format::client::{Request, Response};
+use crate::format::codec::Reader;
+use crate::format::message::Message;
+use crate::id::{ActorId, ConnectionId};
+use crate::time::Instant;
+use crate::turn::SendError;
+
+pub(super) struct Session {
+    pub sends: SendQueue,
+    name: String,
+    actor: ActorId,
+    instance: u64,
+    attempt: u64,
+    binding: Option<Binding>,
+    has_opened: bool,
+    has_failed: bool,
+    /// When the node last resolved something, or the session stopped being idle.
+    progress_time: Instant,
+    received_count: u64,
+    /// The count that the application has asked to consume, and the count that is durable.
+    consume_target: u64,
+    consumed_count: u64,
+}
+
+struct Binding {
+    connection: ConnectionId,
+    route: Route,
+    phase: Phase,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    Unopened { open_time: Instant },
+    Opening,
+    Open { is_consuming: bool },
+}
+
+impl Session {
+    pub fn new(name: String, instance: u64, now: Instant) -> Self {
+        Self {
+            sends: SendQueue::new(),
+            actor: ActorId::for_client(&name),
+            name,
+            instance,
+            attempt: 0,
+            binding: None,
+            has_opened: false,
+            has_failed: false,
+            progress_time: now,
+            received_count: 0,
+            consume_target: 0,
+            consumed_count: 0,
+        }
+    }
+
+    pub fn send(
+        &mut self,
+        recipient: ActorId,
+        payload: Vec<u8>,
+        now: Instant,
+        events: &mut VecDeque<Event>,
+    ) -> SendId {
+        if !self.is_busy() {
+            self.progress_time = now;
+        }
+        let send_id = self.sends.push(recipient, payload, events);
+        self.sends.refuse_oversized(events);
+        if self.has_failed {
+            self.sends.abandon_all(events);
+        }
+        send_id
+    }
+
+    /// Returns whether `count` is beyond what was asked before.
+    pub fn consume(&mut self, count: u64, now: Instant) -> bool {
+        if !self.is_busy() {
+            self.progress_time = now;
+        }
+        let previous_target = self.consume_target;
+        self.consume_target = previous_target.max(count.min(self.received_count));
+        self.consume_target > previous_target
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.has_failed
+    }
+
+    pub fn get_connection(&self) -> Option<ConnectionId> {
+        self.binding.as_ref().map(|binding| binding.connection)
+    }
+
+    pub fn has_batch_ready(&self) -> bool {
+        self.is_open() && self.sends.has_batch_ready()
+    }
+
+    /// Whether the session waits for a response.
+    pub fn is_busy(&self) -> bool {
+        !self.is_open() || !self.sends.is_empty() || self.consume_target > self.consumed_count
+    }
+
+    pub fn is_slow(&self, links: &Links) -> bool {
+        !self.is_open()
+            || (self.is_busy() && links.now - self.progress_time >= SLOW_THRESHOLD)
+            || self.get_connection().is_some_and(|connection| links.is_probe_late(connection))
+    }
+
+    pub fn flush(&mut self, links: &mut Links, routing: &Routing) {
+        let Some(shard) = routing.get_shard(self.actor).filter(|_| !self.has_failed) else {
+            return;
+        };
+        if self.binding.as_ref().is_some_and(|binding| !routing.is_current(shard, binding.route)) {
+            self.disconnect(links);
+        }
+        if self.binding.is_none()
+            && let Some((route, address)) = routing.get_route(shard)
+            && let Some(connection) = links.connect_exclusive(address)
+        {
+            let phase = Phase::Unopened { open_time: links.now };
+            self.binding = Some(Binding { connection, route, phase });
+        }
+        let Some(Binding { connection, phase, .. }) = &mut self.binding else { return };
+        match phase {
+            Phase::Unopened { open_time } if links.now >= *open_time => {
+                *phase = Phase::Opening;
+                self.attempt += 1;
+                let request = Request::OpenSession {
+                    name: self.name.clone(),
+                    instance: self.instance,
+                    attempt: self.attempt,
+                    is_reconnect: self.has_opened,
+                };
+                links.send(*connection, &request);
+            }
+            Phase::Open { is_consuming } => {
+                while let Some(request) = self.sends.poll_batch() {
+                    links.send(*connection, &request);
+                }
+                if !*is_consuming && self.consume_target > self.consumed_count {
+                    *is_consuming = true;
+                    links.send(*connection, &Request::Consume { count: self.consume_target });
+                }
+            }
+            Phase::Unopened { .. } | Phase::Opening => {}
+        }
+    }
+
+    pub fn handle_failure(&mut self, connection: ConnectionId) {
+        self.binding.take_if(|binding| binding.connection == connection);
+    }
+
+    pub fn handle_response(
+        &mut self,
+        connection: ConnectionId,
+        response: Response,
+        links: &mut Links,
+        routing: &Routing,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), DecodeError> {
+        let Some(binding) = self.binding.as_mut().filter(|b| b.connection == connection) else {
+            return Err(DecodeError("session response on a connection without a session"));
+        };
+        let now = links.now;
+        match (response, &mut binding.phase) {
+            (
+                Response::SessionOpened { attempt, .. }
+                | Response::SessionMoved { attempt }
+                | Response::SessionFenced { attempt },
+                _,
+            ) if attempt != self.attempt => {}
+            (Response::SessionOpened { accepted_count, consumed_count, .. }, Phase::Opening) => {
+                binding.phase = Phase::Open { is_consuming: false };
+                self.progress_time = now;
+                if let Err(error) = self.handle_opened(accepted_count, consumed_count, events) {
+                    self.fail(error, links, events);
+                }
+            }
+            (Response::SessionMoved { .. }, Phase::Open { .. }) => self.disconnect(links),
+            (Response::SessionMoved { .. }, phase) => {
+                *phase = Phase::Unopened { open_time: now + REDIRECT_DELAY };
+            }
+            (Response::SessionFenced { .. }, _) => {
+                self.fail(SessionError::Fenced { name: self.name.clone() }, links, events);
+            }
+            (Response::Accepted { count }, Phase::Open { .. }) => {
+                let (confirmed, transmitted) = self.sends.get_count_bounds();
+                if count > transmitted {
+                    return Err(DecodeError("accepted count beyond the transmitted sends"));
+                }
+                self.progress_time = now;
+                self.sends.accept(count.max(confirmed), events);
+            }
+            (Response::Refused { number, error }, Phase::Open { .. }) => {
+                let (confirmed, transmitted) = self.sends.get_count_bounds();
+                if number <= confirmed || number > transmitted {
+                    return Err(DecodeError("refusal of a send that is not in flight"));
+                }
+                self.progress_time = now;
+                self.sends.accept(number - 1, events);
+                let is_affected = |recipient| is_covered_by(error, recipient, routing);
+                self.sends.refuse_first(error, is_affected, events);
+            }
+            (Response::Messages { first_number, messages }, Phase::Open { .. }) => {
+                self.handle_messages(first_number, &messages, events)?;
+            }
+            (Response::Consumed { count }, Phase::Open { is_consuming }) => {
+                *is_consuming = false;
+                self.progress_time = now;
+                self.record_consumed(count, events);
+            }
+            _ => return Err(DecodeError("session response out of order")),
+        }
+        self.sends.refuse_oversized(events);
+        Ok(())
+    }
+
+    fn is_open(&self) -> bool {
+        matches!(self.binding, Some(Binding { phase: Phase::Open { .. }, .. }))
+    }
+
+    fn handle_opened(
+        &mut self,
+        accepted_count: u64,
+        consumed_count: u64,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), SessionError> {
+        if !self.has_opened {
+            self.has_opened = true;
+            self.sends.set_initial_count(accepted_count);
+            self.received_count = consumed_count;
+            self.consumed_count = consumed_count;
+            events.push_back(Event::SessionOpened { accepted_count, consumed_count });
+            return Ok(());
+        }
+        let (confirmed, transmitted) = self.sends.get_count_bounds();
+        if !(confirmed..=transmitted).contains(&accepted_count) {
+            let (name, reported) = (self.name.clone(), accepted_count);
+            return Err(SessionError::Diverged { name, reported, confirmed, transmitted });
+        }
+        self.sends.accept(accepted_count, events);
+        self.sends.rewind();
+        self.record_consumed(consumed_count, events);
+        Ok(())
+    }
+
+    fn handle_messages(
+        &mut self,
+        first_number: u64,
+        messages: &Bytes,
+        events: &mut VecDeque<Event>,
+    ) -> Result<(), DecodeError> {
+        if first_number.saturating_sub(1) > self.received_count {
+            return Err(DecodeError("gap in the numbers of incoming messages"));
+        }
+        let mut reader = Reader::new(messages);
+        let mut number = first_number;
+        while !reader.is_empty() {
+            let Message { actor: sender, payload } = Message::read(&mut reader)?;
+            // A reconnect repeats every unconsumed message.
+            if number > self.received_count {
+                self.received_count = number;
+                let payload = messages.slice_ref(payload);
+                events.push_back(Event::Message(IncomingMessage { number, sender, payload }));
+            }
+            number = number.checked_add(1).ok_or(DecodeError("message number out of range"))?;
+        }
+        Ok(())
+    }
+
+    fn record_consumed(&mut self, count: u64, events: &mut VecDeque<Event>) {
+        if count > self.consumed_count {
+            self.consumed_count = count;
+            events.push_back(Event::Consumed { count });
+        }
+    }
+
+    fn disconnect(&mut self, links: &mut Links) {
+        if let Some(Binding { connection, .. }) = self.binding.take() {
+            links.close(connection);
+            links.remove(connection);
+        }
+    }
+
+    fn fail(&mut self, error: SessionError, links: &mut Links, events: &mut VecDeque<Event>) {
+        self.has_failed = true;
+        self.disconnect(links);
+        events.push_back(Event::SessionFailed(error));
+        self.sends.abandon_all(events);
+    }
+}
+
+/// Whether the node would have refused a send to `recipient` with the same `error`. Those sends
+/// are refused together, because finding them one by one would cost a commit each.
+fn is_covered_by(error: SendError, recipient: ActorId, routing: &Routing) -> bool {
+    match error {
+        SendError::OutboxFull => true,
+        SendError::ShardBacklogged(shard) => routing.get_shard(recipient) == Some(shard),
+        SendError::UnknownGroup(group) | SendError::GraphNotPlaced(group) => {
+            recipient.group == group
+        }
+        SendError::RecipientBacklogged | SendError::TooLarge(_) => false,
+    }
+}
