@@ -5,6 +5,7 @@
 
 pub mod client;
 pub mod config;
+pub mod consensus;
 pub mod format;
 pub mod id;
 pub mod io;
