@@ -1,0 +1,79 @@
+//! Durable file operations whose errors name the path.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, Read};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{self, Path};
+
+use bytes::Bytes;
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
+use rustix::io::Errno;
+
+/// Marks a file that [`write_atomically`] has not finished.
+pub(super) const TEMPORARY_EXTENSION: &str = "tmp";
+
+pub(crate) trait PathContext<T> {
+    /// Prefixes an error with "cannot `action` `path`", keeping its kind.
+    fn with_path(self, action: &str, path: &Path) -> io::Result<T>;
+}
+
+impl<T> PathContext<T> for io::Result<T> {
+    fn with_path(self, action: &str, path: &Path) -> io::Result<T> {
+        self.map_err(|error| {
+            io::Error::new(error.kind(), format!("cannot {action} {}: {error}", path.display()))
+        })
+    }
+}
+
+/// Fsyncs a file or a directory.
+pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+    File::open(path).and_then(|file| file.sync_all()).with_path("fsync", path)
+}
+
+/// Creates `path` and its missing ancestors, durably and for their owner only.
+pub(super) fn create_directory(path: &Path) -> io::Result<()> {
+    let path = path::absolute(path).with_path("create directory", path)?;
+    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+    let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);
+    result.with_path("create directory", &path)?;
+    path.ancestors().skip(1).take(missing_count).try_for_each(sync_path)
+}
+
+/// Creates or replaces `path` durably. A crash leaves either the old content or all of the new.
+pub(super) fn write_atomically(
+    path: &Path,
+    write_content: impl FnOnce(&mut File) -> io::Result<()>,
+) -> io::Result<()> {
+    let temporary_path = path.with_extension(TEMPORARY_EXTENSION);
+    let result = File::create(&temporary_path).and_then(|mut file| {
+        write_content(&mut file)?;
+        file.sync_all()?;
+        fs::rename(&temporary_path, path)
+    });
+    if result.is_err() {
+        // A partial allocation would keep a nearly full disk completely full.
+        let _ = fs::remove_file(&temporary_path);
+    }
+    result.with_path("write", path)?;
+    sync_path(path.parent().expect("a file path has a parent"))
+}
+
+/// Extends the empty `file` to `length` zeros, so that later writes need no more space.
+pub(super) fn allocate_file(file: &mut File, length: u64) -> io::Result<()> {
+    match rustix::io::retry_on_intr(|| fallocate(&*file, FallocateFlags::empty(), 0, length)) {
+        Err(Errno::OPNOTSUPP) => io::copy(&mut io::repeat(0).take(length), file).map(drop),
+        result => Ok(result?),
+    }
+}
+
+/// Reads `path` from the device. After a failed fsync, Linux can keep clean pages in its cache that
+/// were never written, and recovery must not take those for durable.
+pub(super) fn read_uncached(path: &Path) -> io::Result<Bytes> {
+    let mut file = File::open(path)?;
+    fadvise(&file, 0, None, Advice::DontNeed)?;
+    let mut content = Vec::new();
+    file.read_to_end(&mut content)?;
+    // Direct writes would otherwise have to invalidate these pages on the commit path.
+    fadvise(&file, 0, None, Advice::DontNeed)?;
+    Ok(content.into())
+}

@@ -1,0 +1,66 @@
+//! The identity file: whose data a directory holds.
+
+use std::fs;
+use std::io::{ErrorKind, Write};
+use std::path::Path;
+
+use crc_fast::crc32_iscsi;
+use seqmail_core::format::codec::Reader;
+use seqmail_core::format::{FORMAT_VERSION, append_value, decode_value};
+use seqmail_core::id::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::DataDirectoryError;
+use super::files::{PathContext, write_atomically};
+
+pub(super) const IDENTITY_FILE: &str = "identity";
+
+const MAGIC: &[u8] = b"SQMI";
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Identity {
+    pub cluster_id: u64,
+    pub node_id: NodeId,
+    /// Covers every segment file that has been written to. Without it, a journal that has lost its
+    /// last files would look like a valid, shorter one.
+    pub segment_count: u32,
+}
+
+impl Identity {
+    pub fn generate(cluster_id: u64) -> std::io::Result<Self> {
+        Ok(Self { cluster_id, node_id: NodeId(getrandom::u64()?.max(1)), segment_count: 0 })
+    }
+
+    /// Returns `None` if `directory` has no identity file.
+    pub fn load(directory: &Path) -> Result<Option<Self>, DataDirectoryError> {
+        let path = directory.join(IDENTITY_FILE);
+        let content = match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            result => result.with_path("read", &path)?,
+        };
+        let corruption = || DataDirectoryError::CorruptIdentity { path: path.clone() };
+        let (covered, _) = content
+            .split_last_chunk()
+            .filter(|(covered, checksum)| crc32_iscsi(covered).to_le_bytes() == **checksum)
+            .ok_or_else(corruption)?;
+        let mut reader = Reader::new(covered.strip_prefix(MAGIC).ok_or_else(corruption)?);
+        let version = reader.read_value().map_err(|_| corruption())?;
+        if version != FORMAT_VERSION {
+            return Err(DataDirectoryError::UnsupportedVersion { path: directory.into(), version });
+        }
+        decode_value(reader.get_remainder()).map(Some).map_err(|_| corruption())
+    }
+
+    /// Replaces the identity file of `directory`, atomically and durably.
+    pub fn save(&self, directory: &Path) -> std::io::Result<()> {
+        let content = self.encode(FORMAT_VERSION);
+        write_atomically(&directory.join(IDENTITY_FILE), |file| file.write_all(&content))
+    }
+
+    pub fn encode(&self, version: u32) -> Vec<u8> {
+        let mut content = MAGIC.to_vec();
+        append_value(&mut content, &(version, self));
+        content.extend(crc32_iscsi(&content).to_le_bytes());
+        content
+    }
+}

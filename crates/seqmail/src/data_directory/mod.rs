@@ -1,0 +1,212 @@
+//! A node's files: the identity file and the journal's segments. See `docs/journal-format.md`.
+
+mod files;
+mod identity;
+#[cfg(test)]
+mod tests;
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use seqmail_core::format::FORMAT_VERSION;
+use seqmail_core::id::NodeId;
+use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
+
+pub(crate) use self::files::PathContext;
+use self::files::{
+    TEMPORARY_EXTENSION, allocate_file, create_directory, read_uncached, sync_path,
+    write_atomically,
+};
+use self::identity::{IDENTITY_FILE, Identity};
+
+/// Checks the journal in the data directory `path` as a starting node would, and changes nothing.
+///
+/// The node must be stopped. Damage is reported as [`DataDirectoryError::Journal`].
+pub fn verify_journal(path: &Path) -> Result<JournalSummary, DataDirectoryError> {
+    let lock = DirectoryLock::acquire(path, File::try_lock_shared)?;
+    let identity = Identity::load(path)?
+        .ok_or_else(|| DataDirectoryError::MissingIdentity { path: path.into() })?;
+    let directory = DataDirectory { path: path.into(), identity, _lock: lock };
+    summarize_journal(identity.node_id, directory.read_files()?)
+        .map_err(|error| DataDirectoryError::Journal { path: directory.get_journal_path(), error })
+}
+
+/// Why a data directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum DataDirectoryError {
+    #[error("data directory {path} is in use by a running node or a journal check")]
+    Locked { path: PathBuf },
+    #[error("data directory {path} belongs to cluster {found:016x}, not to {expected:016x}")]
+    OtherCluster { path: PathBuf, found: u64, expected: u64 },
+    #[error(
+        "{path} has no identity file but contains {entry}; a new data directory must be missing or \
+         empty"
+    )]
+    NotEmpty { path: PathBuf, entry: PathBuf },
+    #[error("{path} is not a data directory: it has no identity file")]
+    MissingIdentity { path: PathBuf },
+    #[error(
+        "identity file {path} is corrupt; if the other machines are intact, move its directory \
+         aside and the node rejoins with an empty disk"
+    )]
+    CorruptIdentity { path: PathBuf },
+    #[error(
+        "data directory {path} has format version {version}, but this program reads version \
+         {FORMAT_VERSION}"
+    )]
+    UnsupportedVersion { path: PathBuf, version: u32 },
+    #[error("{path}: {error}")]
+    Journal { path: PathBuf, error: JournalError },
+    /// The message names the operation and the path.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// A locked data directory.
+pub(crate) struct DataDirectory {
+    path: PathBuf,
+    identity: Identity,
+    _lock: DirectoryLock,
+}
+
+impl DataDirectory {
+    /// Locks `path`, and formats it under a new `NodeId` if it is missing or empty. A directory
+    /// that is refused is left unchanged.
+    pub fn open(path: &Path, cluster_id: u64) -> Result<Self, DataDirectoryError> {
+        create_directory(path)?;
+        let lock = DirectoryLock::acquire(path, File::try_lock)?;
+        let identity = match Identity::load(path)? {
+            Some(Identity { cluster_id: found, .. }) if found != cluster_id => {
+                let path = path.into();
+                return Err(DataDirectoryError::OtherCluster { path, found, expected: cluster_id });
+            }
+            Some(identity) => {
+                // The previous process may have died between a rename and its fsync.
+                sync_path(path)?;
+                identity
+            }
+            None => {
+                check_empty(path)?;
+                let identity = Identity::generate(cluster_id)?;
+                identity.save(path)?;
+                identity
+            }
+        };
+        Ok(Self { path: path.into(), identity, _lock: lock })
+    }
+
+    pub fn get_node_id(&self) -> NodeId {
+        self.identity.node_id
+    }
+
+    /// Returns the content of each segment file. A missing file is empty, which recovery reports
+    /// as damage. Fsyncs first, because recovery takes all that it sees for durable.
+    pub fn read_segments(&self) -> io::Result<Vec<Bytes>> {
+        let segment_paths = (0..self.count_segments()?).map(|index| self.get_segment_path(index));
+        for path in segment_paths.chain([self.get_journal_path()]) {
+            match sync_path(&path) {
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                result => result?,
+            }
+        }
+        self.read_files()
+    }
+
+    /// Takes a new `NodeId` with an empty journal, and returns where the old journal remains.
+    ///
+    /// A journal's directory is named after its `NodeId`, so this is one atomic file replacement.
+    pub fn quarantine(&mut self) -> Result<PathBuf, DataDirectoryError> {
+        let damaged_path = self.get_journal_path();
+        self.replace_identity(Identity::generate(self.identity.cluster_id)?)?;
+        Ok(damaged_path)
+    }
+
+    /// Returns the path of segment `index`, ready for writes. A new one gets `segment_bytes` zeros.
+    pub fn prepare_segment(&mut self, index: u32, segment_bytes: usize) -> io::Result<PathBuf> {
+        let path = self.get_segment_path(index);
+        if index >= self.identity.segment_count {
+            // The file exists already if a crash came between its creation and the new count.
+            if !path.try_exists().with_path("access", &path)? {
+                if index == 0 {
+                    create_directory(&self.get_journal_path())?;
+                }
+                write_atomically(&path, |file| allocate_file(file, segment_bytes as u64))?;
+            }
+            self.replace_identity(Identity { segment_count: index + 1, ..self.identity })?;
+        }
+        Ok(path)
+    }
+
+    fn replace_identity(&mut self, identity: Identity) -> io::Result<()> {
+        identity.save(&self.path)?;
+        self.identity = identity;
+        Ok(())
+    }
+
+    fn get_journal_path(&self) -> PathBuf {
+        self.path.join(format!("journal-{}", self.identity.node_id))
+    }
+
+    fn get_segment_path(&self, index: u32) -> PathBuf {
+        self.get_journal_path().join(format!("segment-{index:06}"))
+    }
+
+    fn count_segments(&self) -> io::Result<u32> {
+        let mut count = self.identity.segment_count;
+        loop {
+            let path = self.get_segment_path(count);
+            if !path.try_exists().with_path("access", &path)? {
+                return Ok(count);
+            }
+            count += 1;
+        }
+    }
+
+    fn read_files(&self) -> io::Result<Vec<Bytes>> {
+        let read_file = |path: PathBuf| match read_uncached(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Bytes::new()),
+            result => result.with_path("read", &path),
+        };
+        (0..self.count_segments()?).map(|index| read_file(self.get_segment_path(index))).collect()
+    }
+}
+
+/// An `flock` on the directory itself, so that locking creates no file.
+struct DirectoryLock(File);
+
+impl DirectoryLock {
+    fn acquire(
+        path: &Path,
+        try_lock: fn(&File) -> Result<(), TryLockError>,
+    ) -> Result<Self, DataDirectoryError> {
+        let directory = File::open(path).with_path("open", path)?;
+        match try_lock(&directory) {
+            Err(TryLockError::WouldBlock) => Err(DataDirectoryError::Locked { path: path.into() }),
+            result => {
+                result.map_err(io::Error::from).with_path("lock", path)?;
+                Ok(Self(directory))
+            }
+        }
+    }
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        // Closing is not enough: a child process shares the descriptor until its `exec`.
+        let _ = self.0.unlock();
+    }
+}
+
+/// Accepts the root of a new file system, and what a crash during formatting leaves.
+fn check_empty(path: &Path) -> Result<(), DataDirectoryError> {
+    let temporary_identity = Path::new(IDENTITY_FILE).with_extension(TEMPORARY_EXTENSION);
+    for entry in fs::read_dir(path).with_path("list", path)? {
+        let name = entry.with_path("list", path)?.file_name();
+        if name != "lost+found" && name != temporary_identity {
+            return Err(DataDirectoryError::NotEmpty { path: path.into(), entry: name.into() });
+        }
+    }
+    Ok(())
+}
