@@ -3,6 +3,7 @@
 mod actor;
 mod address;
 mod app;
+mod client;
 mod cluster_file;
 mod codec;
 mod context;
@@ -11,7 +12,9 @@ mod disk;
 mod query;
 mod transport;
 
+pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};
+pub use seqmail_core::format::client::PairCounts;
 pub use seqmail_core::id::{ActorId, NodeId, ShardId};
 pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::placement::{Assignment, Member, ShardHealth, Table};
@@ -21,6 +24,10 @@ pub use seqmail_core::turn::{Placement, SendError, TimerId};
 pub use actor::{Actor, Batch};
 pub use address::Address;
 pub use app::App;
+pub use client::{
+    Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingSend, Received,
+    RequestError, SendFailure,
+};
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use codec::{CodecError, Payload, State};
 pub use context::{Context, Refusals, Timer};

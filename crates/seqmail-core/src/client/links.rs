@@ -159,6 +159,13 @@ impl Links {
         is_final.then_some((address, failure))
     }
 
+    /// Lets a new operation find out for itself, because the nodes may have been replaced since.
+    pub fn forget_reported_mismatch(&mut self) {
+        if self.get_mismatch().is_some() {
+            self.mismatch = None;
+        }
+    }
+
     /// Consumes the node's `Hello`. Returns whether `frame` is a response on a live connection.
     pub fn accept_frame(
         &mut self,
@@ -191,7 +198,7 @@ impl Links {
                 }
             }
             Response::Status { status, .. } => node.table_version = status.table_version,
-            Response::Read { .. } | Response::Messages { .. } | Response::Accepted { .. } => {
+            Response::Read { .. } | Response::Messages { .. } | Response::Query { .. } => {
                 peer.silence_timeout = MIN_SILENCE_TIMEOUT;
             }
             _ => {}

@@ -76,7 +76,7 @@ pub enum Output {
 
 #[derive(Debug)]
 pub enum Event {
-    /// Reported once for each send. The outcomes of one recipient's sends come in send order.
+    /// Reported once for each send. Acceptances come in send order.
     SendResolved { send_id: SendId, recipient: ActorId, outcome: SendOutcome },
     /// Reported once for each operation that is not cancelled.
     Completed { operation_id: OperationId, result: Result<Reply, OperationError> },
@@ -152,7 +152,7 @@ impl ClientCore {
         }
     }
 
-    /// Queues a message. The caller bounds the queue by waiting for `has_send_capacity`.
+    /// Queues a message. Without `has_send_capacity`, it is refused with `OutboxFull`.
     ///
     /// # Panics
     /// If the client has no name.
@@ -345,6 +345,7 @@ impl ClientCore {
 
     fn start_operation(&mut self) -> OperationId {
         self.needs_flush = true;
+        self.links.forget_reported_mismatch();
         self.next_operation_id += 1;
         OperationId(self.next_operation_id)
     }

@@ -84,8 +84,16 @@ impl SendQueue {
         let send = QueuedSend { send_id: SendId(self.next_send_id), recipient, payload };
         let send_id = send.send_id;
         self.next_send_id += 1;
-        if let Some((_, error)) = self.unseen_refusals.get(&recipient) {
-            events.push_back(send.resolve(SendOutcome::Refused(*error)));
+        let refusal = if let Some((_, error)) = self.unseen_refusals.get(&recipient) {
+            Some(*error)
+        } else if send.payload.len() > MAX_MESSAGE_BYTES {
+            Some(SendError::TooLarge(send.payload.len() as u64))
+        } else {
+            (!self.has_capacity()).then_some(SendError::OutboxFull)
+        };
+        if let Some(error) = refusal {
+            self.unseen_refusals.entry(recipient).or_insert((send_id, error));
+            events.push_back(send.resolve(SendOutcome::Refused(error)));
         } else {
             self.queued_bytes += send.get_cost();
             self.sends.push_back(send);
@@ -144,14 +152,6 @@ impl SendQueue {
         self.window_bytes = MIN_WINDOW_BYTES;
     }
 
-    /// Refuses an oversized send once it is first, which keeps a recipient's outcomes in order.
-    /// It is never transmitted, because it might exceed the frame limit.
-    pub fn refuse_oversized(&mut self, events: &mut VecDeque<Event>) {
-        while let Some(send) = self.sends.front().filter(|send| send.is_oversized()) {
-            self.refuse_first(SendError::TooLarge(send.payload.len() as u64), |_| false, events);
-        }
-    }
-
     /// Records that nothing in flight can be accepted any more.
     pub fn rewind(&mut self) {
         self.in_flight_count = 0;
@@ -166,7 +166,7 @@ impl SendQueue {
     }
 
     pub fn has_batch_ready(&self) -> bool {
-        self.sends.get(self.in_flight_count).is_some_and(|send| !send.is_oversized())
+        self.in_flight_count < self.sends.len()
             && self.in_flight_bytes < self.window_bytes
             && (self.batch_ends.len() < MAX_PARTIAL_BATCHES
                 || self.queued_bytes - self.in_flight_bytes >= MAX_BATCH_BYTES)
@@ -181,7 +181,7 @@ impl SendQueue {
         let mut messages =
             Vec::with_capacity(byte_limit.min(self.queued_bytes) - self.in_flight_bytes);
         for send in self.sends.range(self.in_flight_count..) {
-            if self.in_flight_bytes >= byte_limit || send.is_oversized() {
+            if self.in_flight_bytes >= byte_limit {
                 break;
             }
             Message { actor: send.recipient, payload: &send.payload }.write(&mut messages);
@@ -196,10 +196,6 @@ impl SendQueue {
 impl QueuedSend {
     fn get_cost(&self) -> usize {
         self.payload.len() + DELIVERY_OVERHEAD_BYTES
-    }
-
-    fn is_oversized(&self) -> bool {
-        self.payload.len() > MAX_MESSAGE_BYTES
     }
 
     fn resolve(&self, outcome: SendOutcome) -> Event {

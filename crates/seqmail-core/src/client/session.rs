@@ -78,7 +78,6 @@ impl Session {
             self.progress_time = now;
         }
         let send_id = self.sends.push(recipient, payload, events);
-        self.sends.refuse_oversized(events);
         if self.has_failed {
             self.sends.abandon_all(events);
         }
@@ -223,7 +222,6 @@ impl Session {
             }
             _ => return Err(DecodeError("session response out of order")),
         }
-        self.sends.refuse_oversized(events);
         Ok(())
     }
 

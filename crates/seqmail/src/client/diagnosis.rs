@@ -1,0 +1,80 @@
+//! The causes that timeouts report.
+
+use seqmail_core::client::ClientCore;
+
+use crate::{ShardHealth, ShardId, Table};
+
+const MAX_LISTED_COUNT: usize = 8;
+
+/// Describes why `shards` do not answer, the stopped ones first, or why there is no table.
+pub(super) fn describe_shards(
+    core: &ClientCore,
+    shards: &[ShardId],
+    seed_addresses: &[String],
+) -> String {
+    let Some(table) = core.get_table() else { return describe_missing_table(core, seed_addresses) };
+    let mut shards = shards.to_vec();
+    shards.sort_by_key(|shard| {
+        table.assignments[shard.to_index()].get_health() != ShardHealth::Stopped
+    });
+    join_limited(shards.iter().map(|shard| describe_shard(core, table, *shard)))
+}
+
+pub(super) fn describe_missing_table(core: &ClientCore, seed_addresses: &[String]) -> String {
+    let failures = describe_node_failures(core, seed_addresses);
+    if seed_addresses.iter().all(|address| core.get_node_failure(address).is_some()) {
+        format!("no node is reachable: {failures}")
+    } else if failures.is_empty() {
+        "no node has a placement table, so the cluster has not been created".to_owned()
+    } else {
+        format!("no reachable node has a placement table; unreachable: {failures}")
+    }
+}
+
+/// Lists the unreachable nodes among `addresses`.
+pub(super) fn describe_node_failures(core: &ClientCore, addresses: &[String]) -> String {
+    join_limited(addresses.iter().filter_map(|address| {
+        core.get_node_failure(address).map(|failure| format!("{address} ({failure})"))
+    }))
+}
+
+/// Describes why the controller has not made a change.
+pub(super) fn describe_controller(core: &ClientCore, seed_addresses: &[String]) -> String {
+    let Some(table) = core.get_table() else { return describe_missing_table(core, seed_addresses) };
+    let members = table.controllers.iter().filter_map(|node_id| table.members.get(node_id));
+    let addresses: Vec<_> = members.map(|member| member.address.clone()).collect();
+    let mut cause = "the controller has not made the change".to_owned();
+    let failures = describe_node_failures(core, &addresses);
+    if !failures.is_empty() {
+        cause += &format!("; unreachable of its {} members: {failures}", addresses.len());
+    }
+    cause
+}
+
+pub(super) fn join_limited(mut items: impl Iterator<Item = String>) -> String {
+    let listed = items.by_ref().take(MAX_LISTED_COUNT).collect::<Vec<_>>().join(", ");
+    match items.count() {
+        0 => listed,
+        omitted_count => format!("{listed}, and {omitted_count} more"),
+    }
+}
+
+fn describe_shard(core: &ClientCore, table: &Table, shard: ShardId) -> String {
+    let assignment = &table.assignments[shard.to_index()];
+    let primary = assignment.primary.and_then(|node_id| table.members.get(&node_id));
+    match (assignment.get_health(), primary) {
+        (ShardHealth::Stopped, _) | (_, None) => {
+            format!("shard {shard} is stopped (no reachable replica has all of its committed data)")
+        }
+        (health, Some(primary)) => {
+            let address = &primary.address;
+            match core.get_node_failure(address) {
+                Some(failure) => format!("shard {shard} has its primary at {address} ({failure})"),
+                None if health == ShardHealth::Recovering => {
+                    format!("shard {shard} is recovering at {address}")
+                }
+                None => format!("shard {shard} has its primary at {address}"),
+            }
+        }
+    }
+}

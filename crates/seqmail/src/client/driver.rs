@@ -1,0 +1,345 @@
+//! The state that callers share with the network thread, and that thread's loop.
+
+use std::io;
+use std::mem;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use mio::Waker;
+use rustc_hash::FxHashMap;
+use seqmail_core::client::{
+    ClientConfig, ClientCore, Event, OperationError, OperationId, Output, Reply, SendId,
+    SendOutcome, SessionError,
+};
+use seqmail_core::time;
+
+use super::diagnosis::describe_shards;
+use super::inbox::Inbox;
+use super::send::SendSlot;
+use super::{Client, ClientError};
+use crate::transport::Transport;
+use crate::{ActorId, ClusterFile};
+
+pub(super) struct Shared {
+    pub seed_addresses: Vec<String>,
+    actor: Option<ActorId>,
+    state: Mutex<State>,
+    /// Notified after each batch of events.
+    changed: Condvar,
+    waker: Arc<Waker>,
+    origin: Instant,
+}
+
+pub(super) struct State {
+    pub core: ClientCore,
+    pub timeout: Duration,
+    pub pending_sends: FxHashMap<SendId, Arc<SendSlot>>,
+    pub inbox: Inbox,
+    /// Whether the session has ever been opened.
+    pub is_open: bool,
+    session_error: Option<SessionError>,
+    /// Why the thread has stopped, or must stop.
+    stop_reason: Option<ClientError>,
+    results: FxHashMap<OperationId, Result<Reply, OperationError>>,
+    /// Whether the thread has been woken since it last flushed.
+    is_woken: bool,
+}
+
+/// When a blocking call gives up.
+#[derive(Clone, Copy)]
+pub(super) struct Deadline {
+    operation: &'static str,
+    timeout: Duration,
+    start: Instant,
+}
+
+/// An operation of the core. Dropping it cancels the operation.
+pub(super) struct Operation<'a> {
+    shared: &'a Shared,
+    id: OperationId,
+}
+
+pub(super) fn start_driver(
+    cluster: &ClusterFile,
+    application: Option<&str>,
+    name: Option<&str>,
+) -> io::Result<(Arc<Shared>, JoinHandle<()>)> {
+    let transport = Transport::new(cluster, None)?;
+    let mut instance = [0; 8];
+    aws_lc_rs::rand::fill(&mut instance).map_err(|_| io::Error::other("no random source"))?;
+    let seed_addresses = cluster.get_addresses().to_vec();
+    let config = ClientConfig {
+        cluster_id: cluster.get_cluster_id(),
+        application: application.map(str::to_owned),
+        name: name.map(str::to_owned),
+        instance: u64::from_le_bytes(instance),
+        seed_addresses: seed_addresses.clone(),
+    };
+    let state = State {
+        core: ClientCore::new(config, time::Instant::default()),
+        timeout: Client::DEFAULT_TIMEOUT,
+        pending_sends: FxHashMap::default(),
+        inbox: Inbox::default(),
+        is_open: false,
+        session_error: None,
+        stop_reason: None,
+        results: FxHashMap::default(),
+        is_woken: false,
+    };
+    let shared = Arc::new(Shared {
+        seed_addresses,
+        actor: name.map(ActorId::for_client),
+        state: Mutex::new(state),
+        changed: Condvar::new(),
+        waker: transport.get_waker(),
+        origin: Instant::now(),
+    });
+    let driver = thread::Builder::new().name("seqmail-client".to_owned()).spawn({
+        let shared = shared.clone();
+        move || match catch_unwind(AssertUnwindSafe(|| shared.run_loop(transport))) {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => shared.stop(ClientError::Driver(error.to_string())),
+            Err(_) => shared.stop(ClientError::Driver("it panicked".to_owned())),
+        }
+    })?;
+    Ok((shared, driver))
+}
+
+impl Shared {
+    /// Ignores poisoning, so that callers can read `stop_reason` after a panic of the thread.
+    pub fn lock(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn start_deadline(&self, operation: &'static str) -> Deadline {
+        Deadline::new(operation, self.lock().timeout)
+    }
+
+    /// Runs `update`, and wakes the thread if the core then has something to transmit.
+    pub fn update<T>(
+        &self,
+        mut state: MutexGuard<'_, State>,
+        update: impl FnOnce(&mut State) -> T,
+    ) -> T {
+        state.core.set_time(self.get_time());
+        let result = update(&mut state);
+        if state.core.needs_flush() && !mem::replace(&mut state.is_woken, true) {
+            drop(state);
+            self.wake_thread();
+        }
+        result
+    }
+
+    pub fn start_operation(
+        &self,
+        start: impl FnOnce(&mut ClientCore) -> OperationId,
+    ) -> Operation<'_> {
+        Operation { shared: self, id: self.update(self.lock(), |state| start(&mut state.core)) }
+    }
+
+    /// Blocks until `check` returns a value. At the deadline, `describe` gives the cause.
+    pub fn wait_until<T>(
+        &self,
+        deadline: Deadline,
+        mut check: impl FnMut(&mut State) -> Option<T>,
+        describe: impl FnOnce(&ClientCore) -> String,
+    ) -> Result<T, ClientError> {
+        let mut state = self.lock();
+        loop {
+            if let Some(value) = check(&mut state) {
+                return Ok(value);
+            }
+            if let Some(reason) = &state.stop_reason {
+                return Err(reason.clone());
+            }
+            if let Some((address, failure)) = state.core.get_mismatch() {
+                let (address, failure) = (address.to_owned(), failure.clone());
+                return Err(ClientError::Node { address, failure });
+            }
+            let remaining = deadline.get_remaining();
+            if remaining.is_zero() {
+                return Err(deadline.build_error(describe(&state.core)));
+            }
+            state = self.wait_for_change(state, remaining);
+        }
+    }
+
+    /// Like `wait_until`, for a condition that depends on the session and fails with it.
+    pub fn wait_on_session<T>(
+        &self,
+        deadline: Deadline,
+        mut check: impl FnMut(&mut State) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        let actor = self.actor.ok_or(ClientError::Anonymous)?;
+        let check = |state: &mut State| match check(state) {
+            Some(value) => Some(Ok(value)),
+            None => state.session_error.clone().map(|error| Err(error.into())),
+        };
+        self.wait_until(deadline, check, |core| {
+            let shard = core.get_table().map(|table| table.shard_map.get_shard(actor));
+            describe_shards(core, shard.as_slice(), &self.seed_addresses)
+        })?
+    }
+
+    /// Locks the state once a send has room, or after the timeout, when the core refuses it.
+    pub fn lock_for_send(&self) -> Result<MutexGuard<'_, State>, ClientError> {
+        self.actor.ok_or(ClientError::Anonymous)?;
+        let mut state = self.lock();
+        let mut deadline = None;
+        loop {
+            if let Some(error) = state.session_error.clone().map(ClientError::from) {
+                return Err(error);
+            }
+            if let Some(reason) = &state.stop_reason {
+                return Err(reason.clone());
+            }
+            if state.core.has_send_capacity() {
+                return Ok(state);
+            }
+            let deadline = deadline.get_or_insert_with(|| Deadline::new("send", state.timeout));
+            let remaining = deadline.get_remaining();
+            if remaining.is_zero() {
+                return Ok(state);
+            }
+            state = self.wait_for_change(state, remaining);
+        }
+    }
+
+    /// Stops the thread, and fails every waiting call with `reason`.
+    pub fn stop(&self, reason: ClientError) {
+        self.lock().stop_reason.get_or_insert(reason);
+        self.changed.notify_all();
+        self.wake_thread();
+    }
+
+    fn wait_for_change<'a>(
+        &self,
+        state: MutexGuard<'a, State>,
+        timeout: Duration,
+    ) -> MutexGuard<'a, State> {
+        self.changed.wait_timeout(state, timeout).unwrap_or_else(PoisonError::into_inner).0
+    }
+
+    fn wake_thread(&self) {
+        self.waker.wake().expect("a write to the poll's own event descriptor succeeds");
+    }
+
+    fn get_time(&self) -> time::Instant {
+        time::Instant::default() + self.origin.elapsed()
+    }
+
+    fn run_loop(&self, mut transport: Transport) -> io::Result<()> {
+        let mut network_events = Vec::new();
+        let mut commands = Vec::new();
+        loop {
+            let mut state = self.lock();
+            if state.stop_reason.is_some() {
+                return Ok(());
+            }
+            let now = self.get_time();
+            state.is_woken = false;
+            state.core.set_time(now);
+            for event in network_events.drain(..) {
+                state.core.handle_network_event(event);
+            }
+            state.core.flush();
+            let mut has_changed = state.core.get_mismatch().is_some();
+            while let Some(output) = state.core.poll_output() {
+                match output {
+                    Output::Network(command) => commands.push(command),
+                    Output::Event(event) => {
+                        state.handle_event(event);
+                        has_changed = true;
+                    }
+                }
+            }
+            let deadline = state.core.get_deadline();
+            drop(state);
+            if has_changed {
+                self.changed.notify_all();
+            }
+            for command in commands.drain(..) {
+                transport.execute(command);
+            }
+            transport.flush(&mut network_events);
+            let timeout = if network_events.is_empty() {
+                (deadline != time::Instant::NEVER).then(|| deadline - now)
+            } else {
+                Some(Duration::ZERO)
+            };
+            transport.poll(timeout, &mut network_events)?;
+        }
+    }
+}
+
+impl State {
+    fn handle_event(&mut self, event: Event) {
+        match event {
+            Event::SendResolved { send_id, recipient, outcome } => {
+                let slot = self.pending_sends.remove(&send_id).expect("each send has a slot");
+                slot.outcome.set(outcome).expect("a send is resolved once");
+                if outcome == SendOutcome::Accepted
+                    && let Some(reply) = &slot.reply
+                {
+                    self.inbox.expect_reply(recipient, reply.clone());
+                }
+            }
+            Event::Completed { operation_id, result } => {
+                self.results.insert(operation_id, result);
+            }
+            Event::Message(message) => {
+                self.inbox.push(message);
+                self.core.consume(self.inbox.get_consumable_count());
+            }
+            Event::Consumed { count } => self.inbox.consumed_count = count,
+            Event::SessionOpened { consumed_count, .. } => {
+                self.is_open = true;
+                self.inbox = Inbox::new(consumed_count);
+            }
+            Event::SessionFailed(error) => self.session_error = Some(error),
+            Event::TableChanged => {}
+        }
+    }
+}
+
+impl Deadline {
+    pub fn new(operation: &'static str, timeout: Duration) -> Self {
+        Self { operation, timeout, start: Instant::now() }
+    }
+
+    pub fn get_remaining(&self) -> Duration {
+        self.timeout.saturating_sub(self.start.elapsed())
+    }
+
+    pub fn build_error(&self, cause: String) -> ClientError {
+        ClientError::Timeout { operation: self.operation, timeout: self.timeout, cause }
+    }
+}
+
+impl Operation<'_> {
+    /// Waits for the result. A timeout names the shards that have not answered.
+    pub fn wait(self, deadline: Deadline) -> Result<Reply, ClientError> {
+        let Self { shared, id } = self;
+        self.wait_with(deadline, |core| {
+            describe_shards(core, &core.get_pending_shards(id), &shared.seed_addresses)
+        })
+    }
+
+    pub fn wait_with(
+        self,
+        deadline: Deadline,
+        describe: impl FnOnce(&ClientCore) -> String,
+    ) -> Result<Reply, ClientError> {
+        Ok(self.shared.wait_until(deadline, |state| state.results.remove(&self.id), describe)??)
+    }
+}
+
+impl Drop for Operation<'_> {
+    fn drop(&mut self) {
+        let mut state = self.shared.lock();
+        state.core.cancel(self.id);
+        state.results.remove(&self.id);
+    }
+}

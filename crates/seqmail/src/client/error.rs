@@ -1,0 +1,83 @@
+//! The errors of client calls.
+
+use std::time::Duration;
+
+use seqmail_core::client::{CreationError, NodeFailure, OperationError, SessionError};
+
+use super::{GraphError, PendingSend};
+use crate::{ActorId, CodecError, NodeId, SendError};
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
+pub enum ClientError {
+    /// `cause` names the shards or nodes that the call was waiting for. The call can be repeated.
+    #[error("{operation} timed out after {timeout:?}: {cause}")]
+    Timeout { operation: &'static str, timeout: Duration, cause: String },
+    /// The node has another key, cluster id, format or application. Retrying does not help.
+    #[error("node {address}: {failure}")]
+    Node { address: String, failure: NodeFailure },
+    /// This client can no longer send or receive. Reads still work.
+    #[error(transparent)]
+    Session(#[from] SessionError),
+    #[error(transparent)]
+    Creation(#[from] CreationError),
+    #[error(transparent)]
+    Graph(#[from] GraphError),
+    #[error("a client name must have 1 to {limit} bytes, not {length}")]
+    NameLength { length: usize, limit: usize },
+    #[error("an anonymous client cannot send or receive: connect with a name")]
+    Anonymous,
+    #[error("data of actor {actor}: {error}")]
+    Decode { actor: ActorId, error: CodecError },
+    #[error("cannot acknowledge message {number}: it has not been received")]
+    NotReceived { number: u64 },
+    #[error("node {0} is not a member of the cluster")]
+    UnknownNode(NodeId),
+    #[error(
+        "cannot drain node {node_id}: {remaining_count} machines would remain, and {purpose} \
+         {required_count}; add a machine first"
+    )]
+    TooFewMachines {
+        node_id: NodeId,
+        remaining_count: usize,
+        required_count: usize,
+        purpose: &'static str,
+    },
+    #[error("the client has been dropped")]
+    Closed,
+    #[error("the client's network thread failed: {0}")]
+    Driver(String),
+}
+
+/// Why a send is not known to be accepted.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum SendFailure {
+    /// The message will never be delivered. Neither will later ones to the same recipient that
+    /// started before this was returned: they fail with the same error.
+    #[error("send refused: {0}")]
+    Refused(SendError),
+    /// The message may have been accepted, or may still be. Do not send it again: after a timeout,
+    /// wait again; after any other error, connect again and call `Client::get_accepted_count`.
+    #[error("the outcome of the send is unknown: {1}")]
+    Unknown(PendingSend, ClientError),
+    /// The client is anonymous or was already fenced, so nothing was transmitted.
+    #[error("not sent: {0}")]
+    NotSent(ClientError),
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum RequestError {
+    #[error(transparent)]
+    Send(#[from] SendFailure),
+    #[error("the request was accepted, and its reply has not arrived: {0}")]
+    Reply(ClientError),
+}
+
+impl From<OperationError> for ClientError {
+    fn from(error: OperationError) -> Self {
+        match error {
+            OperationError::Node { address, failure } => Self::Node { address, failure },
+            OperationError::Creation(error) => Self::Creation(error),
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! Placing a group's actors by a declared graph.
+
+use std::any::type_name;
+
+use aws_lc_rs::digest;
+use seqmail_core::format::client::Administration;
+use seqmail_core::placement::SHARDS_PER_NODE;
+
+use super::partition::{Adjacency, partition_graph};
+use super::{Client, ClientError};
+use crate::{Actor, Placement, ShardId};
+
+/// Every node and client holds a map with an entry for each key up to the largest.
+const MAX_KEY: u64 = (1 << 22) - 1;
+/// The partitioner indexes both directions of each edge with 32 bits.
+const MAX_EDGE_COUNT: usize = 1 << 28;
+/// The map continues past the largest key with this many entries, 4 bits each, that spell a digest
+/// of the graph. Comparing partitions instead would depend on the C library's `rand`. Those keys
+/// are not in the graph, so any shard suits them, and every cluster has at least 16 shards.
+const DIGEST_ENTRY_COUNT: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum GraphError {
+    #[error("{0} is placed by hash: set its Actor::PLACEMENT to Placement::Graph")]
+    HashPlaced(&'static str),
+    #[error("graph key {0} exceeds the limit of {MAX_KEY}: number the actors densely from 0")]
+    KeyTooLarge(u64),
+    #[error("the graph has more than {MAX_EDGE_COUNT} edges")]
+    TooManyEdges,
+    #[error("{0} is already placed by a different graph, and a group's placement never changes")]
+    AlreadyPlaced(&'static str),
+    #[error("the graph partitioner failed: {0}")]
+    Partitioner(String),
+}
+
+impl Client {
+    /// Places the actors of `A` so that neighbors share a node, and waits until the table has the
+    /// map. Sends to the group are refused until then.
+    ///
+    /// The direction, order and repetition of `edges` do not matter. A self-loop declares a key
+    /// without neighbors. Keys outside the graph are spread over all shards. Declaring the same
+    /// graph again does nothing, and a different one is an error. The timeout does not include the
+    /// partitioning, during which the process must not get `SIGTERM`: METIS traps it.
+    pub fn place_graph<A: Actor>(
+        &self,
+        edges: impl IntoIterator<Item = (u64, u64)>,
+    ) -> Result<(), ClientError> {
+        if A::PLACEMENT != Placement::Graph {
+            return Err(GraphError::HashPlaced(type_name::<A>()).into());
+        }
+        let edges = normalize_edges(edges)?;
+        let digest = compute_digest(&edges);
+        let mut table = self.wait_for_table(self.shared.start_deadline("place_graph"), 1)?;
+        if !table.shard_map.graphs.contains_key(&A::GROUP) {
+            let mut shards = build_map(&edges, table.shard_map.shard_count)?;
+            shards.extend(&digest);
+            let deadline = self.shared.start_deadline("place_graph");
+            self.administer(Administration::PlaceGraph { group: A::GROUP, shards }, deadline)?;
+            table = self.wait_for_table(deadline, 1)?;
+        }
+        if table.shard_map.graphs[&A::GROUP].ends_with(&digest) {
+            Ok(())
+        } else {
+            Err(GraphError::AlreadyPlaced(type_name::<A>()).into())
+        }
+    }
+}
+
+/// Returns the distinct edges, sorted, each with its smaller key first.
+fn normalize_edges(
+    edges: impl IntoIterator<Item = (u64, u64)>,
+) -> Result<Vec<(u32, u32)>, GraphError> {
+    let mut normalized = Vec::new();
+    for (left, right) in edges {
+        let (smaller, larger) = (left.min(right), left.max(right));
+        if larger > MAX_KEY {
+            return Err(GraphError::KeyTooLarge(larger));
+        }
+        if normalized.len() == MAX_EDGE_COUNT {
+            return Err(GraphError::TooManyEdges);
+        }
+        normalized.push((smaller as u32, larger as u32));
+    }
+    normalized.sort_unstable_by_key(|&(left, right)| u64::from(left) << 32 | u64::from(right));
+    normalized.dedup();
+    Ok(normalized)
+}
+
+fn compute_digest(edges: &[(u32, u32)]) -> Vec<ShardId> {
+    let mut context = digest::Context::new(&digest::SHA256);
+    let mut buffer = Vec::new();
+    for chunk in edges.chunks(4096) {
+        buffer.clear();
+        buffer.extend(
+            chunk.iter().flat_map(|&(left, right)| [left, right]).flat_map(u32::to_le_bytes),
+        );
+        context.update(&buffer);
+    }
+    let digest = context.finish();
+    digest.as_ref()[..DIGEST_ENTRY_COUNT].iter().map(|byte| ShardId(u16::from(byte & 15))).collect()
+}
+
+/// Returns the shard of each key up to the largest in `edges`.
+fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Result<Vec<ShardId>, GraphError> {
+    let key_count = edges.iter().map(|(_, larger)| *larger as usize + 1).max().unwrap_or_default();
+    let mut is_declared = vec![false; key_count];
+    for &(left, right) in edges {
+        is_declared[left as usize] = true;
+        is_declared[right as usize] = true;
+    }
+    // Only declared keys count toward balance: the others may never be used.
+    let keys: Vec<_> = (0..key_count).filter(|key| is_declared[*key]).collect();
+    let mut vertices = vec![0; key_count];
+    for (vertex, key) in keys.iter().enumerate() {
+        vertices[*key] = vertex;
+    }
+    let vertex_edges =
+        edges.iter().map(|&(left, right)| (vertices[left as usize], vertices[right as usize]));
+    let graph = Adjacency::from_edges(keys.len(), vertex_edges);
+    let node_count = usize::from(shard_count) / SHARDS_PER_NODE;
+    let parts = partition_graph(&graph, node_count, SHARDS_PER_NODE)?;
+    let mut shards: Vec<_> = (0..shard_count).cycle().take(key_count).map(ShardId).collect();
+    for (key, part) in keys.into_iter().zip(parts) {
+        shards[key] = ShardId(part as u16);
+    }
+    Ok(shards)
+}

@@ -1,0 +1,153 @@
+//! Incoming messages: replies and the outputs of `Context::emit`.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use seqmail_core::client::IncomingMessage;
+
+use super::diagnosis::describe_shards;
+use super::driver::Deadline;
+use super::{Client, ClientError};
+use crate::{ActorId, CodecError, Payload};
+
+/// A message to this client's name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Received {
+    /// Counts the name's incoming messages from 1. A redelivered message keeps its number.
+    pub number: u64,
+    pub sender: ActorId,
+    pub payload: Bytes,
+}
+
+impl Received {
+    pub fn decode<M: Payload + ?Sized>(&self) -> Result<M::Decoded<'_>, CodecError> {
+        M::decode(&self.payload)
+    }
+}
+
+impl Client {
+    /// Returns the next message that is not the reply to a [`Client::request`].
+    ///
+    /// One client returns each message once. The name's next client gets it again unless it was
+    /// acknowledged. Delivery pauses while several MiB are unacknowledged.
+    pub fn receive(&self) -> Result<Received, ClientError> {
+        let deadline = self.shared.start_deadline("receive");
+        let result = self.shared.wait_on_session(deadline, |state| state.inbox.queue.pop_front());
+        let actor = self.get_id().ok_or(ClientError::Anonymous)?;
+        result.map_err(|error| self.explain_missing_message(error, actor))
+    }
+
+    /// Like [`Client::receive`], but returns `None` after `timeout`, which can be zero.
+    pub fn receive_timeout(&self, timeout: Duration) -> Result<Option<Received>, ClientError> {
+        let deadline = Deadline::new("receive", timeout);
+        match self.shared.wait_on_session(deadline, |state| state.inbox.queue.pop_front()) {
+            Err(ClientError::Timeout { .. }) => Ok(None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Removes the received messages up to `number` from the durable inbox, and waits for that
+    /// to commit.
+    pub fn acknowledge(&self, number: u64) -> Result<(), ClientError> {
+        let deadline = self.shared.start_deadline("acknowledge");
+        self.start_acknowledge(number)?;
+        self.shared
+            .wait_on_session(deadline, |state| (state.inbox.consumed_count >= number).then_some(()))
+    }
+
+    /// Like [`Client::acknowledge`], without waiting. After a crash, the messages may come again.
+    pub fn start_acknowledge(&self, number: u64) -> Result<(), ClientError> {
+        self.get_id().ok_or(ClientError::Anonymous)?;
+        self.shared.update(self.shared.lock(), |state| {
+            state.inbox.acknowledge(number)?;
+            state.core.consume(state.inbox.get_consumable_count());
+            Ok(())
+        })
+    }
+
+    /// Rewrites the cause of a timeout while waiting for a message that depends on `actor`.
+    pub(super) fn explain_missing_message(
+        &self,
+        mut error: ClientError,
+        actor: ActorId,
+    ) -> ClientError {
+        let state = self.shared.lock();
+        if let ClientError::Timeout { cause, .. } = &mut error
+            && let Some(table) = state.core.get_table()
+        {
+            let actors = [actor].into_iter().chain(self.get_id());
+            let mut shards: Vec<_> = actors.map(|actor| table.shard_map.get_shard(actor)).collect();
+            shards.dedup();
+            let unacknowledged_count = state.inbox.unacknowledged.len();
+            *cause = format!(
+                "no message has arrived, and {unacknowledged_count} earlier ones are \
+                 unacknowledged; {}",
+                describe_shards(&state.core, &shards, &self.shared.seed_addresses)
+            );
+        }
+        error
+    }
+}
+
+pub(super) type ReplySlot = Arc<OnceLock<Received>>;
+
+/// Divides the incoming stream between `request` and `receive`.
+#[derive(Default)]
+pub(super) struct Inbox {
+    pub consumed_count: u64,
+    last_number: u64,
+    /// The messages that `receive` has yet to return.
+    queue: VecDeque<Received>,
+    /// The numbers of the unacknowledged messages that are not replies.
+    unacknowledged: VecDeque<u64>,
+    /// The accepted requests without a reply. A reply cannot precede its request's acceptance.
+    awaited_replies: FxHashMap<ActorId, VecDeque<ReplySlot>>,
+}
+
+impl Inbox {
+    pub fn new(consumed_count: u64) -> Self {
+        Self { consumed_count, last_number: consumed_count, ..Self::default() }
+    }
+
+    pub fn expect_reply(&mut self, sender: ActorId, slot: ReplySlot) {
+        self.awaited_replies.entry(sender).or_default().push_back(slot);
+    }
+
+    pub fn push(&mut self, IncomingMessage { number, sender, payload }: IncomingMessage) {
+        self.last_number = number;
+        let message = Received { number, sender, payload };
+        if let Entry::Occupied(mut slots) = self.awaited_replies.entry(sender) {
+            let slot = slots.get_mut().pop_front().expect("empty queues are removed");
+            slot.set(message).expect("a request has one reply");
+            if slots.get().is_empty() {
+                slots.remove();
+            }
+        } else {
+            self.unacknowledged.push_back(number);
+            self.queue.push_back(message);
+        }
+    }
+
+    /// Consumption is cumulative, so a reply stays stored while an earlier message does.
+    pub fn get_consumable_count(&self) -> u64 {
+        self.unacknowledged.front().map_or(self.last_number, |number| number - 1)
+    }
+
+    /// Whether every acknowledgement has committed.
+    pub fn is_settled(&self) -> bool {
+        self.consumed_count >= self.get_consumable_count()
+    }
+
+    fn acknowledge(&mut self, number: u64) -> Result<(), ClientError> {
+        if number > self.queue.front().map_or(self.last_number, |message| message.number - 1) {
+            return Err(ClientError::NotReceived { number });
+        }
+        let count = self.unacknowledged.partition_point(|other| *other <= number);
+        self.unacknowledged.drain(..count);
+        Ok(())
+    }
+}

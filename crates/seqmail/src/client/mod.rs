@@ -1,0 +1,176 @@
+//! The blocking client: a `ClientCore` behind a mutex, and a thread that drives it.
+
+mod administration;
+mod diagnosis;
+mod driver;
+mod error;
+mod graph;
+mod inbox;
+mod partition;
+mod send;
+mod status;
+
+use std::fmt;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seqmail_core::client::Reply;
+use seqmail_core::format::client::{PairCounts, ReadKind};
+use seqmail_core::format::decode_value;
+
+use self::driver::{Deadline, Shared};
+pub use self::error::{ClientError, RequestError, SendFailure};
+pub use self::graph::GraphError;
+pub use self::inbox::Received;
+pub use self::send::PendingSend;
+pub use self::status::{ClusterStatus, NodeReport};
+use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError};
+
+const MAX_NAME_BYTES: usize = 255;
+/// How long dropping a client waits for its unresolved sends and acknowledgements.
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A connection to a cluster that follows failovers by itself. Threads can share it.
+///
+/// Dropping it waits up to a second for unresolved sends and acknowledgements.
+pub struct Client {
+    shared: Arc<Shared>,
+    driver: Option<JoinHandle<()>>,
+    name: Option<String>,
+}
+
+impl Client {
+    /// The timeout of blocking calls until [`Client::set_timeout`].
+    pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+    /// Connects under the durable `name`, and fences any earlier client of that name.
+    pub fn connect(cluster: &ClusterFile, app: &App, name: &str) -> Result<Self, ClientError> {
+        Self::connect_with_timeout(cluster, app, name, Self::DEFAULT_TIMEOUT)
+    }
+
+    /// Like [`Client::connect`], with the `timeout` of this call and of later ones.
+    pub fn connect_with_timeout(
+        cluster: &ClusterFile,
+        app: &App,
+        name: &str,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
+            return Err(ClientError::NameLength { length: name.len(), limit: MAX_NAME_BYTES });
+        }
+        let client = Self::start(cluster, Some(app.get_identity()), Some(name))?;
+        client.set_timeout(timeout);
+        let deadline = client.shared.start_deadline("connect");
+        client.shared.wait_on_session(deadline, |state| state.is_open.then_some(()))?;
+        Ok(client)
+    }
+
+    /// Returns a client for reads, status and administration of any application. It contacts no
+    /// node before its first call.
+    pub fn connect_anonymous(cluster: &ClusterFile) -> Result<Self, ClientError> {
+        Self::start(cluster, None, None)
+    }
+
+    /// Sets the timeout of each blocking call that starts from now on.
+    pub fn set_timeout(&self, timeout: Duration) {
+        self.shared.lock().timeout = timeout;
+    }
+
+    /// Returns the address that handlers see as the sender, or `None` if the client is anonymous.
+    pub fn get_id(&self) -> Option<ActorId> {
+        self.name.as_deref().map(ActorId::for_client)
+    }
+
+    /// Returns the actor's committed state, or `None` if it has committed none.
+    ///
+    /// The read is linearizable. An accepted message shows once its turn has committed, which is
+    /// later than its acceptance.
+    pub fn read<A: Actor>(&self, address: Address<A>) -> Result<Option<A>, ClientError> {
+        Ok(self.read_many(&[address])?.pop().flatten())
+    }
+
+    /// Reads all shards in parallel. Each read is linearizable; together they are not a snapshot.
+    pub fn read_many<A: Actor>(
+        &self,
+        addresses: &[Address<A>],
+    ) -> Result<Vec<Option<A>>, ClientError> {
+        let actors = addresses.iter().map(|address| ActorId::from(*address));
+        let values = self.read_values(actors.clone().collect(), ReadKind::State)?;
+        let load = |(actor, value): (ActorId, Option<Bytes>)| {
+            let state = value.map(|bytes| A::load(&bytes)).transpose();
+            state.map_err(|error| ClientError::Decode { actor, error })
+        };
+        actors.zip(values).map(load).collect()
+    }
+
+    /// Returns how many messages `actor` has had accepted for, and has handled from, each peer.
+    pub fn get_pair_counts(&self, actor: impl Into<ActorId>) -> Result<PairCounts, ClientError> {
+        Ok(self.get_many_pair_counts(&[actor.into()])?.pop().unwrap_or_default())
+    }
+
+    /// Like [`Client::get_pair_counts`], for many actors in parallel.
+    pub fn get_many_pair_counts(&self, actors: &[ActorId]) -> Result<Vec<PairCounts>, ClientError> {
+        let values = self.read_values(actors.to_vec(), ReadKind::PairCounts)?;
+        let decode = |(&actor, value): (&ActorId, Option<Bytes>)| {
+            value.map_or(Ok(PairCounts::default()), |bytes| decode_value(&bytes)).map_err(|error| {
+                ClientError::Decode { actor, error: CodecError::new(error.to_string()) }
+            })
+        };
+        actors.iter().zip(values).map(decode).collect()
+    }
+
+    /// Returns how many messages to `recipient` this name has ever had accepted.
+    ///
+    /// After a restart, this resolves the unknown sends of the name's earlier clients: those up to
+    /// the count were accepted, and the rest never will be.
+    pub fn get_accepted_count(&self, recipient: impl Into<ActorId>) -> Result<u64, ClientError> {
+        let recipient = recipient.into();
+        let counts = self.get_pair_counts(self.get_id().ok_or(ClientError::Anonymous)?)?;
+        Ok(counts.accepted.iter().find(|(peer, _)| *peer == recipient).map_or(0, |entry| entry.1))
+    }
+
+    fn start(
+        cluster: &ClusterFile,
+        application: Option<&str>,
+        name: Option<&str>,
+    ) -> Result<Self, ClientError> {
+        let (shared, driver) = driver::start_driver(cluster, application, name)
+            .map_err(|error| ClientError::Driver(error.to_string()))?;
+        Ok(Self { shared, driver: Some(driver), name: name.map(str::to_owned) })
+    }
+
+    fn read_values(
+        &self,
+        actors: Vec<ActorId>,
+        kind: ReadKind,
+    ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        let deadline = self.shared.start_deadline("read");
+        match self.shared.start_operation(|core| core.read(actors, kind)).wait(deadline)? {
+            Reply::Values(values) => Ok(values),
+            reply => unreachable!("a read completed with {reply:?}"),
+        }
+    }
+}
+
+impl Drop for Client {
+    fn drop(&mut self) {
+        let deadline = Deadline::new("close", CLOSE_TIMEOUT);
+        // Whatever stays unresolved is reported through its `PendingSend`.
+        let _ = self.shared.wait_on_session(deadline, |state| {
+            (state.pending_sends.is_empty() && state.inbox.is_settled()).then_some(())
+        });
+        self.shared.stop(ClientError::Closed);
+        if let Some(driver) = self.driver.take() {
+            // The panic hook has already reported a panic of the thread.
+            let _ = driver.join();
+        }
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Client").field("name", &self.name).finish_non_exhaustive()
+    }
+}

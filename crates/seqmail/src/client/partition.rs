@@ -1,0 +1,157 @@
+//! Balanced two-level graph partitioning with METIS.
+
+use std::sync::{Mutex, PoisonError};
+
+use metis::Idx;
+use metis::option::{Seed, UFactor};
+
+use super::GraphError;
+
+const SEED: Idx = 1;
+/// The excess of a part over the mean that METIS aims for at each level, in thousandths.
+const TARGET_IMBALANCE: Idx = 10;
+/// The excess that is enforced afterward.
+const MAX_IMBALANCE: usize = 20;
+/// With fewer vertices for each part, METIS leaves parts empty and says so on standard output.
+const MIN_VERTICES_PER_PART: usize = 4;
+
+/// An undirected graph without self-loops, as compressed sparse rows.
+pub(super) struct Adjacency {
+    offsets: Vec<Idx>,
+    neighbors: Vec<Idx>,
+}
+
+/// Splits `graph` into `group_count` groups and each of those into `parts_per_group` parts, and
+/// returns the part of each vertex. A group's parts are numbered consecutively.
+pub(super) fn partition_graph(
+    graph: &Adjacency,
+    group_count: usize,
+    parts_per_group: usize,
+) -> Result<Vec<usize>, GraphError> {
+    // METIS uses the process's `rand` state and signal handlers.
+    static METIS_LOCK: Mutex<()> = Mutex::new(());
+    let _lock = METIS_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
+    let _signal_actions = [libc::SIGTERM, libc::SIGABRT].map(SavedSignalAction::new);
+
+    let groups = graph.split(group_count)?;
+    let mut members = vec![Vec::new(); group_count];
+    let mut local_indexes = Vec::with_capacity(groups.len());
+    for (vertex, group) in groups.iter().enumerate() {
+        local_indexes.push(members[*group].len() as Idx);
+        members[*group].push(vertex);
+    }
+    let mut parts = vec![0; groups.len()];
+    for (group, vertices) in members.iter().enumerate() {
+        let mut subgraph = Adjacency { offsets: vec![0], neighbors: Vec::new() };
+        for vertex in vertices {
+            let internal = graph.iter_neighbors(*vertex).filter(|other| groups[*other] == group);
+            subgraph.neighbors.extend(internal.map(|other| local_indexes[other]));
+            subgraph.offsets.push(subgraph.neighbors.len() as Idx);
+        }
+        for (vertex, part) in vertices.iter().zip(subgraph.split(parts_per_group)?) {
+            parts[*vertex] = group * parts_per_group + part;
+        }
+    }
+    Ok(parts)
+}
+
+impl Adjacency {
+    /// `edges` are distinct and have one direction each. Self-loops are left out.
+    pub fn from_edges(
+        vertex_count: usize,
+        edges: impl Iterator<Item = (usize, usize)> + Clone,
+    ) -> Self {
+        let edges = edges.filter(|(left, right)| left != right);
+        let mut offsets = vec![0; vertex_count + 1];
+        for (left, right) in edges.clone() {
+            offsets[left + 1] += 1;
+            offsets[right + 1] += 1;
+        }
+        for vertex in 0..vertex_count {
+            offsets[vertex + 1] += offsets[vertex];
+        }
+        let mut neighbors = vec![0; offsets[vertex_count] as usize];
+        let mut cursors = offsets.clone();
+        for (vertex, other) in edges.flat_map(|(left, right)| [(left, right), (right, left)]) {
+            neighbors[cursors[vertex] as usize] = other as Idx;
+            cursors[vertex] += 1;
+        }
+        Self { offsets, neighbors }
+    }
+
+    fn get_vertex_count(&self) -> usize {
+        self.offsets.len() - 1
+    }
+
+    fn iter_neighbors(&self, vertex: usize) -> impl Iterator<Item = usize> {
+        let range = self.offsets[vertex] as usize..self.offsets[vertex + 1] as usize;
+        self.neighbors[range].iter().map(|other| *other as usize)
+    }
+
+    /// Returns the part of each vertex.
+    fn split(&self, part_count: usize) -> Result<Vec<usize>, GraphError> {
+        let vertex_count = self.get_vertex_count();
+        if self.neighbors.is_empty() || vertex_count < MIN_VERTICES_PER_PART * part_count {
+            return Ok((0..vertex_count)
+                .map(|vertex| vertex * part_count / vertex_count)
+                .collect());
+        }
+        let mut parts = vec![0; vertex_count];
+        metis::Graph::new(1, part_count as Idx, &self.offsets, &self.neighbors)
+            .map_err(metis::Error::from)
+            .and_then(|graph| {
+                graph
+                    .set_option(Seed(SEED))
+                    .set_option(UFactor(TARGET_IMBALANCE))
+                    .part_kway(&mut parts)
+            })
+            .map_err(|error| GraphError::Partitioner(error.to_string()))?;
+        let mut parts: Vec<_> = parts.into_iter().map(|part| part as usize).collect();
+        enforce_balance(&mut parts, part_count);
+        Ok(parts)
+    }
+}
+
+/// Moves vertices out of oversized parts. METIS misses its target on small and star-like graphs.
+fn enforce_balance(parts: &mut [usize], part_count: usize) {
+    let mean_size = parts.len().div_ceil(part_count);
+    let max_size = mean_size + mean_size * MAX_IMBALANCE / 1000;
+    let mut sizes = vec![0; part_count];
+    for part in parts.iter() {
+        sizes[*part] += 1;
+    }
+    for part in parts {
+        if sizes[*part] > max_size {
+            sizes[*part] -= 1;
+            *part = (0..part_count).min_by_key(|other| sizes[*other]).expect("there is a part");
+            sizes[*part] += 1;
+        }
+    }
+}
+
+/// Restores a signal's action when dropped. METIS restores only the handler, with `signal`, which
+/// loses flags such as `SA_SIGINFO` that the application's handler depends on.
+struct SavedSignalAction {
+    signal: libc::c_int,
+    action: libc::sigaction,
+}
+
+#[allow(unsafe_code)]
+impl SavedSignalAction {
+    fn new(signal: libc::c_int) -> Self {
+        // SAFETY: zeros are a valid `sigaction`, and with a null new action the call only fills it.
+        unsafe {
+            let mut action = std::mem::zeroed();
+            libc::sigaction(signal, std::ptr::null(), &mut action);
+            Self { signal, action }
+        }
+    }
+}
+
+#[allow(unsafe_code)]
+impl Drop for SavedSignalAction {
+    fn drop(&mut self) {
+        // SAFETY: the action is the one that the kernel reported for this signal.
+        unsafe { libc::sigaction(self.signal, &self.action, std::ptr::null_mut()) };
+    }
+}

@@ -1,0 +1,153 @@
+//! Sends and requests.
+
+use std::fmt;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use seqmail_core::client::{SendId, SendOutcome};
+
+use super::driver::{Deadline, Shared};
+use super::inbox::ReplySlot;
+use super::{Client, ClientError, Received, RequestError, SendFailure};
+use crate::{Actor, ActorId, Address, Payload};
+
+/// A send that has been started. Dropping it does not cancel the send.
+#[derive(Clone)]
+#[must_use = "a refusal is reported only by `wait`"]
+pub struct PendingSend(Result<StartedSend, Box<ClientError>>);
+
+impl Client {
+    /// Sends `message` and waits until it is accepted: durable on two machines, and certain to be
+    /// handled exactly once, after this client's earlier messages to `recipient`.
+    ///
+    /// # Panics
+    ///
+    /// If `message` cannot be encoded.
+    pub fn send<A: Actor>(
+        &self,
+        recipient: Address<A>,
+        message: &A::Message,
+    ) -> Result<(), SendFailure> {
+        self.start_send(recipient, message).wait()
+    }
+
+    /// Queues `message` without waiting for its outcome.
+    ///
+    /// Blocks while 8 MiB of sends are unresolved. If that lasts for the whole timeout, the send is
+    /// refused with `OutboxFull`.
+    ///
+    /// Once a send is refused, so is every later one to that recipient until `wait` has returned
+    /// one of those refusals. A recipient's messages therefore never have an unnoticed gap.
+    ///
+    /// # Panics
+    ///
+    /// If `message` cannot be encoded.
+    pub fn start_send<A: Actor>(&self, recipient: Address<A>, message: &A::Message) -> PendingSend {
+        self.start_send_to(recipient.into(), message)
+    }
+
+    /// Like [`Client::start_send`], for any actor or named client. The type is not checked.
+    pub fn start_send_to<M: Payload + ?Sized>(
+        &self,
+        recipient: ActorId,
+        message: &M,
+    ) -> PendingSend {
+        self.queue_send(recipient, message, None)
+    }
+
+    /// Sends `message` and returns the next message from `recipient`, already acknowledged.
+    ///
+    /// Replies are matched by order, so the actor must send this client exactly one message for
+    /// each request, and no others. The late reply to a request that timed out is discarded.
+    ///
+    /// # Panics
+    ///
+    /// If `message` cannot be encoded.
+    pub fn request<A: Actor>(
+        &self,
+        recipient: Address<A>,
+        message: &A::Message,
+    ) -> Result<Received, RequestError> {
+        let deadline = self.shared.start_deadline("request");
+        let (recipient, reply) = (recipient.into(), ReplySlot::default());
+        self.queue_send(recipient, message, Some(reply.clone())).wait_until(deadline)?;
+        let result = self.shared.wait_on_session(deadline, |_| reply.get().cloned());
+        result.map_err(|error| RequestError::Reply(self.explain_missing_message(error, recipient)))
+    }
+
+    fn queue_send<M: Payload + ?Sized>(
+        &self,
+        recipient: ActorId,
+        message: &M,
+        reply: Option<ReplySlot>,
+    ) -> PendingSend {
+        let payload = message.encode_with(<[u8]>::to_vec).unwrap_or_else(|error| panic!("{error}"));
+        let slot = Arc::new(SendSlot { outcome: OnceLock::new(), reply });
+        PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
+            let send_id = self.shared.update(state, |state| {
+                let send_id = state.core.send(recipient, payload);
+                state.pending_sends.insert(send_id, slot.clone());
+                send_id
+            });
+            StartedSend { shared: self.shared.clone(), slot, send_id, recipient }
+        }))
+    }
+}
+
+impl PendingSend {
+    /// Waits up to the client's timeout. `Ok` means accepted. It can be called again.
+    pub fn wait(&self) -> Result<(), SendFailure> {
+        match &self.0 {
+            Ok(send) if send.slot.outcome.get() == Some(&SendOutcome::Accepted) => Ok(()),
+            Ok(send) => self.wait_until(send.shared.start_deadline("send")),
+            Err(error) => Err(SendFailure::NotSent(*error.clone())),
+        }
+    }
+
+    /// Like [`PendingSend::wait`], with its own `timeout`.
+    pub fn wait_timeout(&self, timeout: Duration) -> Result<(), SendFailure> {
+        self.wait_until(Deadline::new("send", timeout))
+    }
+
+    /// Whether the outcome has arrived, so that `wait` does not block.
+    pub fn is_resolved(&self) -> bool {
+        self.0.as_ref().map_or(true, |send| send.slot.outcome.get().is_some())
+    }
+
+    fn wait_until(&self, deadline: Deadline) -> Result<(), SendFailure> {
+        let send = self.0.as_ref().map_err(|error| SendFailure::NotSent(*error.clone()))?;
+        // An unknown outcome comes with a session error, which ends the wait.
+        let result =
+            send.shared.wait_on_session(deadline, |state| match *send.slot.outcome.get()? {
+                SendOutcome::Accepted => Some(Ok(())),
+                SendOutcome::Refused(error) => {
+                    state.core.acknowledge_refusal(send.recipient, send.send_id);
+                    Some(Err(SendFailure::Refused(error)))
+                }
+                SendOutcome::Unknown => None,
+            });
+        result.unwrap_or_else(|error| Err(SendFailure::Unknown(self.clone(), error)))
+    }
+}
+
+impl fmt::Debug for PendingSend {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let send = self.0.as_ref().map(|send| (send.recipient, send.slot.outcome.get()));
+        formatter.debug_tuple("PendingSend").field(&send).finish()
+    }
+}
+
+/// Where the network thread reports on one send.
+pub(super) struct SendSlot {
+    pub outcome: OnceLock<SendOutcome>,
+    /// Only for a request.
+    pub reply: Option<ReplySlot>,
+}
+
+#[derive(Clone)]
+struct StartedSend {
+    shared: Arc<Shared>,
+    slot: Arc<SendSlot>,
+    send_id: SendId,
+    recipient: ActorId,
+}

@@ -1,0 +1,222 @@
+//! Questions to every node. They need no quorum and no table.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seqmail_core::client::{NodeFailure, Reply};
+use seqmail_core::format::{decode_value, encode_value};
+
+use super::diagnosis::{describe_missing_table, describe_shards, join_limited};
+use super::driver::{Deadline, Operation};
+use super::{Client, ClientError};
+use crate::query::Query;
+use crate::{NodeId, NodeStatus, ShardHealth, Table, Usage};
+
+/// How long `get_status` waits for a silent node.
+const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+const REDUNDANCY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct ClusterStatus {
+    /// The newest table that a node has shown. `None` if none that answered has one.
+    pub table: Option<Table>,
+    /// The addresses of the cluster file in its order, then those of other members.
+    pub nodes: Vec<NodeReport>,
+}
+
+#[derive(Clone, Debug)]
+pub struct NodeReport {
+    pub address: String,
+    pub status: Option<NodeStatus>,
+    pub usage: Option<Usage>,
+    /// Why `status` is `None`.
+    pub failure: Option<NodeFailure>,
+}
+
+impl Client {
+    /// Asks all nodes in parallel, and waits a second for silent ones. An unreachable node is not
+    /// an error; a mismatch of key or handshake is one if no node accepts this client.
+    pub fn get_status(&self) -> Result<ClusterStatus, ClientError> {
+        let timeout = NODE_TIMEOUT.min(self.shared.lock().timeout);
+        let (table, answers) = self.ask_nodes(Some(&Query::Usage), timeout)?;
+        let nodes = answers.into_iter().map(|answer| NodeReport {
+            address: answer.address,
+            usage: answer.body.and_then(|body| decode_value(&body).ok()),
+            failure: answer.status.as_ref().err().cloned(),
+            status: answer.status.ok(),
+        });
+        Ok(ClusterStatus { table: table.as_deref().cloned(), nodes: nodes.collect() })
+    }
+
+    /// Passes `body` to the `App::on_query` function of every node, and returns the answers of the
+    /// reachable ones. A node that is silent for a few seconds is left out.
+    pub fn query_nodes(&self, body: &[u8]) -> Result<Vec<(NodeId, Vec<u8>)>, ClientError> {
+        let timeout = self.shared.lock().timeout;
+        let (_, answers) = self.ask_nodes(Some(&Query::Application(body.to_vec())), timeout)?;
+        let answers = answers.into_iter();
+        Ok(answers
+            .filter_map(|answer| Some((answer.get_node_id()?, answer.body?.into())))
+            .collect())
+    }
+
+    /// Waits until every shard has all of its replicas and each of their nodes answers, so that a
+    /// failure that the controller has not noticed yet does not pass.
+    pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
+        let deadline = self.shared.start_deadline("wait_until_redundant");
+        loop {
+            let (table, answers) = self.ask_nodes(None, NODE_TIMEOUT)?;
+            let Some(cause) = self.find_missing_redundancy(table.as_deref(), &answers) else {
+                return Ok(());
+            };
+            if deadline.get_remaining().is_zero() {
+                return Err(deadline.build_error(cause));
+            }
+            thread::sleep(REDUNDANCY_POLL_INTERVAL.min(deadline.get_remaining()));
+        }
+    }
+
+    /// Returns the newest table of the reachable nodes, waiting for one if none has any.
+    pub(super) fn fetch_newest_table(&self, deadline: Deadline) -> Result<Arc<Table>, ClientError> {
+        self.ask_nodes(None, NODE_TIMEOUT)?;
+        self.wait_for_table(deadline, 1)
+    }
+
+    pub(super) fn wait_for_table(
+        &self,
+        deadline: Deadline,
+        min_version: u64,
+    ) -> Result<Arc<Table>, ClientError> {
+        let _watch = self.shared.start_operation(|core| core.watch_table());
+        self.shared.wait_until(
+            deadline,
+            |state| state.core.get_table().filter(|table| table.version >= min_version).cloned(),
+            |core| describe_missing_table(core, &self.shared.seed_addresses),
+        )
+    }
+
+    /// Asks each listed node and each member for its status and, if given, `query`.
+    fn ask_nodes(
+        &self,
+        query: Option<&Query>,
+        timeout: Duration,
+    ) -> Result<(Option<Arc<Table>>, Vec<Answer>), ClientError> {
+        let body = query.map(|query| Bytes::from(encode_value(query)));
+        let mut asked = BTreeSet::new();
+        let mut answers: Vec<Answer> = Vec::new();
+        // Each round may bring a table that names more nodes.
+        let table = loop {
+            let table = self.shared.lock().core.get_table().cloned();
+            let members = table.iter().flat_map(|table| &table.members);
+            // A member can be listed in the cluster file under another spelling of its address.
+            let answered: BTreeSet<_> = answers.iter().filter_map(Answer::get_node_id).collect();
+            let members = members.filter(|(node_id, _)| !answered.contains(node_id));
+            let addresses = self.shared.seed_addresses.iter();
+            let calls: Vec<_> = (addresses.chain(members.map(|(_, member)| &member.address)))
+                .filter(|address| asked.insert(String::clone(address)))
+                .map(|address| self.start_call(address, body.clone(), timeout))
+                .collect();
+            if calls.is_empty() {
+                break table;
+            }
+            for call in calls {
+                answers.push(call.wait()?);
+            }
+            let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+            let version = statuses.map(|status| status.table_version).max().unwrap_or_default();
+            if version > 0 {
+                // If the node with that table fails now, an older table has to do.
+                let _ = self.wait_for_table(Deadline::new("get_status", timeout), version);
+            }
+        };
+        let mut node_ids = BTreeSet::new();
+        answers.retain(|answer| answer.get_node_id().is_none_or(|id| node_ids.insert(id)));
+        let mismatch = answers.iter().find_map(|answer| {
+            let failure = answer.status.as_ref().err().filter(|failure| failure.is_mismatch())?;
+            Some(ClientError::Node { address: answer.address.clone(), failure: failure.clone() })
+        });
+        match mismatch {
+            Some(error) if node_ids.is_empty() => Err(error),
+            _ => Ok((table, answers)),
+        }
+    }
+
+    fn start_call(&self, address: &str, body: Option<Bytes>, timeout: Duration) -> Call<'_> {
+        let shared = &self.shared;
+        Call {
+            address: address.to_owned(),
+            status: shared.start_operation(|core| core.request_status(address, timeout)),
+            query: body
+                .map(|body| shared.start_operation(|core| core.query(address, body, timeout))),
+        }
+    }
+
+    /// Returns the reason why the cluster is not fully redundant, if there is one.
+    fn find_missing_redundancy(&self, table: Option<&Table>, answers: &[Answer]) -> Option<String> {
+        let state = self.shared.lock();
+        let seed_addresses = &self.shared.seed_addresses;
+        let Some(table) = table else {
+            return Some(describe_missing_table(&state.core, seed_addresses));
+        };
+        let degraded = table
+            .iter_assignments()
+            .filter(|(_, assignment)| assignment.get_health() != ShardHealth::Redundant);
+        let degraded: Vec<_> = degraded.map(|(shard, _)| shard).collect();
+        if !degraded.is_empty() {
+            let shards = describe_shards(&state.core, &degraded, seed_addresses);
+            return Some(format!("{} shards lack a replica: {shards}", degraded.len()));
+        }
+        let mut absent: BTreeSet<_> =
+            table.assignments.iter().flat_map(|assignment| assignment.iter_replicas()).collect();
+        for status in answers.iter().filter_map(|answer| answer.status.as_ref().ok()) {
+            if status.is_joined && status.table_version <= table.version {
+                absent.remove(&status.node_id);
+            }
+        }
+        let names = absent.iter().map(|node_id| match table.members.get(node_id) {
+            Some(member) => member.address.clone(),
+            None => node_id.to_string(),
+        });
+        (!absent.is_empty()).then(|| {
+            format!("nodes with replicas are unreachable or not joined: {}", join_limited(names))
+        })
+    }
+}
+
+struct Call<'a> {
+    address: String,
+    status: Operation<'a>,
+    query: Option<Operation<'a>>,
+}
+
+struct Answer {
+    address: String,
+    status: Result<NodeStatus, NodeFailure>,
+    body: Option<Bytes>,
+}
+
+impl Call<'_> {
+    fn wait(self) -> Result<Answer, ClientError> {
+        // The core applies the timeout of each node.
+        let deadline = Deadline::new("get_status", Duration::MAX);
+        let status = match self.status.wait(deadline) {
+            Ok(Reply::Status(status)) => Ok(status),
+            Ok(_) => Err(NodeFailure::Disconnected("unexpected response".to_owned())),
+            Err(ClientError::Node { address, failure }) if address == self.address => Err(failure),
+            Err(error) => return Err(error),
+        };
+        let body = match self.query.map(|query| query.wait(deadline)) {
+            Some(Ok(Reply::Query(body))) => Some(body),
+            _ => None,
+        };
+        Ok(Answer { address: self.address, status, body })
+    }
+}
+
+impl Answer {
+    fn get_node_id(&self) -> Option<NodeId> {
+        self.status.as_ref().ok().map(|status| status.node_id)
+    }
+}
