@@ -72,6 +72,18 @@ impl Default for Limits {
     }
 }
 
+impl Limits {
+    /// Returns the window of a lane that has just opened, which no lane's window falls below.
+    pub(crate) fn get_min_window_bytes(&self) -> usize {
+        (self.receive_window_bytes / 16).clamp(1, 64 << 10)
+    }
+
+    /// Returns the window of each of `lane_count` inbound lanes.
+    pub(crate) fn get_window_bytes(&self, lane_count: usize) -> usize {
+        (self.receive_window_bytes / lane_count.max(16)).max(self.get_min_window_bytes())
+    }
+}
+
 /// Timeouts. They affect availability and cost only.
 #[derive(Clone, Debug)]
 pub struct Timeouts {

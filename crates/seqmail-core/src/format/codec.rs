@@ -71,6 +71,7 @@ impl<'a> Reader<'a> {
         self.offset >= self.bytes.len()
     }
 
+    #[inline(always)]
     pub fn get_remainder(&self) -> &'a [u8] {
         self.bytes.get(self.offset..).unwrap_or_default()
     }
@@ -99,6 +100,13 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Reads four little-endian bytes.
+    pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
+        let bytes = self.get_remainder().first_chunk().ok_or(TRUNCATED)?;
+        self.offset += bytes.len();
+        Ok(u32::from_le_bytes(*bytes))
+    }
+
     /// Reads a varint that must fit `T`.
     #[inline(always)]
     pub fn read_integer<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
@@ -108,6 +116,11 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn read_bytes(&mut self) -> Result<&'a [u8], DecodeError> {
         let length = self.read_integer()?;
+        self.read_exact(length)
+    }
+
+    #[inline(always)]
+    pub fn read_exact(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
         let bytes = self.get_remainder().get(..length).ok_or(TRUNCATED)?;
         self.offset += length;
         Ok(bytes)

@@ -14,7 +14,7 @@ pub struct Hello {
     pub node: Option<NodeHello>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeHello {
     pub node_id: NodeId,
     pub incarnation: Incarnation,

@@ -3,10 +3,12 @@
 //! Control messages are `postcard`. Per-message data uses the varint helpers of [`codec`], because
 //! it is decoded in place, without allocation.
 
+pub(crate) mod chunk;
 pub mod client;
 pub mod codec;
 pub mod handshake;
 pub mod message;
+pub mod peer;
 
 use serde::{Deserialize, Serialize};
 

@@ -1,6 +1,7 @@
 //! Where each actor lives: the versioned placement table, and how it is planned and spread.
 
 mod genesis;
+pub(crate) mod gossip;
 pub(crate) mod ring;
 mod table;
 

@@ -1,0 +1,98 @@
+//! Turns failure reports into evictions, so that one node's bad view or overload cannot cascade.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::config::NodeConfig;
+use crate::failure_detector::find_partners;
+use crate::format::peer::ControlReport;
+use crate::id::NodeId;
+use crate::placement::Table;
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Evictions {
+    /// Since when each suspect has been reported without a break.
+    suspected_since: BTreeMap<NodeId, Instant>,
+    /// Limits evictions of nodes that may still be running.
+    next_doubtful_eviction_at: Instant,
+}
+
+impl Evictions {
+    /// A suspect that most of its partners' machines report, and that sends no reports itself, is
+    /// evicted at once. Other evictions happen one at a time. A lasting report from a minority
+    /// means a bad link, and evicting one of its ends lets the other's traffic move on.
+    pub fn choose_nodes(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        table: &Table,
+        reports: &[&ControlReport],
+    ) -> BTreeSet<NodeId> {
+        let accusers = count_accusers(table, reports);
+        self.suspected_since.retain(|suspect, _| accusers.contains_key(suspect));
+        let mut evicted = BTreeSet::new();
+        let mut doubtful = Vec::new();
+        for (&suspect, &accuser_count) in &accusers {
+            let since = *self.suspected_since.entry(suspect).or_insert(now);
+            let partners = find_partners(table, suspect);
+            let machines: BTreeSet<_> =
+                partners.iter().map(|partner| &table.members[partner].machine).collect();
+            let is_confirmed = accuser_count * 2 > machines.len();
+            let is_reporting = reports
+                .iter()
+                .any(|report| report.node_id == suspect && is_admitted(table, report));
+            if is_confirmed && !is_reporting {
+                evicted.insert(suspect);
+            } else if is_confirmed
+                || (now - since >= config.timeouts.failure
+                    && !(is_reporting && is_last_replica(table, suspect)))
+            {
+                doubtful.push((accuser_count, !is_reporting, suspect != config.node_id, suspect));
+            }
+        }
+        if evicted.is_empty()
+            && now >= self.next_doubtful_eviction_at
+            && let Some((.., suspect)) = doubtful.into_iter().max()
+        {
+            self.next_doubtful_eviction_at = now + config.timeouts.failure;
+            evicted.insert(suspect);
+        }
+        evicted
+    }
+}
+
+/// Whether the report is from the run of the node that the table lists as up.
+pub(super) fn is_admitted(table: &Table, report: &ControlReport) -> bool {
+    table
+        .members
+        .get(&report.node_id)
+        .is_some_and(|member| member.is_up && member.incarnation == report.incarnation)
+}
+
+/// Returns the number of machines that report each member.
+fn count_accusers(table: &Table, reports: &[&ControlReport]) -> BTreeMap<NodeId, usize> {
+    let mut machines = BTreeMap::<NodeId, BTreeSet<&str>>::new();
+    for report in reports.iter().filter(|report| is_admitted(table, report)) {
+        for (suspect, join_version) in &report.suspects {
+            if table
+                .members
+                .get(suspect)
+                .is_some_and(|member| member.is_up && member.join_version == *join_version)
+            {
+                machines
+                    .entry(*suspect)
+                    .or_default()
+                    .insert(&table.members[&report.node_id].machine);
+            }
+        }
+    }
+    machines.into_iter().map(|(suspect, machines)| (suspect, machines.len())).collect()
+}
+
+/// Whether evicting `node_id` would leave a shard without a complete replica that is up.
+fn is_last_replica(table: &Table, node_id: NodeId) -> bool {
+    table.assignments.iter().any(|assignment| {
+        assignment.primary == Some(node_id)
+            && assignment.complete.iter().all(|id| *id == node_id || !table.is_up(*id))
+    })
+}

@@ -1,0 +1,296 @@
+//! A node's seat in the controller: the Raft group that orders changes to the placement table.
+//!
+//! The controller is off the data path. Nodes report to every member, so a new leader can act at
+//! once; the leader turns all current reports into one table change.
+
+mod eviction;
+mod plan;
+mod rebalance;
+pub(crate) mod reporter;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::eviction::Evictions;
+use crate::consensus::{Consensus, Output, StateMachine};
+use crate::format::client::Administration;
+use crate::format::peer::{ControlReport, PeerMessage};
+use crate::format::{DecodeError, decode_value, encode_value};
+use crate::id::NodeId;
+use crate::journal::Lsn;
+use crate::placement::gossip::TableCopy;
+use crate::placement::{Table, TableDelta};
+use crate::replication::Environment;
+use crate::time::Instant;
+
+/// A node repeats its report at this interval, and a report that is not repeated expires.
+const REPORT_INTERVAL: Duration = Duration::from_millis(100);
+const REPORT_LIFETIME: Duration = Duration::from_millis(400);
+/// Clients repeat their requests, so the excess is dropped.
+const MAX_ADMINISTRATION_REQUESTS: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Controller {
+    /// `None` until the node founds the group or a leader contacts it.
+    consensus: Option<Consensus<Table>>,
+    unsynced: VecDeque<Lsn>,
+    is_checkpoint_requested: bool,
+    reports: BTreeMap<NodeId, (ControlReport, Instant)>,
+    administration: Vec<Administration>,
+    evictions: Evictions,
+    last_new_join_at: Instant,
+    last_membership_change_at: Instant,
+    is_plan_due: bool,
+    /// The last plan changed nothing, and no later one will until the table or a report changes.
+    is_settled: bool,
+}
+
+impl StateMachine for Table {
+    fn apply(&mut self, command: &[u8]) {
+        if let Ok(delta) = decode_value(command) {
+            self.apply_delta(&delta);
+        }
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        encode_value(self)
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        let table: Self = decode_value(bytes)?;
+        table.validate().map(|()| table)
+    }
+
+    fn get_version(&self) -> u64 {
+        self.version
+    }
+}
+
+impl Controller {
+    pub fn recover(entries: &[Bytes], environment: &Environment) -> Result<Self, DecodeError> {
+        let consensus =
+            (!entries.is_empty()).then(|| recover_consensus(entries, environment)).transpose()?;
+        Ok(Self { consensus, ..Self::default() })
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.consensus.as_ref().is_some_and(Consensus::is_leader)
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.consensus.as_ref().map_or(Instant::NEVER, Consensus::get_deadline)
+    }
+
+    /// Founds the Raft group if `table` is the first one and names this run of the node.
+    pub fn handle_table(&mut self, table: &Table, is_joined: bool, environment: &Environment) {
+        let config = &environment.config;
+        if table.version == 1 && is_joined && table.controllers.contains(&config.node_id) {
+            self.consensus.get_or_insert_with(|| {
+                Consensus::found(
+                    config.node_id,
+                    &table.controllers,
+                    table.clone(),
+                    config.incarnation.0,
+                    environment.now,
+                )
+            });
+        }
+        self.is_plan_due = true;
+    }
+
+    pub fn handle_consensus_message(
+        &mut self,
+        peer: NodeId,
+        message: &[u8],
+        environment: &Environment,
+    ) -> Result<(), DecodeError> {
+        let consensus = match &mut self.consensus {
+            Some(consensus) => consensus,
+            None => self.consensus.insert(recover_consensus(&[], environment)?),
+        };
+        consensus.handle_message(environment.now, peer, message)
+    }
+
+    pub fn handle_peer_exit(&mut self, now: Instant, peer: NodeId) {
+        if let Some(consensus) = &mut self.consensus {
+            consensus.handle_peer_failure(now, peer);
+        }
+    }
+
+    pub fn observe_version(&mut self, version: u64) {
+        if let Some(consensus) = &mut self.consensus {
+            consensus.observe_version(version);
+        }
+    }
+
+    pub fn handle_report(
+        &mut self,
+        peer: NodeId,
+        report: ControlReport,
+        environment: &mut Environment,
+    ) {
+        // While its seat moves, a leader is not in the table's list, and nodes do not report to it.
+        if peer == report.node_id
+            && let Some(consensus) = &self.consensus
+            && let Some((leader, table)) = consensus.get_leader().zip(consensus.get_state())
+            && leader != environment.config.node_id
+            && !table.controllers.contains(&leader)
+        {
+            environment.links.send(leader, PeerMessage::Report(Box::new(report.clone())), vec![]);
+        }
+        let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
+        if report.join.is_some() && previous.is_none_or(|previous| previous.join.is_none()) {
+            self.last_new_join_at = environment.now;
+        }
+        self.is_plan_due |= previous != Some(&report);
+        self.reports.insert(report.node_id, (report, environment.now));
+    }
+
+    pub fn handle_administration(&mut self, request: Administration) {
+        if self.is_leader() && self.administration.len() < MAX_ADMINISTRATION_REQUESTS {
+            self.administration.push(request);
+            self.is_plan_due = true;
+        }
+    }
+
+    pub fn request_checkpoint(&mut self) {
+        if let Some(consensus) = &mut self.consensus
+            && !mem::replace(&mut self.is_checkpoint_requested, true)
+        {
+            consensus.request_checkpoint();
+        }
+    }
+
+    pub fn handle_tick(&mut self, now: Instant) {
+        self.reports.retain(|_, (_, received_at)| now - *received_at < REPORT_LIFETIME);
+        self.is_plan_due |= !self.is_settled || !self.reports.is_empty();
+    }
+
+    /// Runs Raft, installs what it has committed, and proposes the next change.
+    pub fn flush(&mut self, tables: &mut TableCopy, environment: &mut Environment) {
+        let Some(consensus) = &mut self.consensus else { return };
+        while self.unsynced.front().is_some_and(|lsn| environment.storage.is_durable(*lsn)) {
+            self.unsynced.pop_front();
+            consensus.handle_persisted();
+        }
+        consensus.observe_version(tables.get_version());
+        consensus.handle_time(environment.now);
+        self.process_outputs(tables, environment);
+        self.propose_change(environment);
+        self.process_outputs(tables, environment);
+    }
+
+    fn process_outputs(&mut self, tables: &mut TableCopy, environment: &mut Environment) {
+        let Some(consensus) = &mut self.consensus else { return };
+        let Environment { now, config, links, storage, .. } = environment;
+        while let Some(output) = consensus.poll_output() {
+            match output {
+                Output::Send { recipient, message } => {
+                    links.send(recipient, PeerMessage::Consensus, vec![message.into()])
+                }
+                Output::Persist { bytes, is_checkpoint } => {
+                    self.unsynced.push_back(storage.append_consensus(bytes, is_checkpoint));
+                    self.is_checkpoint_requested &= !is_checkpoint;
+                }
+                Output::Applied { command } => {
+                    let Ok(delta) = decode_value::<TableDelta>(&command) else { continue };
+                    if !delta.members.is_empty() {
+                        self.last_membership_change_at = *now;
+                    }
+                    self.is_plan_due = true;
+                    let affected = list_affected_nodes(&delta);
+                    tables.install_delta(delta, storage);
+                    if consensus.is_leader() {
+                        affected
+                            .filter(|peer| *peer != config.node_id)
+                            .for_each(|peer| tables.push_to(peer, links));
+                        tables.push_to_children(config.node_id, true, links);
+                    }
+                }
+                Output::Restored => {}
+            }
+        }
+        if let Some(table) =
+            consensus.get_state().filter(|table| table.version > tables.get_version())
+        {
+            tables.install_table(table.clone(), storage);
+        }
+    }
+
+    fn propose_change(&mut self, environment: &Environment) {
+        let Some(consensus) = &mut self.consensus else { return };
+        if !consensus.can_propose() {
+            self.is_plan_due = true;
+            return;
+        }
+        let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
+            return;
+        };
+        let Environment { now, config, .. } = environment;
+        let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
+        self.is_settled = false;
+        if is_cold_start(table, &reports, environment)
+            && *now - self.last_new_join_at < config.timeouts.cold_start
+        {
+            return;
+        }
+        let may_rebalance =
+            *now - self.last_membership_change_at >= config.timeouts.rebalance_delay;
+        let evicted = self.evictions.choose_nodes(*now, config, table, &reports);
+        let administration = mem::take(&mut self.administration);
+        let next = plan::plan_table(table, &reports, &evicted, &administration, may_rebalance);
+        let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
+        self.is_settled = delta.is_none() && may_rebalance;
+        if let Some(delta) = delta {
+            consensus.propose(encode_value(&delta));
+        }
+        consensus.set_desired_voters(&voters);
+    }
+}
+
+fn recover_consensus(
+    entries: &[Bytes],
+    environment: &Environment,
+) -> Result<Consensus<Table>, DecodeError> {
+    Consensus::recover(
+        environment.config.node_id,
+        entries,
+        environment.config.incarnation.0,
+        environment.now,
+    )
+}
+
+/// Whether the whole cluster has restarted and some members have yet to return. Waiting for them
+/// gives one table change, and lets each shard compare both of its complete replicas.
+fn is_cold_start(table: &Table, reports: &[&ControlReport], environment: &Environment) -> bool {
+    let is_admitted = |node_id, incarnation| {
+        table.members.get(&node_id).is_some_and(|member| member.incarnation == incarnation)
+    };
+    let mut peers = environment.links.iter_links().filter_map(|(_, link)| link.get_hello());
+    let is_joining = |address: &String| {
+        reports
+            .iter()
+            .any(|report| report.join.as_ref().is_some_and(|hello| hello.address == *address))
+    };
+    !is_admitted(environment.config.node_id, environment.config.incarnation)
+        && !peers.any(|hello| is_admitted(hello.node_id, hello.incarnation))
+        && table.members.values().any(|member| member.is_up && !is_joining(&member.address))
+}
+
+/// Returns the nodes that must act on `delta`. They get it directly, ahead of the tree.
+fn list_affected_nodes(delta: &TableDelta) -> impl Iterator<Item = NodeId> + use<> {
+    let assignments = delta
+        .assignments
+        .iter()
+        .flat_map(|(_, entry)| [entry.primary, entry.backup, entry.standby]);
+    let joined = delta
+        .members
+        .iter()
+        .filter(|(_, member)| member.as_ref().is_some_and(|member| member.is_up));
+    let nodes: BTreeSet<_> =
+        assignments.flatten().chain(joined.map(|(node_id, _)| *node_id)).collect();
+    nodes.into_iter()
+}

@@ -1,0 +1,160 @@
+//! Computes the next placement table. One change covers every failure known so far.
+//!
+//! Two rules keep committed data safe: a primary is always one of the shard's two complete
+//! replicas, and that pair changes only by a compare-and-swap on the shard's epoch.
+
+use std::collections::BTreeSet;
+
+use super::eviction::is_admitted;
+use super::rebalance::{balance_homes, move_replicas};
+use crate::format::client::Administration;
+use crate::format::handshake::NodeHello;
+use crate::format::peer::{ControlReport, ShardReport};
+use crate::id::{Epoch, NodeId, ShardId};
+use crate::placement::ring::Ring;
+use crate::placement::{Assignment, Member, Table};
+
+pub(super) fn plan_table(
+    table: &Table,
+    reports: &[&ControlReport],
+    evicted: &BTreeSet<NodeId>,
+    administration: &[Administration],
+    may_rebalance: bool,
+) -> Table {
+    let mut next = table.clone();
+    for report in reports.iter().filter(|report| is_admitted(table, report)) {
+        for &(shard, epoch, shard_report) in &report.shards {
+            if let Some(assignment) = next.assignments.get_mut(shard.to_index())
+                && assignment.epoch == epoch
+                && assignment.primary == Some(report.node_id)
+            {
+                apply_shard_report(assignment, shard_report);
+            }
+        }
+    }
+    for (node_id, member) in &mut next.members {
+        member.is_up &= !evicted.contains(node_id);
+    }
+    let joins = reports
+        .iter()
+        .filter(|report| !is_admitted(table, report))
+        .filter_map(|report| report.join.as_ref());
+    let joined: BTreeSet<_> = joins.map(|hello| admit_node(&mut next, hello)).collect();
+    administration.iter().for_each(|request| apply_administration(&mut next, request));
+
+    let mut assignments = std::mem::take(&mut next.assignments);
+    let ring = Ring::new(&next);
+    balance_homes(&mut assignments, &next, &ring);
+    for (index, assignment) in assignments.iter_mut().enumerate() {
+        repair_assignment(ShardId(index as u16), assignment, &next, &ring, &joined);
+    }
+    if may_rebalance && next.members == table.members {
+        move_replicas(&mut assignments, &ring);
+    }
+    let controllers = ring.choose_controllers(&next.controllers);
+    // A disk that was replaced is remembered for as long as anything refers to it.
+    let replicas = assignments.iter().flat_map(Assignment::iter_replicas);
+    let retained: BTreeSet<_> =
+        replicas.chain(ring.get_nodes().iter().chain(&controllers).copied()).collect();
+    next.members.retain(|node_id, _| retained.contains(node_id));
+    Table { assignments, controllers, ..next }
+}
+
+fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
+    match (report, assignment.primary.zip(assignment.backup)) {
+        (ShardReport::Complete { position }, Some((primary, backup))) => {
+            assignment.complete = [primary, backup];
+            assignment.complete_epoch = assignment.epoch;
+            assignment.floor = position;
+            assignment.is_halted = false;
+        }
+        (ShardReport::StandbyReady { standby }, _) => {
+            assignment.is_standby_ready |= assignment.standby == Some(standby)
+        }
+        (ShardReport::Stale { floor }, _) if !assignment.is_active() => {
+            assignment.floor = assignment.floor.max(floor);
+            assignment.is_halted = true;
+        }
+        _ => {}
+    }
+}
+
+fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
+    let mut member = Member::new(hello, table.version + 1);
+    member.is_draining =
+        table.members.get(&hello.node_id).is_some_and(|previous| previous.is_draining);
+    // Two processes cannot listen on one address, so another disk that did is gone.
+    table
+        .members
+        .values_mut()
+        .filter(|other| other.address == hello.address)
+        .for_each(|other| other.is_up = false);
+    table.members.insert(hello.node_id, member);
+    hello.node_id
+}
+
+fn apply_administration(table: &mut Table, request: &Administration) {
+    match request {
+        Administration::PlaceGraph { group, shards } => {
+            if table.shard_map.is_valid_graph(shards) {
+                table.shard_map.graphs.entry(*group).or_insert_with(|| shards.as_slice().into());
+            }
+        }
+        Administration::SetDraining { node_id, is_draining } => {
+            if let Some(member) = table.members.get_mut(node_id) {
+                member.is_draining = *is_draining;
+            }
+        }
+    }
+}
+
+/// Replaces the replicas that are down, and starts a new epoch if one in `joined` has restarted.
+fn repair_assignment(
+    shard: ShardId,
+    assignment: &mut Assignment,
+    table: &Table,
+    ring: &Ring,
+    joined: &BTreeSet<NodeId>,
+) {
+    let previous = assignment.clone();
+    let is_up = |node_id: &NodeId| table.is_up(*node_id);
+    let has_restarted =
+        |node_id: Option<NodeId>| node_id.is_some_and(|node_id| joined.contains(&node_id));
+    // A replica that kept running is preferred, since its disk cannot be an old copy.
+    let get_rank =
+        |node_id: &NodeId| (!joined.contains(node_id), Some(*node_id) == previous.primary);
+    assignment.primary = previous.complete.into_iter().filter(is_up).max_by_key(get_rank);
+    if let Some(primary) = assignment.primary {
+        let warm = previous.backup.into_iter().chain(previous.complete).chain(previous.standby);
+        assignment.backup =
+            (warm.filter(is_up).find(|node_id| !ring.is_same_machine(*node_id, primary)))
+                .or_else(|| ring.choose_node(shard, previous.home, &[Some(primary)]));
+    }
+    let is_new_primary =
+        assignment.primary != previous.primary || has_restarted(assignment.primary);
+    if is_new_primary {
+        start_epoch(assignment, true);
+    } else if assignment.primary.is_some()
+        && (assignment.backup != previous.backup || has_restarted(assignment.backup))
+    {
+        start_epoch(assignment, false);
+    }
+    // Without a primary the standby keeps its role, since it may be needed as a witness.
+    if assignment.primary.is_some() {
+        let pair = [assignment.primary, assignment.backup];
+        assignment.standby =
+            previous.standby.filter(|standby| is_up(standby) && !pair.contains(&Some(*standby)));
+        if assignment.standby.is_none() && assignment.is_active() {
+            assignment.standby = ring.choose_node(shard, previous.home, &pair);
+        }
+    }
+    assignment.is_standby_ready &=
+        assignment.standby == previous.standby && !has_restarted(assignment.standby);
+}
+
+pub(super) fn start_epoch(assignment: &mut Assignment, is_new_primary: bool) {
+    assignment.epoch = Epoch(assignment.epoch.0 + 1);
+    if is_new_primary {
+        assignment.primary_epoch = assignment.epoch;
+    }
+}

@@ -1,0 +1,65 @@
+//! Decides which members a node reports as failed. A wrong suspicion costs time, never data.
+//!
+//! Replicas of a shard monitor each other through the echoes on their link, so the controller
+//! receives no heartbeats.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use crate::id::NodeId;
+use crate::link::Links;
+use crate::placement::Table;
+use crate::time::Instant;
+
+/// A peer that only exchanges messages with this node has partners that will report it sooner.
+/// This longer timeout matters when only the link to it has failed.
+const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+
+/// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
+fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
+    let replicas = table.assignments.iter().flat_map(|assignment| {
+        assignment.iter_replicas().filter_map(|replica| Some((assignment.primary?, replica)))
+    });
+    let controllers = &table.controllers;
+    let seats = controllers.iter().flat_map(|left| controllers.iter().map(|right| (*left, *right)));
+    replicas.chain(seats).filter(|(left, right)| left != right)
+}
+
+/// Returns the members that are up and monitor `node_id`, which monitors them in turn.
+pub(crate) fn find_partners(table: &Table, node_id: NodeId) -> BTreeSet<NodeId> {
+    let mut partners: BTreeSet<_> = iter_partner_pairs(table)
+        .filter(|(left, right)| *left == node_id || *right == node_id)
+        .map(|(left, right)| if left == node_id { right } else { left })
+        .collect();
+    // A node without replicas, such as a drained one, is still monitored by the controllers.
+    if table.controllers.contains(&node_id) {
+        let mut unmonitored: BTreeMap<_, _> = table.members.iter().collect();
+        for (left, right) in iter_partner_pairs(table) {
+            unmonitored.remove(&left);
+            unmonitored.remove(&right);
+        }
+        partners.extend(unmonitored.into_keys());
+    } else if partners.is_empty() {
+        partners.extend(&table.controllers);
+    }
+    partners.retain(|partner| *partner != node_id && table.is_up(*partner));
+    partners
+}
+
+/// Returns each unresponsive member with the `join_version` that the suspicion is about.
+pub(crate) fn find_suspects(
+    now: Instant,
+    timeout: Duration,
+    links: &Links,
+    table: &Table,
+) -> Vec<(NodeId, u64)> {
+    let suspects = links.iter_links().filter_map(|(peer, link)| {
+        let member = table.members.get(&peer).filter(|member| member.is_up)?;
+        let factor = if links.is_partner(peer) { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
+        let is_silent = link.unanswered_since.is_some_and(|since| now - since > timeout * factor);
+        let has_restarted =
+            link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation);
+        (is_silent || link.has_exited || has_restarted).then_some((peer, member.join_version))
+    });
+    suspects.collect()
+}

@@ -1,0 +1,187 @@
+//! The protocol between nodes.
+//!
+//! After the handshake a frame is a [`FrameHeader`], then any number of [`PeerMessage`]s, each
+//! followed by a length-prefixed body that is often empty.
+
+use std::mem;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::client::Administration;
+use super::codec::{Reader, Writer};
+use super::handshake::NodeHello;
+use super::{DecodeError, append_value, encode_value};
+use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
+use crate::io::Frame;
+use crate::placement::{Table, TableDelta};
+
+/// Smaller bodies are copied into the frame; larger ones are referenced.
+const MIN_REFERENCED_BYTES: usize = 1024;
+
+/// Names one opening of a lane. Unique within the sender's process.
+pub(crate) type LaneId = u64;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct FrameHeader {
+    pub table_version: u64,
+    /// The number of graph maps in the sender's table.
+    pub graph_count: u16,
+    /// Counts the sender's frames on this connection.
+    pub probe: u64,
+    /// The last probe received. It advances only while both directions work.
+    pub echo: u64,
+    pub is_echo_requested: bool,
+    pub is_disk_stalled: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum PeerMessage {
+    Lane(LaneMessage),
+    Replication {
+        shard: ShardId,
+        epoch: Epoch,
+        message: ReplicationMessage,
+    },
+    Table(TableMessage),
+    /// The body is a Raft message.
+    Consensus,
+    Report(Box<ControlReport>),
+    Administer(Administration),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum LaneMessage {
+    /// Replaces the sender's lane to `shard`. Ignored unless that primary is running here.
+    Open { shard: ShardId, primary_epoch: Epoch, lane_id: LaneId },
+    /// The body is a series of sections: shard, lane id, a 32-bit delivery count, and deliveries.
+    /// Each delivery is followed by 0 and its message, or by the offset of an earlier message.
+    Data,
+    /// The lane's first `section_count` sections are committed, and the sender may run
+    /// `window_bytes` ahead of them.
+    Ack { shard: ShardId, lane_id: LaneId, section_count: u64, window_bytes: u64 },
+    /// The complete list of the shard's actors to which new sends are refused.
+    Backlogged { shard: ShardId, lane_id: LaneId, actors: Vec<ActorId> },
+}
+
+/// Ignored unless its epoch is the shard's current one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ReplicationMessage {
+    /// Answered once the replica has persisted the epoch, which seals all earlier ones.
+    Probe {
+        nonce: u64,
+    },
+    ProbeReply {
+        nonce: u64,
+        applied: Position,
+        durable: Position,
+    },
+    /// A primary that is taking over asks for what the replica has beyond `base`.
+    Fetch {
+        base: Position,
+    },
+    /// The body is a fragment of an update.
+    Update(FragmentHeader),
+    Durable {
+        position: Position,
+    },
+    /// An update did not follow the replica's position. The primary probes again.
+    Mismatch,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FragmentHeader {
+    /// `None` for a full copy.
+    pub base: Option<Position>,
+    pub end: Position,
+    pub is_first: bool,
+    pub is_last: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum TableMessage {
+    Request { known_version: u64 },
+    Delta(Box<TableDelta>),
+    Full(Box<Table>),
+}
+
+/// Everything that a node currently needs from the controller. It replaces the node's previous
+/// report and is repeated until the table makes it empty, so losing one is harmless.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ControlReport {
+    pub node_id: NodeId,
+    pub incarnation: Incarnation,
+    pub join: Option<NodeHello>,
+    /// Unresponsive members, each with the `join_version` that the report is about.
+    pub suspects: Vec<(NodeId, u64)>,
+    pub shards: Vec<(ShardId, Epoch, ShardReport)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ShardReport {
+    /// The primary and the backup both hold `position` durably.
+    Complete {
+        position: Position,
+    },
+    StandbyReady {
+        standby: NodeId,
+    },
+    /// Every reachable complete replica is behind `floor`.
+    Stale {
+        floor: Position,
+    },
+}
+
+impl ControlReport {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.join.is_none() && self.suspects.is_empty() && self.shards.is_empty()
+    }
+}
+
+/// Collects everything pending for one peer.
+#[derive(Default)]
+pub(crate) struct FrameBuilder {
+    parts: Vec<Bytes>,
+    tail: Vec<u8>,
+    length: usize,
+}
+
+impl FrameBuilder {
+    pub fn get_length(&self) -> usize {
+        self.length + self.tail.len()
+    }
+
+    pub fn push(&mut self, message: &PeerMessage, body: Vec<Bytes>) {
+        append_value(&mut self.tail, message);
+        self.tail.write_length(body.iter().map(Bytes::len).sum());
+        for part in body {
+            if part.len() < MIN_REFERENCED_BYTES {
+                self.tail.extend_from_slice(&part);
+            } else {
+                self.length += self.tail.len() + part.len();
+                self.parts.extend([mem::take(&mut self.tail).into(), part]);
+            }
+        }
+    }
+
+    pub fn finish(&mut self, header: &FrameHeader) -> Frame {
+        let Self { mut parts, tail, .. } = mem::take(self);
+        parts.insert(0, encode_value(header).into());
+        parts.push(tail.into());
+        parts.retain(|part| !part.is_empty());
+        Frame { parts }
+    }
+}
+
+/// Splits a frame into its header and its messages. Bodies refer into `frame`.
+pub fn decode_frame(
+    frame: &Bytes,
+) -> Result<(FrameHeader, Vec<(PeerMessage, Bytes)>), DecodeError> {
+    let mut reader = Reader::new(frame);
+    let header = reader.read_value()?;
+    let mut messages = Vec::new();
+    while !reader.is_empty() {
+        messages.push((reader.read_value()?, frame.slice_ref(reader.read_bytes()?)));
+    }
+    Ok((header, messages))
+}

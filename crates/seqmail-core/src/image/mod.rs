@@ -1,0 +1,132 @@
+//! A shard's durable content, and the updates that change it.
+//!
+//! A commit record, a standby's delta, a full copy and a checkpoint are all an [`Update`]: a list
+//! of operations that applies atomically. Replicas never run handlers.
+
+mod operation;
+mod patch;
+mod record;
+mod transfer;
+mod update;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub(crate) use record::ShardLog;
+pub(crate) use update::{FragmentAssembler, Update};
+
+use crate::format::DecodeError;
+use crate::format::chunk::validate_chunk;
+use crate::id::{ActorId, Position};
+use crate::pair::PairTable;
+use crate::turn::Timer;
+
+/// An actor's index in its shard. The same on every replica.
+pub(crate) type Slot = u32;
+
+#[derive(Default)]
+pub(crate) struct ShardImage {
+    pub position: Position,
+    /// The last known position of recent earlier epochs in this history.
+    ancestors: Vec<Position>,
+    pub actors: Vec<ActorImage>,
+    chunks: BTreeMap<ChunkId, Chunk>,
+    outbox_bytes: usize,
+    inbox_bytes: usize,
+}
+
+#[derive(Default)]
+pub(crate) struct ActorImage {
+    pub id: ActorId,
+    /// Messages handled from each sender.
+    pub inbound: PairTable,
+    /// Messages accepted for each recipient.
+    pub outbound: PairTable,
+    pub timers: Vec<Timer>,
+    /// `None` until a turn is recorded. Shared, copy-on-write, with transfers in progress.
+    pub state: Option<Arc<Vec<u8>>>,
+    /// At least the index of the last record that changed the actor.
+    modified_index: u64,
+}
+
+/// Orders chunks by the record that created them, which is the order of their sequence numbers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ChunkId {
+    pub index: u64,
+    /// 0 for the record's sends; higher for its parked messages.
+    pub ordinal: u32,
+}
+
+struct Chunk {
+    bytes: Bytes,
+    modified_index: u64,
+}
+
+impl ChunkId {
+    pub fn is_outbox(self) -> bool {
+        self.ordinal == 0
+    }
+}
+
+impl ShardImage {
+    pub fn get_inbox_bytes(&self) -> usize {
+        self.inbox_bytes
+    }
+
+    /// Iterates, in order, over the chunks of the records from `first_index` onward.
+    pub fn iter_chunks(&self, first_index: u64) -> impl Iterator<Item = (ChunkId, &Bytes)> {
+        let first = ChunkId { index: first_index, ordinal: 0 };
+        self.chunks.range(first..).map(|(id, chunk)| (*id, &chunk.bytes))
+    }
+
+    pub fn validate_chunks(&self) -> Result<(), DecodeError> {
+        self.chunks.values().try_for_each(|chunk| validate_chunk(&chunk.bytes))
+    }
+
+    /// Copies the chunks, so that they stop pinning the buffers that they were decoded from.
+    pub fn detach_chunks(&mut self) {
+        for chunk in self.chunks.values_mut() {
+            chunk.bytes = Bytes::copy_from_slice(&chunk.bytes);
+        }
+    }
+
+    fn put_chunk(&mut self, id: ChunkId, bytes: Bytes, modified_index: u64) {
+        self.remove_chunk(id);
+        *self.get_chunk_total(id) += bytes.len();
+        self.chunks.insert(id, Chunk { bytes, modified_index });
+    }
+
+    fn remove_chunk(&mut self, id: ChunkId) {
+        if let Some(chunk) = self.chunks.remove(&id) {
+            *self.get_chunk_total(id) -= chunk.bytes.len();
+        }
+    }
+
+    fn get_chunk_total(&mut self, id: ChunkId) -> &mut usize {
+        if id.is_outbox() { &mut self.outbox_bytes } else { &mut self.inbox_bytes }
+    }
+
+    fn advance_position(&mut self, end: Position) {
+        /// A replica that is more epochs behind than this gets a full copy.
+        const MAX_ANCESTORS: usize = 16;
+        if end.epoch != self.position.epoch {
+            if self.ancestors.len() == MAX_ANCESTORS {
+                self.ancestors.remove(0);
+            }
+            self.ancestors.push(self.position);
+        }
+        self.position = end;
+    }
+
+    /// Whether `position` is known to be in this history. One process writes each epoch, so equal
+    /// positions imply equal histories.
+    fn has_ancestor(&self, position: Position) -> bool {
+        let mut known = self.ancestors.iter().chain([&self.position]);
+        known.any(|last| last.epoch == position.epoch && last.index >= position.index)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,229 @@
+//! Atomic commit: every change that a primary makes to its image also goes into the open record.
+//!
+//! A record is sealed only between turns, so a turn's receipts, state, timers and sends are always
+//! in one record.
+
+use std::mem;
+
+use bytes::Bytes;
+
+use super::operation::{
+    ADD_INBOUND, ADD_OUTBOUND, RECEIPTS, SENDS, STATE, write_increments, write_pairs,
+    write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_timers,
+};
+use super::patch::write_patches;
+use super::{ActorImage, ChunkId, ShardImage, Slot, Update};
+use crate::format::chunk::{write_delivery, write_item};
+use crate::format::codec::Reader;
+use crate::id::{ActorId, Epoch, Position};
+use crate::pair::PairCounter;
+use crate::turn::{Timer, TurnContext};
+
+/// A replica's image and, on a primary, the record that is being written.
+#[derive(Default)]
+pub(crate) struct ShardLog {
+    /// Includes the open record's changes.
+    pub image: ShardImage,
+    /// Records up to this index are committed. 0 until the primary's first commit.
+    pub commit_index: u64,
+    operations: Vec<u8>,
+    /// The open record's sends.
+    outbox_chunk: Vec<u8>,
+    inbox_chunk_count: u32,
+    /// Something waits for the open record. Cleanup alone can wait for a later one.
+    is_awaited: bool,
+    /// The last record's sizes, so that the next one's buffers rarely grow.
+    size_hints: (usize, usize),
+    pair_indexes: Vec<u32>,
+}
+
+impl ShardLog {
+    pub fn new(image: ShardImage) -> Self {
+        Self { image, ..Self::default() }
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
+    }
+
+    pub fn has_open_record(&self) -> bool {
+        self.is_awaited || !self.operations.is_empty()
+    }
+
+    #[inline]
+    pub fn get_open_bytes(&self) -> usize {
+        self.operations.len() + self.outbox_chunk.len()
+    }
+
+    #[inline]
+    pub fn get_outbox_bytes(&self) -> usize {
+        self.image.outbox_bytes + self.outbox_chunk.len()
+    }
+
+    /// Returns the index whose commit makes every receipt, state and send so far durable.
+    pub fn get_covering_index(&self) -> u64 {
+        self.image.position.index + u64::from(self.is_awaited)
+    }
+
+    /// Asks for the open record to commit soon, even if it is empty.
+    #[inline]
+    pub fn request_commit(&mut self) {
+        if !mem::replace(&mut self.is_awaited, true) {
+            self.operations.reserve(self.size_hints.0);
+        }
+    }
+
+    pub fn create_actor(&mut self, id: ActorId) -> Slot {
+        let slot = self.image.actors.len() as Slot;
+        write_reset_actor(&mut self.operations, slot, id);
+        self.image.actors.push(ActorImage { id, ..ActorImage::default() });
+        self.image.modify_actor(slot);
+        slot
+    }
+
+    /// Returns the new pair's index.
+    pub fn add_sender(&mut self, slot: Slot, sender: ActorId) -> usize {
+        let counter = PairCounter::new(sender, 0);
+        write_pairs(&mut self.operations, ADD_INBOUND, slot, &[counter]);
+        self.image.modify_actor(slot).inbound.push(counter)
+    }
+
+    /// Counts one handled message for each item of `pair_indexes`.
+    #[inline]
+    pub fn record_receipts(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
+        self.request_commit();
+        let counters = self.image.modify_actor(slot).inbound.get_counters_mut();
+        self.pair_indexes.clear();
+        self.pair_indexes.extend(pair_indexes.inspect(|index| {
+            counters[*index as usize].increment();
+        }));
+        write_increments(&mut self.operations, RECEIPTS, slot, &self.pair_indexes);
+    }
+
+    /// Gives each of the turn's deliveries its pair's next sequence number.
+    pub fn record_sends(&mut self, slot: Slot, context: &TurnContext) {
+        if context.send_ends.is_empty() {
+            return;
+        }
+        self.request_commit();
+        if self.outbox_chunk.is_empty() {
+            self.outbox_chunk.reserve(self.size_hints.1);
+        }
+        let outbound = &mut self.image.modify_actor(slot).outbound;
+        let known_count = outbound.get_counters().len();
+        self.pair_indexes.clear();
+        let (mut message_start, mut recipient_start) = (0, 0);
+        // Actors usually send to their neighbors in the same order every time.
+        let mut likely_index = 0;
+        for &(message_end, recipient_end) in &context.send_ends {
+            let message = &context.messages[message_start..message_end as usize];
+            let recipients = &context.recipients[recipient_start..recipient_end as usize];
+            (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
+            write_item(&mut self.outbox_chunk, message, recipients.len());
+            for &recipient in recipients {
+                let index = match outbound.get_counters().get(likely_index) {
+                    Some(counter) if counter.get_peer() == recipient => likely_index,
+                    _ => (outbound.find_index(recipient))
+                        .unwrap_or_else(|| outbound.push(PairCounter::new(recipient, 0))),
+                };
+                let sequence = outbound.get_counters_mut()[index].increment();
+                write_delivery(&mut self.outbox_chunk, recipient, sequence);
+                self.pair_indexes.push(index as u32);
+                likely_index = index + 1;
+            }
+        }
+        let added = &outbound.get_counters()[known_count..];
+        if !added.is_empty() {
+            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, added);
+            self.pair_indexes.retain(|index| (*index as usize) < known_count);
+        }
+        write_increments(&mut self.operations, SENDS, slot, &self.pair_indexes);
+    }
+
+    /// Records the byte ranges in which `state` differs from the last appended state.
+    pub fn record_state(&mut self, slot: Slot, state: &[u8]) {
+        self.request_commit();
+        let actor = self.image.modify_actor(slot);
+        write_tag(&mut self.operations, STATE, slot);
+        let start = self.operations.len();
+        write_patches(&mut self.operations, actor.state.as_deref().map_or(&[], |old| old), state);
+        let result =
+            actor.apply_operation(STATE, &mut Reader::with_offset(&self.operations, start));
+        result.expect("patches apply to the state that they were computed from");
+    }
+
+    pub fn record_timers(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Timer>)) {
+        self.request_commit();
+        let timers = &mut self.image.modify_actor(slot).timers;
+        change(timers);
+        write_timers(&mut self.operations, slot, timers);
+    }
+
+    pub fn add_inbox_chunk(&mut self, bytes: Bytes) -> ChunkId {
+        self.request_commit();
+        self.inbox_chunk_count += 1;
+        let id = ChunkId { index: self.image.get_open_index(), ordinal: self.inbox_chunk_count };
+        self.put_chunk(id, bytes);
+        id
+    }
+
+    pub fn put_chunk(&mut self, id: ChunkId, bytes: Bytes) {
+        write_put_chunk(&mut self.operations, id, bytes.len());
+        self.operations.extend_from_slice(&bytes);
+        self.image.put_chunk(id, bytes, self.image.get_open_index());
+    }
+
+    pub fn remove_chunk(&mut self, id: ChunkId) {
+        write_remove_chunk(&mut self.operations, id);
+        self.image.remove_chunk(id);
+    }
+
+    /// Closes the open record, which may be empty, as the next record of `epoch`.
+    pub fn seal_record(&mut self, epoch: Epoch) -> Update {
+        let base = self.image.position;
+        let end = Position { epoch, index: self.image.get_open_index() };
+        let chunk = take_buffer(&mut self.outbox_chunk, &mut self.size_hints.1);
+        if !chunk.is_empty() {
+            let id = ChunkId { index: end.index, ordinal: 0 };
+            write_put_chunk(&mut self.operations, id, chunk.len());
+            self.image.put_chunk(id, chunk.clone(), end.index);
+        }
+        let operations = take_buffer(&mut self.operations, &mut self.size_hints.0);
+        self.inbox_chunk_count = 0;
+        self.is_awaited = false;
+        self.image.advance_position(end);
+        Update::new(Some(base), end, [operations, chunk])
+    }
+
+    /// Returns the update that brings a replica at `replica_position` to the last sealed record.
+    pub fn build_transfer(&self, replica_position: Position) -> Update {
+        assert!(!self.has_open_record(), "a transfer must not contain part of an open record");
+        self.image.build_transfer(replica_position)
+    }
+}
+
+impl ShardImage {
+    #[inline]
+    fn get_open_index(&self) -> u64 {
+        self.position.index + 1
+    }
+
+    #[inline]
+    fn modify_actor(&mut self, slot: Slot) -> &mut ActorImage {
+        let modified_index = self.get_open_index();
+        let actor = &mut self.actors[slot as usize];
+        actor.modified_index = modified_index;
+        actor
+    }
+}
+
+/// Freezes `buffer` without much unused capacity, and updates the estimate for its successor.
+fn take_buffer(buffer: &mut Vec<u8>, size_hint: &mut usize) -> Bytes {
+    let buffer = mem::take(buffer);
+    *size_hint = (buffer.len() + buffer.len() / 16).max(*size_hint - *size_hint / 8);
+    if buffer.len() < buffer.capacity() / 4 {
+        Bytes::copy_from_slice(&buffer)
+    } else {
+        buffer.into()
+    }
+}

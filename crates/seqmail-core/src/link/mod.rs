@@ -1,0 +1,278 @@
+//! One connection per node pair, opened on demand.
+//!
+//! `send` always succeeds: it queues while the link is being dialed. [`LinkEvent::Reset`] tells the
+//! caller that messages may have been lost, and everything above a link is then rebuilt.
+
+mod connection;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use self::connection::Connection;
+use crate::format::handshake::{Hello, NodeHello};
+use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
+use crate::id::{ConnectionId, NodeId};
+use crate::io::{Frame, NetworkCommand};
+use crate::placement::Table;
+use crate::time::Instant;
+
+/// A link that carried nothing for this long is closed.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+pub(crate) enum LinkEvent {
+    /// Messages in either direction may have been lost.
+    Reset(NodeId),
+    /// Nothing listens at the peer's address, or another run of the node or another node does.
+    PeerExited(NodeId),
+    ClientClosed(ConnectionId),
+}
+
+/// What a received frame belongs to.
+pub(crate) enum Origin {
+    Peer(NodeId),
+    Client,
+}
+
+#[derive(Default)]
+pub(crate) struct Link {
+    established: Option<Established>,
+    /// An outbound connection that has not finished its handshake.
+    dial: Option<ConnectionId>,
+    next_dial_at: Instant,
+    dial_count: u32,
+    builder: FrameBuilder,
+    last_sent_at: Instant,
+    /// Since when the peer has owed an echo. It survives reconnects.
+    pub unanswered_since: Option<Instant>,
+    /// The last dial found the peer's process gone.
+    pub has_exited: bool,
+    pub table_version: u64,
+}
+
+struct Established {
+    connection: ConnectionId,
+    hello: NodeHello,
+    is_dialer: bool,
+    sent_probe: u64,
+    received_probe: u64,
+    received_echo: u64,
+    is_echo_owed: bool,
+    last_echo_at: Instant,
+}
+
+pub(crate) struct Links {
+    hello: Hello,
+    node_id: NodeId,
+    heartbeat_interval: Duration,
+    /// A connection that answers nothing for this long is closed, since TCP's own retransmission
+    /// backs off far longer than a partition may last.
+    silence_timeout: Duration,
+    links: BTreeMap<NodeId, Link>,
+    connections: BTreeMap<ConnectionId, Connection>,
+    next_connection: u64,
+    /// Links with a frame to send or a connection to open.
+    due: BTreeSet<NodeId>,
+    /// Peers that get heartbeats even when there is no traffic.
+    partners: BTreeSet<NodeId>,
+    next_dial_at: Instant,
+    pub loopback: VecDeque<(PeerMessage, Bytes)>,
+    pub commands: VecDeque<NetworkCommand>,
+    pub events: VecDeque<LinkEvent>,
+}
+
+impl Link {
+    pub fn get_hello(&self) -> Option<&NodeHello> {
+        self.established.as_ref().map(|established| &established.hello)
+    }
+}
+
+impl Links {
+    pub fn new(hello: Hello, node_id: NodeId, failure_timeout: Duration) -> Self {
+        Self {
+            hello,
+            node_id,
+            heartbeat_interval: failure_timeout / 6,
+            silence_timeout: failure_timeout * 3,
+            links: BTreeMap::new(),
+            connections: BTreeMap::new(),
+            next_connection: 0,
+            due: BTreeSet::new(),
+            partners: BTreeSet::new(),
+            next_dial_at: Instant::NEVER,
+            loopback: VecDeque::new(),
+            commands: VecDeque::new(),
+            events: VecDeque::new(),
+        }
+    }
+
+    pub fn get_node_hello(&mut self) -> &mut NodeHello {
+        self.hello.node.as_mut().expect("a node's hello names the node")
+    }
+
+    pub fn get_link(&self, peer: NodeId) -> Option<&Link> {
+        self.links.get(&peer)
+    }
+
+    pub fn get_link_mut(&mut self, peer: NodeId) -> &mut Link {
+        self.links.entry(peer).or_default()
+    }
+
+    pub fn iter_links(&self) -> impl Iterator<Item = (NodeId, &Link)> {
+        self.links.iter().map(|(peer, link)| (*peer, link))
+    }
+
+    pub fn is_partner(&self, peer: NodeId) -> bool {
+        self.partners.contains(&peer)
+    }
+
+    pub fn set_partners(&mut self, partners: BTreeSet<NodeId>) {
+        self.due.extend(partners.difference(&self.partners));
+        self.partners = partners;
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        self.next_dial_at
+    }
+
+    /// Returns the bytes for `peer` that have not reached its socket.
+    pub fn get_backlog(&self, peer: NodeId) -> usize {
+        self.links.get(&peer).map_or(0, |link| {
+            let connection = link.established.as_ref().map(|established| established.connection);
+            link.builder.get_length() + connection.map_or(0, |id| self.get_connection_backlog(id))
+        })
+    }
+
+    pub fn send(&mut self, peer: NodeId, message: PeerMessage, body: Vec<Bytes>) {
+        if peer != self.node_id {
+            self.due.insert(peer);
+        }
+        self.send_with_next_frame(peer, message, body);
+    }
+
+    /// Queues a message that causes no socket write of its own before the next heartbeat.
+    pub fn send_with_next_frame(
+        &mut self,
+        peer: NodeId,
+        message: PeerMessage,
+        mut body: Vec<Bytes>,
+    ) {
+        if peer == self.node_id {
+            let body = if body.len() == 1 { body.remove(0) } else { body.concat().into() };
+            self.loopback.push_back((message, body));
+        } else {
+            self.get_link_mut(peer).builder.push(&message, body);
+        }
+    }
+
+    pub fn send_to_client(&mut self, connection: ConnectionId, frame: Vec<u8>) {
+        self.send_frame(connection, frame.into());
+    }
+
+    pub fn handle_header(&mut self, now: Instant, peer: NodeId, header: &FrameHeader) {
+        let is_partner = self.is_partner(peer);
+        let link = self.get_link_mut(peer);
+        let Some(established) = &mut link.established else { return };
+        link.table_version = link.table_version.max(header.table_version);
+        established.received_probe = header.probe;
+        established.is_echo_owed |= header.is_echo_requested;
+        if header.echo > established.received_echo {
+            established.received_echo = header.echo;
+            established.last_echo_at = now;
+            link.dial_count = 0;
+            // A node whose disk hangs is as useless as a silent one.
+            if !header.is_disk_stalled {
+                link.unanswered_since = is_partner.then_some(now);
+            }
+        }
+    }
+
+    /// Restarts every timeout, after a time in which this node could not have noticed an answer.
+    pub fn restart_timeouts(&mut self, now: Instant) {
+        for link in self.links.values_mut() {
+            link.unanswered_since = link.unanswered_since.map(|_| now);
+        }
+    }
+
+    /// Forgets the evidence against `peer`, which has just been admitted again.
+    pub fn clear_suspicion(&mut self, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            (link.unanswered_since, link.has_exited) = (None, false);
+            (link.next_dial_at, link.dial_count) = (Instant(0), 0);
+            self.due.insert(peer);
+        }
+    }
+
+    /// Schedules heartbeats, and closes silent and idle connections.
+    pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>) {
+        let mut expired: Vec<_> = (self.connections.iter())
+            .filter(|(_, connection)| connection.is_handshake_expired(now, self.silence_timeout))
+            .map(|(id, _)| *id)
+            .collect();
+        self.links.retain(|&peer, link| {
+            let is_up = table.is_some_and(|table| table.is_up(peer));
+            let is_monitored = self.partners.contains(&peer) || link.unanswered_since.is_some();
+            let has_messages = link.builder.get_length() > 0;
+            let Some(established) = &link.established else {
+                let is_needed = has_messages || (is_monitored && is_up);
+                if is_needed {
+                    self.due.insert(peer);
+                }
+                return is_needed || link.dial.is_some() || now < link.next_dial_at;
+            };
+            let idle_time = now - link.last_sent_at;
+            let is_silent = link.unanswered_since.is_some_and(|since| {
+                now - since.max(established.last_echo_at) > self.silence_timeout
+            });
+            if is_silent || idle_time > IDLE_TIMEOUT {
+                expired.push(established.connection);
+            } else if idle_time >= self.heartbeat_interval
+                && (is_monitored || has_messages || established.is_echo_owed)
+            {
+                self.due.insert(peer);
+            }
+            true
+        });
+        for connection in expired {
+            self.close_connection(connection);
+        }
+    }
+
+    /// Sends one frame on each due link, and dials those that have no connection.
+    pub fn flush(&mut self, now: Instant, table: Option<&Table>, is_disk_stalled: bool) {
+        self.next_dial_at = Instant::NEVER;
+        for peer in mem::take(&mut self.due) {
+            let is_partner = self.is_partner(peer);
+            let link = self.links.entry(peer).or_default();
+            if is_partner || link.builder.get_length() > 0 {
+                link.unanswered_since.get_or_insert(now);
+            }
+            let Some(established) = &mut link.established else {
+                self.dial_peer(now, peer, table);
+                continue;
+            };
+            established.sent_probe += 1;
+            established.is_echo_owed = false;
+            link.last_sent_at = now;
+            let frame = link.builder.finish(&FrameHeader {
+                table_version: table.map_or(0, |table| table.version),
+                graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
+                probe: established.sent_probe,
+                echo: established.received_probe,
+                is_echo_requested: link.unanswered_since.is_some(),
+                is_disk_stalled,
+            });
+            let connection = established.connection;
+            self.send_frame(connection, frame);
+        }
+    }
+
+    fn send_frame(&mut self, connection: ConnectionId, frame: Frame) {
+        if let Some(state) = self.connections.get_mut(&connection) {
+            state.backlog += frame.get_length();
+            self.commands.push_back(NetworkCommand::Send { connection, frame });
+        }
+    }
+}

@@ -1,0 +1,146 @@
+//! Dispatches client requests.
+
+use bytes::Bytes;
+
+use super::{Node, Output};
+use crate::format::client::{Request, RequestId, Response};
+use crate::format::peer::PeerMessage;
+use crate::format::{DecodeError, decode_value, encode_value};
+use crate::id::{ActorId, ConnectionId, ShardId};
+use crate::image::Slot;
+
+/// A client that lets more responses than this pile up is disconnected.
+const MAX_CLIENT_BACKLOG_BYTES: usize = 512 << 20;
+
+impl Node {
+    pub fn answer_query(&mut self, connection: ConnectionId, request_id: RequestId, body: Bytes) {
+        self.respond(connection, &Response::Query { request_id, body });
+    }
+
+    pub(super) fn handle_client_frame(
+        &mut self,
+        connection: ConnectionId,
+        frame: &[u8],
+    ) -> Result<(), DecodeError> {
+        if self.environment.links.get_connection_backlog(connection) > MAX_CLIENT_BACKLOG_BYTES {
+            return Err(DecodeError("the client does not read its responses"));
+        }
+        match decode_value(frame)? {
+            Request::GetTable { known_version } => self.send_table(connection, known_version),
+            Request::Create(table) => {
+                let is_listed = table.members.contains_key(&self.environment.config.node_id);
+                if self.tables.table.is_none() && table.version == 1 && is_listed {
+                    self.tables.install_table(*table, &mut self.environment.storage);
+                    self.apply_table();
+                }
+                self.send_table(connection, 0);
+            }
+            Request::Administer(request) => {
+                for &controller in self.tables.table.iter().flat_map(|table| &table.controllers) {
+                    self.environment.links.send(
+                        controller,
+                        PeerMessage::Administer(request.clone()),
+                        vec![],
+                    );
+                }
+            }
+            Request::GetStatus { request_id } => self
+                .respond(connection, &Response::Status { request_id, status: self.get_status() }),
+            Request::Query { request_id, body } => {
+                self.outputs.push_back(Output::Query { connection, request_id, body })
+            }
+            Request::Read { request_id, shard, actors, kind } => {
+                match self.shards.get_host(shard) {
+                    Some((host, log)) => {
+                        host.read_actors(connection, request_id, &actors, kind, log)
+                    }
+                    None => self.respond(connection, &Response::NotPrimary { request_id }),
+                }
+            }
+            Request::Resume { request_id, actor } => {
+                match self.find_shard(actor).and_then(|shard| self.shards.get_host(shard)) {
+                    Some((host, log)) => host.resume(connection, request_id, actor, log),
+                    None => self.respond(connection, &Response::NotPrimary { request_id }),
+                }
+            }
+            Request::OpenSession { name, instance, attempt, is_reconnect } => {
+                self.close_session(connection);
+                let shard = self.find_shard(ActorId::for_client(&name));
+                match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
+                    Some((shard, (host, log))) => {
+                        let slot = host.open_session(
+                            connection,
+                            &name,
+                            (instance, attempt),
+                            is_reconnect,
+                            log,
+                        );
+                        self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
+                    }
+                    None => self.respond(connection, &Response::SessionMoved { attempt }),
+                }
+            }
+            Request::Send { first_number, messages } => {
+                self.accept_sends(connection, first_number, &messages)?
+            }
+            Request::Consume { count } => {
+                if let Some((shard, slot)) = self.find_session(connection)
+                    && let Some((host, log)) = self.shards.get_host(shard)
+                {
+                    host.consume_messages(slot, count, &self.environment.config.limits, log);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn close_session(&mut self, connection: ConnectionId) {
+        if let Some((shard, slot)) = self.sessions.remove(&connection)
+            && let Some((host, _)) = self.shards.get_host(shard)
+        {
+            host.close_session(connection, slot);
+        }
+    }
+
+    fn accept_sends(
+        &mut self,
+        connection: ConnectionId,
+        first_number: u64,
+        messages: &[u8],
+    ) -> Result<(), DecodeError> {
+        let Some((shard, slot)) = self.find_session(connection) else { return Ok(()) };
+        let Some((host, log)) = self.shards.get_host(shard) else { return Ok(()) };
+        let Some(admission) = &self.admission else {
+            // The client reconnects and repeats the batch, by when the missing graph map is here.
+            self.environment.links.close_connection(connection);
+            return Ok(());
+        };
+        let room_bytes = self
+            .environment
+            .config
+            .limits
+            .shard_outbox_bytes
+            .saturating_sub(log.get_outbox_bytes());
+        self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
+        host.accept_sends(slot, first_number, messages, &mut self.client_context, log)
+    }
+
+    /// Returns the connection's session, unless it has moved or been fenced.
+    fn find_session(&mut self, connection: ConnectionId) -> Option<(ShardId, Slot)> {
+        let (shard, slot) = *self.sessions.get(&connection)?;
+        self.shards.get_host(shard)?.0.has_session(connection, slot).then_some((shard, slot))
+    }
+
+    fn find_shard(&self, actor: ActorId) -> Option<ShardId> {
+        self.tables.table.as_ref().map(|table| table.shard_map.get_shard(actor))
+    }
+
+    fn send_table(&mut self, connection: ConnectionId, known_version: u64) {
+        let table = self.tables.table.as_ref().filter(|table| table.version > known_version);
+        self.respond(connection, &Response::Table(table.cloned().map(Box::new)));
+    }
+
+    fn respond(&mut self, connection: ConnectionId, response: &Response) {
+        self.environment.links.send_to_client(connection, encode_value(response));
+    }
+}

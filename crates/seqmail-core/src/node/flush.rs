@@ -1,0 +1,217 @@
+//! The node's batched work: group commit, release of committed output, transmission and timeouts.
+
+use std::mem;
+use std::time::Duration;
+
+use super::{Node, Output};
+use crate::outbox::ChunkChange;
+use crate::shard::ShardHost;
+use crate::storage::Owner;
+use crate::time::{Instant, Now};
+
+/// The resolution of heartbeats, failure detection, delayed receipts and parking.
+const TICK_INTERVAL: Duration = Duration::from_millis(50);
+/// While turns keep coming, a record collects them for this long. An idle node seals at once.
+const MAX_SEAL_DELAY: Duration = Duration::from_millis(5);
+/// A record that holds only cleanup waits this long for a turn to share it with.
+const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
+/// Data waits this long for the commits that started before it was ready, so that one frame per
+/// link carries a whole round of turns.
+const MAX_TRANSMIT_DELAY: Duration = Duration::from_millis(10);
+/// A commit older than this is stalled, and other shards' data does not wait for it.
+const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
+
+impl Node {
+    /// Call after a batch of events, when no turn is ready, at least every millisecond while turns
+    /// keep coming, and at [`Node::get_deadline`]. It can make turns ready.
+    pub fn flush(&mut self) {
+        let now = self.environment.now;
+        if now - self.last_tick_at >= TICK_INTERVAL {
+            self.handle_tick();
+        }
+        self.deadline = self.last_tick_at + TICK_INTERVAL;
+        loop {
+            while let Some((message, body)) = self.environment.links.loopback.pop_front() {
+                let result =
+                    self.handle_peer_message(self.environment.config.node_id, message, body);
+                result.expect("a node's messages to itself are well formed");
+            }
+            self.controller.flush(&mut self.tables, &mut self.environment);
+            self.apply_table();
+            self.answer_probes();
+            self.record_chunk_changes();
+            self.flush_shards();
+            self.transmit_data();
+            self.send_report();
+            if self.environment.links.loopback.is_empty() {
+                break;
+            }
+        }
+        if self.outbox.is_admission_changed {
+            self.update_admission();
+        }
+        self.truncate_journal();
+        let is_disk_stalled = self.is_disk_stalled();
+        self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
+        self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
+        self.deadline = self
+            .deadline
+            .min(self.controller.get_deadline())
+            .min(self.environment.links.get_deadline());
+    }
+
+    fn handle_tick(&mut self) {
+        let is_disk_stalled = self.is_disk_stalled();
+        let environment = &mut self.environment;
+        let now = environment.now;
+        // A node that was paused, or whose disk has stalled, has no grounds to accuse others.
+        let was_paused = now - mem::replace(&mut self.last_tick_at, now)
+            > TICK_INTERVAL + environment.config.timeouts.failure / 4;
+        if was_paused || is_disk_stalled {
+            environment.links.restart_timeouts(now);
+        }
+        environment.links.handle_tick(now, self.tables.table.as_ref());
+        if !self.is_joined {
+            self.reporter.contact_seed(environment);
+        }
+        self.controller.handle_tick(now);
+        self.is_report_due = true;
+        for local in self.shards.iter_mut() {
+            let is_committing = local.is_committing;
+            let Some((host, log)) = local.get_host() else { continue };
+            if is_committing {
+                host.wake_overdue_actors(now, &environment.config);
+                host.park_stalled_mailboxes(now, &environment.config, log);
+            }
+        }
+        self.outbox.compact_chunks(now, environment.config.timeouts.park_delay);
+        self.handle_link_events();
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        let limit = self.environment.config.timeouts.failure / 4;
+        self.environment
+            .storage
+            .get_write_started_at()
+            .is_some_and(|since| self.environment.now - since > limit)
+    }
+
+    fn record_chunk_changes(&mut self) {
+        for ChunkChange { shard, id, bytes } in self.outbox.take_chunk_changes() {
+            let Some((_, log)) = self.shards.get_host(shard) else { continue };
+            match bytes {
+                Some(bytes) => log.put_chunk(id, bytes),
+                None => log.remove_chunk(id),
+            }
+        }
+    }
+
+    fn flush_shards(&mut self) {
+        let is_busy = self.has_ready_turn();
+        let Some(table) = &self.tables.table else { return };
+        let environment = &mut self.environment;
+        let now = Now { monotonic: environment.now, wall: self.wall_time };
+        for local in self.shards.iter_mut() {
+            let limits = &environment.config.limits;
+            if let Some((host, log)) = local.get_host() {
+                host.park_client_mailboxes(now.monotonic, limits, log);
+            }
+            let log = &local.replica.copy.log;
+            local.open_since =
+                log.has_open_record().then(|| local.open_since.unwrap_or(now.monotonic));
+            if let Some(open_since) = local.open_since {
+                let delay = match (log.is_awaited(), is_busy) {
+                    (true, false) => Duration::ZERO,
+                    (true, true) => MAX_SEAL_DELAY,
+                    (false, _) => CLEANUP_SEAL_DELAY,
+                };
+                if now.monotonic - open_since >= delay || local.is_record_full(limits) {
+                    local.replica.seal_record(environment);
+                    local.open_since = None;
+                } else {
+                    self.deadline = self.deadline.min(open_since + delay);
+                }
+            }
+            local.replica.flush(environment);
+            local.is_committing = local.replica.is_committing(environment);
+            self.is_report_due |= local.replica.get_report().is_some();
+            let Some(primary_epoch) = local.replica.get_primary_epoch() else { continue };
+            let log = &mut local.replica.copy.log;
+            let host = local.host.get_or_insert_with(|| {
+                tracing::debug!(shard = %local.id, epoch = primary_epoch.0, "started a primary");
+                Box::new(ShardHost::new(
+                    local.id,
+                    primary_epoch,
+                    log,
+                    now,
+                    &environment.config.limits,
+                ))
+            });
+            host.set_window(self.window_bytes);
+            host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
+            host.wake_actors(now, log);
+            if let Some(due) = host.get_next_timer() {
+                self.deadline = self
+                    .deadline
+                    .min(now.monotonic + Duration::from_micros(due.saturating_sub(now.wall)));
+            }
+        }
+    }
+
+    fn transmit_data(&mut self) {
+        let now = self.environment.now;
+        if !self.outbox.can_transmit(&self.environment.links) {
+            self.transmit_pending_since = None;
+            return;
+        }
+        let pending_since = *self.transmit_pending_since.get_or_insert(now);
+        let mut commits = self
+            .shards
+            .iter()
+            .filter(|local| local.is_committing)
+            .filter_map(|local| local.replica.get_uncommitted_since());
+        let is_round_incomplete =
+            commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
+        let round_end =
+            if is_round_incomplete { pending_since + MAX_TRANSMIT_DELAY } else { Instant(0) };
+        let transmit_at = round_end.max(self.frame_limit.get_ready_at());
+        if now < transmit_at {
+            self.deadline = self.deadline.min(transmit_at);
+            return;
+        }
+        self.transmit_pending_since = None;
+        let frame_count =
+            self.outbox.transmit(&mut self.environment.links, self.environment.config.node_id);
+        self.frame_limit.charge(now, frame_count);
+        if self.outbox.can_transmit(&self.environment.links) {
+            self.deadline = now;
+        }
+    }
+
+    fn send_report(&mut self) {
+        let Some(table) = self.tables.table.as_ref().filter(|_| mem::take(&mut self.is_report_due))
+        else {
+            return;
+        };
+        let shards = self.shards.iter().filter_map(|local| local.replica.get_report()).collect();
+        self.reporter.send_report(table, self.is_joined, shards, &mut self.environment);
+    }
+
+    /// Copies the oldest live data forward when the journal is too long.
+    fn truncate_journal(&mut self) {
+        let environment = &mut self.environment;
+        match environment.storage.get_overdue_owner() {
+            Some(Owner::Shard(shard)) => {
+                if let Some(local) = self.shards.get_mut(shard) {
+                    local.replica.start_checkpoint(environment);
+                    local.replica.flush(environment);
+                }
+            }
+            Some(Owner::Table) => {
+                self.tables.table.iter().for_each(|table| environment.storage.append_table(table))
+            }
+            Some(Owner::Consensus) => self.controller.request_checkpoint(),
+            None => {}
+        }
+    }
+}

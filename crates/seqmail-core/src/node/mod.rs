@@ -1,0 +1,265 @@
+//! One node: connects the journal, links, replicas, shards, outbox and controller.
+//!
+//! Inputs only update state. [`Node::flush`] does the work that benefits from batching, so the
+//! driver decides how much is batched by how often it flushes.
+
+mod clients;
+mod flush;
+mod peers;
+mod shards;
+mod table;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+pub use crate::storage::RecoveryError;
+
+use self::shards::Shards;
+use crate::config::NodeConfig;
+use crate::controller::Controller;
+use crate::controller::reporter::Reporter;
+use crate::format::client::RequestId;
+use crate::format::handshake::{Hello, NodeHello};
+use crate::id::{ConnectionId, Epoch, NodeId, ShardId};
+use crate::image::Slot;
+use crate::io::{NetworkCommand, NetworkEvent};
+use crate::journal::JournalWrite;
+use crate::link::{LinkEvent, Links, Origin};
+use crate::outbox::Outbox;
+use crate::placement::Table;
+use crate::placement::gossip::TableCopy;
+use crate::rate_limit::RateLimit;
+use crate::replication::{Environment, Replica};
+use crate::status::NodeStatus;
+use crate::storage::Storage;
+use crate::time::{Instant, Now, WallTime};
+use crate::turn::{Admission, Application, Turn, TurnContext};
+
+/// Data frames cost far more per write than per byte, so a node with many links batches them.
+const DATA_FRAMES_PER_SECOND: usize = 8000;
+
+/// Something for the driver to do.
+#[derive(Debug)]
+pub enum Output {
+    Network(NetworkCommand),
+    /// Write and fsync, then call [`Node::handle_journal_synced`]. After an error, stop the node.
+    Write(JournalWrite),
+    /// Answer with [`Node::answer_query`].
+    Query {
+        connection: ConnectionId,
+        request_id: RequestId,
+        body: Bytes,
+    },
+}
+
+pub struct Node {
+    environment: Environment,
+    wall_time: WallTime,
+    application: Arc<Application>,
+    tables: TableCopy,
+    /// The table lists this incarnation as up. Until then the node acts for no shard.
+    is_joined: bool,
+    /// Each member's `join_version`, to notice readmissions.
+    join_versions: BTreeMap<NodeId, u64>,
+    /// The most graph maps in any peer's table.
+    known_graph_count: usize,
+    /// `None` while the node has no table, or lacks a graph map that a peer has.
+    admission: Option<Arc<Admission>>,
+    shards: Shards,
+    /// Probes that wait for their epoch to arrive in the table and become durable.
+    probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
+    /// The window of each inbound lane.
+    window_bytes: usize,
+    outbox: Outbox,
+    frame_limit: RateLimit,
+    /// Since when the outbox has had something to transmit.
+    transmit_pending_since: Option<Instant>,
+    controller: Controller,
+    reporter: Reporter,
+    is_report_due: bool,
+    sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
+    client_context: TurnContext,
+    last_tick_at: Instant,
+    deadline: Instant,
+    outputs: VecDeque<Output>,
+}
+
+impl Node {
+    /// `segments[i]` is the content of journal file `i`. The list is empty for a new disk.
+    pub fn recover(
+        config: NodeConfig,
+        application: Arc<Application>,
+        segments: Vec<Bytes>,
+        now: Now,
+    ) -> Result<Self, RecoveryError> {
+        let (storage, recovered) = Storage::recover(&config, segments)?;
+        let node = NodeHello {
+            node_id: config.node_id,
+            incarnation: config.incarnation,
+            address: config.address.clone(),
+            machine: config.machine.clone(),
+            table_version: 0,
+        };
+        let hello = Hello {
+            cluster_id: config.cluster_id,
+            application: Some(application.version.clone()),
+            node: Some(node),
+        };
+        let environment = Environment {
+            now: now.monotonic,
+            links: Links::new(hello, config.node_id, config.timeouts.failure),
+            storage,
+            repair_limit: RateLimit::new(
+                config.limits.repair_bytes_per_second,
+                Duration::from_millis(100),
+            ),
+            next_nonce: 0,
+            config,
+        };
+        let replicas =
+            recovered.images.into_iter().map(|(shard, image)| Replica::new(shard, image));
+        let mut node = Self {
+            wall_time: now.wall,
+            application,
+            tables: TableCopy::new(recovered.table),
+            is_joined: false,
+            join_versions: BTreeMap::new(),
+            known_graph_count: 0,
+            admission: None,
+            shards: Shards::new(replicas),
+            probes: BTreeMap::new(),
+            window_bytes: 0,
+            outbox: Outbox::new(environment.config.limits.clone()),
+            frame_limit: RateLimit::new(DATA_FRAMES_PER_SECOND, Duration::from_millis(10)),
+            transmit_pending_since: None,
+            controller: Controller::recover(&recovered.consensus_entries, &environment)?,
+            reporter: Reporter::default(),
+            is_report_due: true,
+            sessions: BTreeMap::new(),
+            client_context: TurnContext::default(),
+            last_tick_at: now.monotonic,
+            deadline: now.monotonic,
+            outputs: VecDeque::new(),
+            environment,
+        };
+        node.apply_table();
+        Ok(node)
+    }
+
+    pub fn set_time(&mut self, now: Now) {
+        self.environment.now = self.environment.now.max(now.monotonic);
+        self.wall_time = now.wall;
+    }
+
+    /// Registers an inbound connection.
+    pub fn accept_connection(&mut self) -> ConnectionId {
+        self.environment.links.accept_connection(self.environment.now)
+    }
+
+    pub fn handle_network_event(&mut self, event: NetworkEvent) {
+        let Environment { now, links, .. } = &mut self.environment;
+        match event {
+            NetworkEvent::Drained { connection, byte_count } => {
+                links.handle_drained(connection, byte_count)
+            }
+            NetworkEvent::Closed { connection, reason } => links.handle_closed(connection, &reason),
+            NetworkEvent::Received { connection, frame } => {
+                let result = match links.identify_frame(
+                    *now,
+                    connection,
+                    &frame,
+                    self.tables.table.as_ref(),
+                ) {
+                    Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, &frame),
+                    Some(Origin::Client) => self.handle_client_frame(connection, &frame),
+                    None => Ok(()),
+                };
+                if let Err(error) = result {
+                    tracing::warn!(%error, "closed a connection");
+                    self.environment.links.close_connection(connection);
+                }
+            }
+        }
+        self.handle_link_events();
+    }
+
+    /// Reports that the outstanding [`Output::Write`] is durable.
+    pub fn handle_journal_synced(&mut self) {
+        self.environment.storage.handle_synced();
+        for local in self.shards.iter_mut() {
+            local.replica.handle_synced(&mut self.environment);
+        }
+    }
+
+    pub fn has_ready_turn(&self) -> bool {
+        self.admission.is_some() && self.shards.has_ready_turn(&self.environment.config.limits)
+    }
+
+    /// Fills `turn` and returns true if an actor is ready. Any number of turns may be in progress.
+    #[inline]
+    pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
+        let Some(admission) = &self.admission else { return false };
+        self.shards.start_turn(self.wall_time, &self.environment.config.limits, admission, turn)
+    }
+
+    /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
+    #[inline]
+    pub fn finish_turn(&mut self, turn: &mut Turn) {
+        self.shards.finish_turn(self.environment.now, &self.environment.config.limits, turn);
+    }
+
+    /// Drain after each [`Node::flush`].
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs
+            .pop_front()
+            .or_else(|| self.environment.links.commands.pop_front().map(Output::Network))
+    }
+
+    /// Returns when to flush again if nothing else happens. Valid after [`Node::flush`].
+    pub fn get_deadline(&self) -> Instant {
+        self.deadline
+    }
+
+    pub fn get_table(&self) -> Option<&Table> {
+        self.tables.table.as_ref()
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        NodeStatus {
+            node_id: self.environment.config.node_id,
+            is_joined: self.is_joined,
+            is_controller_leader: self.controller.is_leader(),
+            table_version: self.tables.get_version(),
+            journal_bytes: self.environment.storage.get_retained_bytes(),
+            retransmitted_count: self.outbox.retransmitted_count,
+            shards: (self.shards.iter())
+                .filter_map(|local| Some(local.host.as_ref()?.get_status(&local.replica.copy.log)))
+                .collect(),
+        }
+    }
+
+    fn handle_link_events(&mut self) {
+        while let Some(event) = self.environment.links.events.pop_front() {
+            match event {
+                LinkEvent::Reset(peer) => {
+                    self.outbox.handle_link_reset(peer);
+                    self.probes.retain(|_, (_, prober, _)| *prober != peer);
+                    for local in self.shards.iter_mut() {
+                        local.replica.handle_link_reset(peer);
+                        if let Some(host) = &mut local.host {
+                            host.close_lane(peer);
+                        }
+                    }
+                }
+                LinkEvent::PeerExited(peer) => {
+                    self.controller.handle_peer_exit(self.environment.now, peer);
+                    self.is_report_due = true;
+                }
+                LinkEvent::ClientClosed(connection) => self.close_session(connection),
+            }
+        }
+    }
+}

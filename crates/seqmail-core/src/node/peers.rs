@@ -1,0 +1,120 @@
+//! Dispatches the messages of other nodes, and of this node to itself.
+
+use bytes::Bytes;
+
+use super::Node;
+use crate::format::DecodeError;
+use crate::format::codec::Reader;
+use crate::format::peer::{LaneMessage, PeerMessage, ReplicationMessage, decode_frame};
+use crate::id::{NodeId, ShardId};
+use crate::shard::ShardHost;
+
+impl Node {
+    pub(super) fn handle_peer_frame(
+        &mut self,
+        peer: NodeId,
+        frame: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let (header, messages) = decode_frame(frame)?;
+        self.environment.links.handle_header(self.environment.now, peer, &header);
+        self.controller.observe_version(header.table_version);
+        if usize::from(header.graph_count) > self.known_graph_count {
+            self.known_graph_count = header.graph_count.into();
+            self.update_admission();
+        }
+        for (message, body) in messages {
+            self.handle_peer_message(peer, message, body)?;
+        }
+        self.tables.pull_from(
+            self.environment.now,
+            peer,
+            header.table_version,
+            &mut self.environment.links,
+        );
+        Ok(())
+    }
+
+    pub(super) fn handle_peer_message(
+        &mut self,
+        peer: NodeId,
+        message: PeerMessage,
+        body: Bytes,
+    ) -> Result<(), DecodeError> {
+        let environment = &mut self.environment;
+        match message {
+            PeerMessage::Lane(LaneMessage::Data) => self.receive_data(peer, &body)?,
+            PeerMessage::Lane(LaneMessage::Open { shard, primary_epoch, lane_id }) => {
+                if let Some((host, _)) = self
+                    .shards
+                    .get_host(shard)
+                    .filter(|(host, _)| host.primary_epoch == primary_epoch)
+                {
+                    let window_bytes = environment.config.limits.get_min_window_bytes();
+                    host.open_lane(peer, lane_id, window_bytes, &mut environment.links);
+                }
+            }
+            PeerMessage::Lane(message) => self.outbox.handle_message(peer, message),
+            PeerMessage::Replication {
+                shard,
+                epoch,
+                message: ReplicationMessage::Probe { nonce },
+            } => {
+                let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
+                *probe = (epoch, peer, nonce).max(*probe);
+            }
+            PeerMessage::Replication { shard, epoch, message } => {
+                if let Some(local) = self.shards.get_mut(shard) {
+                    local.replica.handle_message(peer, epoch, message, body, environment)?;
+                }
+            }
+            PeerMessage::Table(message) => {
+                self.tables.handle_message(
+                    peer,
+                    message,
+                    &mut environment.links,
+                    &mut environment.storage,
+                );
+                self.apply_table();
+            }
+            PeerMessage::Consensus => {
+                self.controller.handle_consensus_message(peer, &body, environment)?
+            }
+            PeerMessage::Report(report) => {
+                self.controller.handle_report(peer, *report, environment)
+            }
+            PeerMessage::Administer(request) => self.controller.handle_administration(request),
+        }
+        Ok(())
+    }
+
+    /// Answers each probe whose epoch is now in the table and on disk.
+    pub(super) fn answer_probes(&mut self) {
+        let is_ready = self.is_joined && self.environment.storage.is_table_durable();
+        let Some(table) = self.tables.table.as_ref().filter(|_| is_ready) else { return };
+        self.probes.retain(|&shard, &mut (epoch, peer, nonce)| {
+            let Some(assignment) = table.get_assignment(shard) else { return false };
+            match self.shards.get_mut(shard) {
+                Some(local) if assignment.epoch == epoch => {
+                    local.replica.answer_probe(peer, nonce, &mut self.environment);
+                    false
+                }
+                // A standby is added without a new epoch, so the same epoch may still be news.
+                _ => assignment.epoch <= epoch,
+            }
+        });
+    }
+
+    fn receive_data(&mut self, peer: NodeId, data: &Bytes) -> Result<(), DecodeError> {
+        let mut reader = Reader::new(data);
+        while !reader.is_empty() {
+            let (shard, lane_id) = (ShardId(reader.read_integer()?), reader.read_varint()?);
+            match self.shards.get_host(shard).filter(|(host, _)| host.is_lane_open(peer, lane_id)) {
+                Some((host, log)) => {
+                    host.receive_section(self.environment.now, peer, data, &mut reader, log)?
+                }
+                None => ShardHost::skip_section(data, &mut reader)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! How a node acts on a new placement table.
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::failure_detector::find_partners;
+use crate::id::CLIENT_GROUP;
+use crate::turn::{Admission, Placement};
+
+impl Node {
+    /// Must run before any message that follows a table change is handled, since the table fences.
+    pub(super) fn apply_table(&mut self) {
+        let Some(table) = self.tables.table.as_ref().filter(|_| self.tables.is_changed) else {
+            return;
+        };
+        self.tables.is_changed = false;
+        let environment = &mut self.environment;
+        let node_id = environment.config.node_id;
+        let member = table
+            .members
+            .get(&node_id)
+            .filter(|member| member.incarnation == environment.config.incarnation);
+        let is_joined = member.is_some_and(|member| member.is_up);
+        if is_joined != self.is_joined {
+            tracing::info!(table_version = table.version, is_joined, "membership changed");
+            if !is_joined {
+                self.reporter.handle_eviction(environment.now);
+            }
+        }
+        self.is_joined = is_joined;
+        environment.links.get_node_hello().table_version = table.version;
+        environment.links.set_partners(if is_joined {
+            find_partners(table, node_id)
+        } else {
+            Default::default()
+        });
+        self.join_versions.retain(|member_id, _| table.members.contains_key(member_id));
+        for (member_id, member) in &table.members {
+            if self.join_versions.insert(*member_id, member.join_version)
+                != Some(member.join_version)
+            {
+                environment.links.clear_suspicion(*member_id);
+            }
+        }
+
+        let is_replica = |shard| {
+            table
+                .get_assignment(shard)
+                .is_some_and(|entry| entry.iter_replicas().any(|id| id == node_id))
+        };
+        if is_joined {
+            let shards = table.iter_assignments().map(|(shard, _)| shard);
+            shards
+                .filter(|shard| is_replica(*shard))
+                .for_each(|shard| self.shards.add_if_missing(shard));
+        }
+        for local in self.shards.iter_mut() {
+            local.replica.handle_table(is_joined.then_some(table), environment);
+            local.is_committing = local.replica.is_committing(environment);
+            let primary_epoch = local.replica.get_primary_epoch();
+            if let Some(host) = local.host.take_if(|host| Some(host.primary_epoch) != primary_epoch)
+            {
+                host.stop(&mut environment.links);
+                self.outbox.remove_source(local.id);
+            }
+        }
+        // A node that is not admitted may have an old table, so it deletes nothing.
+        self.shards.retain(|local| {
+            let is_retained = !is_joined || is_replica(local.id);
+            if !is_retained {
+                environment.storage.remove_shard(local.id);
+            }
+            is_retained
+        });
+
+        let primary_count =
+            table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();
+        self.window_bytes =
+            environment.config.limits.get_window_bytes(table.members.len() * primary_count);
+        self.outbox.handle_table(table);
+        self.controller.handle_table(table, is_joined, environment);
+        self.tables.push_to_children(node_id, false, &mut environment.links);
+        self.is_report_due = true;
+        self.update_admission();
+    }
+
+    /// While a peer has a graph map that this node lacks, a message may arrive from an actor that
+    /// has used it. No turn runs until the map is here, or a reply would be refused wrongly.
+    pub(super) fn update_admission(&mut self) {
+        self.outbox.is_admission_changed = false;
+        let table = self.tables.table.as_ref();
+        let table = table.filter(|table| table.shard_map.graphs.len() >= self.known_graph_count);
+        self.admission = table.map(|table| {
+            let groups = self.application.groups.iter().map(|(id, group)| {
+                (*id, group.placement == Placement::Hash || table.shard_map.graphs.contains_key(id))
+            });
+            Arc::new(Admission {
+                shard_map: table.shard_map.clone(),
+                groups: groups.chain([(CLIENT_GROUP, true)]).collect(),
+                backlogged_shards: self.outbox.backlogged_shards.clone(),
+                backlogged_actors: self.outbox.iter_backlogged_actors().collect(),
+            })
+        });
+    }
+}

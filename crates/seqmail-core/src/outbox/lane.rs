@@ -1,0 +1,127 @@
+//! The sender's end of a lane: this node's deliveries to one shard, in commit order.
+//!
+//! A lane is transmitted in sections, and one number acknowledges all sections so far. There is no
+//! retransmission timer: a lane that reopens starts again from its first unacknowledged delivery.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use super::chunks::{ChunkSet, Delivery};
+use crate::format::chunk::write_delivery;
+use crate::format::codec::Writer;
+use crate::format::peer::LaneId;
+use crate::id::{ActorId, Epoch, NodeId, ShardId};
+
+#[derive(Default)]
+pub(super) struct Lane {
+    /// The shard's primary and the epoch in which it started.
+    pub target: Option<(NodeId, Epoch)>,
+    /// `None` while the lane is closed.
+    pub id: Option<LaneId>,
+    pub is_ready: bool,
+    /// Every unacknowledged delivery. The first `sent_count` are in `sections`.
+    pub queue: VecDeque<Delivery>,
+    pub queued_bytes: usize,
+    pub backlogged_actors: Vec<ActorId>,
+    sent_count: usize,
+    sections: VecDeque<Section>,
+    acked_section_count: u64,
+    in_flight_bytes: usize,
+    window_bytes: usize,
+}
+
+struct Section {
+    delivery_count: usize,
+    cost: usize,
+}
+
+impl Lane {
+    pub fn get_peer(&self) -> Option<NodeId> {
+        self.target.map(|(peer, _)| peer)
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.queued_bytes - self.in_flight_bytes
+    }
+
+    pub fn can_send(&self) -> bool {
+        self.target.is_some()
+            && self.sent_count < self.queue.len()
+            && (self.id.is_none() || self.in_flight_bytes < self.window_bytes)
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, delivery: Delivery, cost: usize) {
+        self.queue.push_back(delivery);
+        self.queued_bytes += cost;
+    }
+
+    pub fn open(&mut self, id: LaneId, window_bytes: usize) {
+        self.id = Some(id);
+        self.acked_section_count = 0;
+        self.window_bytes = window_bytes;
+    }
+
+    /// Returns the number of deliveries that will be sent again.
+    pub fn close(&mut self) -> usize {
+        self.id = None;
+        self.sections.clear();
+        self.in_flight_bytes = 0;
+        self.backlogged_actors.clear();
+        mem::take(&mut self.sent_count)
+    }
+
+    /// The lane must be closed.
+    pub fn remove_source(&mut self, source: ShardId, chunks: &ChunkSet) {
+        self.queue.retain(|delivery| chunks.get_source(delivery) != source);
+        self.queued_bytes = self.queue.iter().map(|delivery| chunks.get_cost(delivery)).sum();
+    }
+
+    /// Appends unsent deliveries to `data`. The last may overshoot the window or `max_bytes`, so
+    /// that a message larger than either still moves.
+    pub fn write_section(
+        &mut self,
+        shard: ShardId,
+        data: &mut Vec<u8>,
+        max_bytes: usize,
+        chunks: &mut ChunkSet,
+    ) {
+        let Some(id) = self.id.filter(|_| self.can_send()) else { return };
+        data.write_varint(shard.0.into());
+        data.write_varint(id);
+        let count_offset = data.len();
+        data.extend_from_slice(&[0; 4]);
+        let max_cost = self.window_bytes - self.in_flight_bytes;
+        let mut section = Section { delivery_count: 0, cost: 0 };
+        for delivery in self.queue.range(self.sent_count..) {
+            write_delivery(data, delivery.pair.get_peer(), delivery.pair.get_count());
+            section.cost += chunks.write_message(delivery, data);
+            section.delivery_count += 1;
+            if section.cost >= max_cost || data.len() - count_offset >= max_bytes {
+                break;
+            }
+        }
+        data[count_offset..][..4].copy_from_slice(&(section.delivery_count as u32).to_le_bytes());
+        self.sent_count += section.delivery_count;
+        self.in_flight_bytes += section.cost;
+        self.sections.push_back(section);
+    }
+
+    pub fn handle_ack(&mut self, section_count: u64, window_bytes: usize, chunks: &mut ChunkSet) {
+        self.window_bytes = window_bytes;
+        while self.acked_section_count < section_count
+            && let Some(section) = self.sections.pop_front()
+        {
+            self.acked_section_count += 1;
+            self.sent_count -= section.delivery_count;
+            self.in_flight_bytes -= section.cost;
+            self.queued_bytes -= section.cost;
+            self.queue
+                .drain(..section.delivery_count)
+                .for_each(|delivery| chunks.release(&delivery));
+        }
+        if self.queue.capacity() > 1024.max(8 * self.queue.len()) && !self.queue.is_empty() {
+            self.queue.shrink_to(4 * self.queue.len());
+        }
+    }
+}

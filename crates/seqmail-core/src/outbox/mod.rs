@@ -1,0 +1,245 @@
+//! The sending end of the channels: committed sends wait here until their recipients commit them.
+//!
+//! Everything in this module is volatile. It is rebuilt from the shards' outbox chunks, so a
+//! retransmission is identical to the original.
+
+mod chunks;
+mod lane;
+
+use std::mem;
+use std::time::Duration;
+
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use self::chunks::ChunkSet;
+use self::lane::Lane;
+use crate::config::Limits;
+use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
+use crate::id::{ActorId, NodeId, ShardId};
+use crate::image::ChunkId;
+use crate::link::Links;
+use crate::placement::{ShardMap, Table};
+use crate::time::Instant;
+
+/// A change to a shard's outbox chunks, for that shard's next record.
+pub(crate) struct ChunkChange {
+    pub shard: ShardId,
+    pub id: ChunkId,
+    /// The deliveries that remain, or `None` if all are acknowledged.
+    pub bytes: Option<Bytes>,
+}
+
+pub(crate) struct Outbox {
+    chunks: ChunkSet,
+    /// Indexed by destination shard.
+    lanes: Vec<Lane>,
+    /// Lanes that may have something to transmit.
+    ready: Vec<ShardId>,
+    next_lane_id: LaneId,
+    /// The usual size of a data message, so that its buffer rarely grows.
+    data_size_hint: usize,
+    limits: Limits,
+    pub backlogged_shards: FxHashSet<ShardId>,
+    /// The set of refused destinations has changed.
+    pub is_admission_changed: bool,
+    pub retransmitted_count: u64,
+}
+
+impl Outbox {
+    pub fn new(limits: Limits) -> Self {
+        Self {
+            chunks: ChunkSet::default(),
+            lanes: Vec::new(),
+            ready: Vec::new(),
+            next_lane_id: 0,
+            data_size_hint: 0,
+            limits,
+            backlogged_shards: FxHashSet::default(),
+            is_admission_changed: false,
+            retransmitted_count: 0,
+        }
+    }
+
+    pub fn iter_backlogged_actors(&self) -> impl Iterator<Item = ActorId> {
+        self.lanes.iter().flat_map(|lane| lane.backlogged_actors.iter().copied())
+    }
+
+    pub fn take_chunk_changes(&mut self) -> Vec<ChunkChange> {
+        mem::take(&mut self.chunks.changes)
+    }
+
+    /// Points each lane at its shard's current primary.
+    pub fn handle_table(&mut self, table: &Table) {
+        self.lanes.resize_with(table.assignments.len(), Lane::default);
+        for (shard, assignment) in table.iter_assignments() {
+            let target =
+                assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch));
+            if self.lanes[shard.to_index()].target != target {
+                self.lanes[shard.to_index()].target = target;
+                self.close_lane(shard);
+            }
+        }
+    }
+
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        for index in 0..self.lanes.len() {
+            if self.lanes[index].id.is_some() && self.lanes[index].get_peer() == Some(peer) {
+                self.close_lane(ShardId(index as u16));
+            }
+        }
+    }
+
+    /// Queues the deliveries of a committed chunk. A shard's chunks must arrive in order.
+    pub fn add_chunk(
+        &mut self,
+        now: Instant,
+        source: ShardId,
+        id: ChunkId,
+        bytes: &Bytes,
+        shard_map: &ShardMap,
+    ) {
+        self.chunks.insert(now, source, id, bytes, |delivery, cost| {
+            let shard = shard_map.get_shard(delivery.pair.get_peer());
+            let lane = &mut self.lanes[shard.to_index()];
+            lane.push(delivery, cost);
+            if !mem::replace(&mut lane.is_ready, true) {
+                self.ready.push(shard);
+            }
+            if lane.queued_bytes > self.limits.lane_queue_bytes {
+                self.is_admission_changed |= self.backlogged_shards.insert(shard);
+            }
+        });
+    }
+
+    /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
+    pub fn remove_source(&mut self, source: ShardId) {
+        for index in 0..self.lanes.len() {
+            if self.lanes[index]
+                .queue
+                .iter()
+                .any(|delivery| self.chunks.get_source(delivery) == source)
+            {
+                let shard = ShardId(index as u16);
+                self.close_lane(shard);
+                self.lanes[index].remove_source(source, &self.chunks);
+                self.update_backlog(shard);
+            }
+        }
+        self.chunks.remove_source(source);
+    }
+
+    /// Handles an `Ack` or a `Backlogged`. One for an earlier opening of the lane is ignored.
+    pub fn handle_message(&mut self, peer: NodeId, message: LaneMessage) {
+        let (LaneMessage::Ack { shard, lane_id, .. }
+        | LaneMessage::Backlogged { shard, lane_id, .. }) = message
+        else {
+            return;
+        };
+        let Some(lane) = self.lanes.get_mut(shard.to_index()) else { return };
+        if lane.id != Some(lane_id) || lane.get_peer() != Some(peer) {
+            return;
+        }
+        if let LaneMessage::Ack { section_count, window_bytes, .. } = message {
+            lane.handle_ack(section_count, window_bytes as usize, &mut self.chunks);
+            self.schedule_lane(shard);
+            self.update_backlog(shard);
+        } else if let LaneMessage::Backlogged { actors, .. } = message {
+            lane.backlogged_actors = actors;
+            self.is_admission_changed = true;
+        }
+    }
+
+    /// Rewrites chunks older than `min_age` that a few stuck deliveries keep alive.
+    pub fn compact_chunks(&mut self, now: Instant, min_age: Duration) {
+        self.chunks.compact(now, min_age, &mut self.lanes);
+    }
+
+    /// Puts what the windows and links have room for into one data message per peer.
+    /// Returns the number of other nodes written to.
+    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId) -> usize {
+        let mut ready = mem::take(&mut self.ready);
+        ready.sort_by_key(|shard| self.lanes[shard.to_index()].get_peer());
+        let peers: Vec<_> =
+            ready.iter().map(|shard| self.lanes[shard.to_index()].get_peer()).collect();
+        let (mut start, mut remote_count) = (0, 0);
+        for group in peers.chunk_by(PartialEq::eq) {
+            let shards = &ready[start..start + group.len()];
+            start += group.len();
+            if let Some(peer) = group[0]
+                && self.transmit_to_peer(peer, shards, links)
+            {
+                remote_count += usize::from(peer != node_id);
+            }
+        }
+        for shard in ready {
+            self.lanes[shard.to_index()].is_ready = false;
+            self.schedule_lane(shard);
+        }
+        remote_count
+    }
+
+    /// Whether `transmit` would send anything.
+    pub fn can_transmit(&self, links: &Links) -> bool {
+        self.ready.iter().any(|shard| {
+            self.lanes[shard.to_index()]
+                .get_peer()
+                .is_none_or(|peer| self.has_link_room(peer, links))
+        })
+    }
+
+    fn has_link_room(&self, peer: NodeId, links: &Links) -> bool {
+        links.get_backlog(peer) < 2 * self.limits.part_bytes
+    }
+
+    fn transmit_to_peer(&mut self, peer: NodeId, shards: &[ShardId], links: &mut Links) -> bool {
+        if !self.has_link_room(peer, links) {
+            return false;
+        }
+        let queued_bytes =
+            shards.iter().map(|shard| self.lanes[shard.to_index()].get_unsent_bytes()).sum();
+        let mut data = Vec::with_capacity(self.data_size_hint.min(queued_bytes));
+        self.chunks.start_data_message();
+        for &shard in shards {
+            let lane = &mut self.lanes[shard.to_index()];
+            let Some((_, primary_epoch)) = lane.target.filter(|_| !lane.queue.is_empty()) else {
+                continue;
+            };
+            if lane.id.is_none() {
+                self.next_lane_id += 1;
+                lane.open(self.next_lane_id, self.limits.get_min_window_bytes());
+                let open = LaneMessage::Open { shard, primary_epoch, lane_id: self.next_lane_id };
+                links.send(peer, PeerMessage::Lane(open), vec![]);
+            }
+            lane.write_section(shard, &mut data, self.limits.part_bytes, &mut self.chunks);
+        }
+        if data.is_empty() {
+            return false;
+        }
+        self.data_size_hint =
+            (data.len() + data.len() / 16).max(self.data_size_hint - self.data_size_hint / 64);
+        links.send(peer, PeerMessage::Lane(LaneMessage::Data), vec![data.into()]);
+        true
+    }
+
+    fn close_lane(&mut self, shard: ShardId) {
+        let lane = &mut self.lanes[shard.to_index()];
+        self.is_admission_changed |= !lane.backlogged_actors.is_empty();
+        self.retransmitted_count += lane.close() as u64;
+        self.schedule_lane(shard);
+    }
+
+    fn schedule_lane(&mut self, shard: ShardId) {
+        let lane = &mut self.lanes[shard.to_index()];
+        if lane.can_send() && !mem::replace(&mut lane.is_ready, true) {
+            self.ready.push(shard);
+        }
+    }
+
+    /// Admits sends again at three quarters of the limit, so that the snapshot changes rarely.
+    fn update_backlog(&mut self, shard: ShardId) {
+        if self.lanes[shard.to_index()].queued_bytes <= self.limits.lane_queue_bytes / 4 * 3 {
+            self.is_admission_changed |= self.backlogged_shards.remove(&shard);
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! One node's replica of one shard: fencing, commit on two machines, and takeover.
+//!
+//! The node's table is its promise: a message is ignored unless it names the shard's current epoch
+//! and comes from a node that has a role in it. A restarted node takes part only once the table
+//! contains its new incarnation, so even an old disk cannot bring back an old epoch.
+
+mod feed;
+mod primary;
+mod takeover;
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use self::primary::Primary;
+use self::takeover::Takeover;
+use crate::config::NodeConfig;
+use crate::format::DecodeError;
+use crate::format::peer::{FragmentHeader, PeerMessage, ReplicationMessage, ShardReport};
+use crate::id::{Epoch, NodeId, Position, ShardId};
+use crate::image::{FragmentAssembler, ShardImage, ShardLog, Update};
+use crate::journal::Lsn;
+use crate::link::Links;
+use crate::placement::{Assignment, Table};
+use crate::rate_limit::RateLimit;
+use crate::storage::Storage;
+use crate::time::Instant;
+
+/// The parts of the node that its replicas share.
+pub(crate) struct Environment {
+    pub now: Instant,
+    pub config: NodeConfig,
+    pub links: Links,
+    pub storage: Storage,
+    pub repair_limit: RateLimit,
+    pub next_nonce: u64,
+}
+
+pub(crate) struct Replica {
+    pub copy: LocalCopy,
+    role: Role,
+}
+
+/// The replica's data, and how much of it is on disk.
+pub(crate) struct LocalCopy {
+    pub shard: ShardId,
+    pub log: ShardLog,
+    /// `None` while the node is not an admitted member.
+    assignment: Option<Assignment>,
+    durable: Position,
+    unsynced: VecDeque<(Lsn, Position)>,
+    assembler: FragmentAssembler,
+}
+
+enum Role {
+    /// `fetched` is an update on its way to a primary that is taking over.
+    Follower {
+        fetched: VecDeque<Update>,
+    },
+    Candidate(Takeover),
+    Primary(Box<Primary>),
+}
+
+impl Replica {
+    pub fn new(shard: ShardId, image: ShardImage) -> Self {
+        let copy = LocalCopy {
+            shard,
+            durable: image.position,
+            log: ShardLog::new(image),
+            assignment: None,
+            unsynced: VecDeque::new(),
+            assembler: FragmentAssembler::default(),
+        };
+        Self { copy, role: Role::Follower { fetched: VecDeque::new() } }
+    }
+
+    /// Returns the epoch in which this node started as the primary, if it is the running primary.
+    pub fn get_primary_epoch(&self) -> Option<Epoch> {
+        let assignment = self.copy.assignment.as_ref()?;
+        matches!(self.role, Role::Primary(_)).then_some(assignment.primary_epoch)
+    }
+
+    /// Whether commits keep up, so that more turns may start.
+    pub fn is_committing(&self, environment: &Environment) -> bool {
+        matches!(&self.role, Role::Primary(primary) if primary.is_committing(&self.copy, environment))
+    }
+
+    /// Returns when the oldest uncommitted record was sealed.
+    pub fn get_uncommitted_since(&self) -> Option<Instant> {
+        match &self.role {
+            Role::Primary(primary) => primary.get_uncommitted_since(),
+            _ => None,
+        }
+    }
+
+    /// Takes the role that `table` gives this node. `None` means that the node is not admitted.
+    pub fn handle_table(&mut self, table: Option<&Table>, environment: &mut Environment) {
+        let next = table.and_then(|table| table.get_assignment(self.copy.shard));
+        let get_epoch = |assignment: Option<&Assignment>| assignment.map(|entry| entry.epoch);
+        let is_new_epoch = get_epoch(next) != get_epoch(self.copy.assignment.as_ref());
+        let running_epoch = self.get_primary_epoch();
+        if is_new_epoch {
+            self.seal_record(environment);
+            self.copy.assembler = FragmentAssembler::default();
+        }
+        self.copy.assignment = next.cloned();
+        let own = next.filter(|next| next.primary == Some(environment.config.node_id));
+        match (own.zip(table), &mut self.role) {
+            (Some((own, _)), Role::Primary(primary))
+                if running_epoch == Some(own.primary_epoch) =>
+            {
+                primary.handle_assignment(&mut self.copy, environment);
+            }
+            (Some((own, table)), role) => {
+                let witnesses = takeover::list_witnesses(own, table);
+                if is_new_epoch
+                    || !matches!(role, Role::Candidate(takeover) if takeover.has_witnesses(&witnesses))
+                {
+                    *role = Role::Candidate(Takeover::new(&witnesses));
+                }
+            }
+            (None, role) if is_new_epoch => *role = Role::Follower { fetched: VecDeque::new() },
+            (None, _) => {}
+        }
+    }
+
+    /// Answers the primary's probe. The caller has checked that the table is durable.
+    pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
+        if let Role::Follower { fetched } = &mut self.role
+            && self.copy.is_primary(peer)
+        {
+            fetched.clear();
+            let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
+            self.copy.send(
+                peer,
+                ReplicationMessage::ProbeReply { nonce, applied, durable },
+                environment,
+            );
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        epoch: Epoch,
+        message: ReplicationMessage,
+        body: Bytes,
+        environment: &mut Environment,
+    ) -> Result<(), DecodeError> {
+        let copy = &mut self.copy;
+        if copy.assignment.as_ref().is_none_or(|assignment| assignment.epoch != epoch) {
+            return Ok(());
+        }
+        match (&mut self.role, message) {
+            (Role::Primary(primary), message) => {
+                primary.handle_message(peer, &message, copy, environment)
+            }
+            (Role::Candidate(takeover), message) => {
+                takeover.handle_message(peer, message, body, copy, environment)?
+            }
+            (Role::Follower { .. }, _) if !copy.is_primary(peer) => {}
+            (Role::Follower { fetched }, ReplicationMessage::Fetch { base }) => {
+                *fetched = [copy.log.build_transfer(base)].into();
+            }
+            (Role::Follower { .. }, ReplicationMessage::Update(header)) => {
+                if copy.log.image.is_base(header.base) {
+                    copy.apply_fragment(&header, body, environment)?;
+                } else {
+                    copy.send(peer, ReplicationMessage::Mismatch, environment);
+                }
+            }
+            (Role::Follower { .. }, _) => {}
+        }
+        Ok(())
+    }
+
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        match &mut self.role {
+            Role::Primary(primary) => primary.handle_link_reset(peer),
+            Role::Candidate(takeover) => takeover.handle_link_reset(peer),
+            Role::Follower { fetched } if self.copy.is_primary(peer) => fetched.clear(),
+            Role::Follower { .. } => {}
+        }
+    }
+
+    pub fn handle_synced(&mut self, environment: &mut Environment) {
+        let copy = &mut self.copy;
+        let previous = copy.durable;
+        while let Some(&(lsn, position)) = copy.unsynced.front()
+            && environment.storage.is_durable(lsn)
+        {
+            copy.durable = position;
+            copy.unsynced.pop_front();
+        }
+        if copy.durable != previous
+            && matches!(self.role, Role::Follower { .. })
+            && let Some(primary) =
+                copy.assignment.as_ref().and_then(|assignment| assignment.primary)
+        {
+            copy.send(primary, ReplicationMessage::Durable { position: copy.durable }, environment);
+        }
+    }
+
+    /// Appends the open record, if there is one, to the journal and to the backup's feed.
+    pub fn seal_record(&mut self, environment: &mut Environment) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.seal_open_record(&mut self.copy, environment);
+        }
+    }
+
+    pub fn start_checkpoint(&mut self, environment: &mut Environment) {
+        self.seal_record(environment);
+        let update = self.copy.log.build_transfer(Position::default());
+        environment.storage.start_checkpoint(self.copy.shard, update);
+    }
+
+    /// Advances the takeover or the commit index, and sends what the links have room for.
+    pub fn flush(&mut self, environment: &mut Environment) {
+        let copy = &mut self.copy;
+        if let Role::Candidate(takeover) = &mut self.role
+            && takeover.advance(copy, environment)
+        {
+            self.role = Role::Primary(Box::new(Primary::start(copy, environment)));
+        }
+        match &mut self.role {
+            Role::Primary(primary) => primary.flush(copy, environment),
+            Role::Follower { fetched } if !fetched.is_empty() => {
+                let primary = copy.get_assignment().primary.expect("only a primary fetches");
+                feed::send_urgent_updates(fetched, primary, copy, environment);
+            }
+            _ => {}
+        }
+    }
+
+    /// Returns what the controller has yet to record about this shard.
+    pub fn get_report(&self) -> Option<(ShardId, Epoch, ShardReport)> {
+        let assignment = self.copy.assignment.as_ref()?;
+        let report = match &self.role {
+            Role::Primary(primary) => primary.get_report(&self.copy),
+            Role::Candidate(takeover) => takeover.get_report(assignment),
+            Role::Follower { .. } => None,
+        };
+        Some((self.copy.shard, assignment.epoch, report?))
+    }
+}
+
+impl LocalCopy {
+    fn get_assignment(&self) -> &Assignment {
+        self.assignment.as_ref().expect("only an admitted node acts for a shard")
+    }
+
+    fn is_primary(&self, peer: NodeId) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| assignment.primary == Some(peer))
+    }
+
+    fn send(&self, peer: NodeId, message: ReplicationMessage, environment: &mut Environment) {
+        self.send_with_body(peer, message, vec![], environment);
+    }
+
+    fn send_with_body(
+        &self,
+        peer: NodeId,
+        message: ReplicationMessage,
+        body: Vec<Bytes>,
+        environment: &mut Environment,
+    ) {
+        let (shard, epoch) = (self.shard, self.get_assignment().epoch);
+        environment.links.send(peer, PeerMessage::Replication { shard, epoch, message }, body);
+    }
+
+    fn append_to_journal(&mut self, update: Update, environment: &mut Environment) {
+        let end = update.end;
+        self.unsynced.push_back((environment.storage.append_update(self.shard, update), end));
+    }
+
+    /// Applies and journals the update once its last fragment is here.
+    fn apply_fragment(
+        &mut self,
+        header: &FragmentHeader,
+        body: Bytes,
+        environment: &mut Environment,
+    ) -> Result<(), DecodeError> {
+        let Some(operations) = self.assembler.push(header, body) else { return Ok(()) };
+        if header.end.epoch > self.get_assignment().epoch || header.end.index >= u64::MAX / 2 {
+            return Err(DecodeError("an update ends beyond the current epoch"));
+        }
+        self.log.image.apply_update(header.base, header.end, &operations)?;
+        self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
+        Ok(())
+    }
+}

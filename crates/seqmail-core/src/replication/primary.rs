@@ -1,0 +1,169 @@
+//! The commit rule: a record is committed once it is durable on the primary and on the backup, in
+//! an epoch whose pair the controller has recorded as complete.
+
+use std::collections::VecDeque;
+
+use super::feed::{Feed, send_urgent_updates};
+use super::{Environment, LocalCopy};
+use crate::format::peer::{ReplicationMessage, ShardReport};
+use crate::id::{Epoch, NodeId, Position};
+use crate::time::Instant;
+
+#[derive(Default)]
+pub(super) struct Primary {
+    /// The first record of the current epoch.
+    epoch_start: Position,
+    backup: Option<Feed>,
+    standby: Option<Feed>,
+    next_delta_at: Instant,
+    uncommitted: VecDeque<UncommittedRecord>,
+    uncommitted_bytes: usize,
+}
+
+struct UncommittedRecord {
+    index: u64,
+    byte_count: usize,
+    sealed_at: Instant,
+}
+
+impl Primary {
+    pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
+        copy.log.commit_index = 0;
+        let mut primary = Self::default();
+        primary.handle_assignment(copy, environment);
+        primary
+    }
+
+    /// Follows a change of backup or standby. No appended record is withdrawn.
+    pub fn handle_assignment(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        let assignment = copy.get_assignment().clone();
+        let is_new_epoch = assignment.epoch != self.epoch_start.epoch;
+        if is_new_epoch || self.standby.as_ref().map(|feed| feed.peer) != assignment.standby {
+            self.standby = assignment.standby.map(Feed::new);
+            self.next_delta_at = environment.now;
+        }
+        if is_new_epoch {
+            self.backup = assignment.backup.map(Feed::new);
+            // The inherited tail commits together with this empty record.
+            self.append_record(assignment.epoch, copy, environment);
+            self.epoch_start = copy.log.image.position;
+        }
+    }
+
+    pub fn is_committing(&self, copy: &LocalCopy, environment: &Environment) -> bool {
+        let config = &environment.config;
+        copy.get_assignment().is_active()
+            && self.uncommitted_bytes < config.limits.uncommitted_bytes
+            && (self.get_uncommitted_since())
+                .is_none_or(|since| environment.now - since < config.timeouts.failure)
+    }
+
+    pub fn get_uncommitted_since(&self) -> Option<Instant> {
+        self.uncommitted.front().map(|record| record.sealed_at)
+    }
+
+    pub fn seal_open_record(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        if copy.log.has_open_record() {
+            self.append_record(self.epoch_start.epoch, copy, environment);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        message: &ReplicationMessage,
+        copy: &mut LocalCopy,
+        environment: &mut Environment,
+    ) {
+        if let Some(standby) = self.standby.as_mut().filter(|feed| feed.peer == peer) {
+            return standby.handle_message(message);
+        }
+        if matches!(message, ReplicationMessage::ProbeReply { .. }) {
+            self.seal_open_record(copy, environment);
+        }
+        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.peer == peer) {
+            backup.handle_message(message);
+            if let Some(position) =
+                backup.queued.filter(|queued| *queued != copy.log.image.position)
+            {
+                backup.push_update(copy.log.build_transfer(position));
+            }
+        }
+    }
+
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        let feeds = self.backup.iter_mut().chain(&mut self.standby);
+        feeds.filter(|feed| feed.peer == peer).for_each(Feed::reset);
+    }
+
+    pub fn flush(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        if let Some(position) = self.get_replicated_position(copy)
+            && copy.get_assignment().is_active()
+        {
+            copy.log.commit_index = copy.log.commit_index.max(position.index);
+            while let Some(record) = self.uncommitted.front()
+                && record.index <= position.index
+            {
+                self.uncommitted_bytes -= record.byte_count;
+                self.uncommitted.pop_front();
+            }
+        }
+        self.queue_standby_delta(copy, environment);
+        if let Some(backup) = &mut self.backup {
+            backup.probe_if_unknown(copy, environment);
+            send_urgent_updates(&mut backup.queue, backup.peer, copy, environment);
+        }
+        if let Some(standby) = &mut self.standby {
+            standby.probe_if_unknown(copy, environment);
+            standby.send_background_updates(copy, environment);
+        }
+    }
+
+    pub fn get_report(&self, copy: &LocalCopy) -> Option<ShardReport> {
+        let assignment = copy.get_assignment();
+        if !assignment.is_active() {
+            let position = self.epoch_start;
+            return self.get_replicated_position(copy).map(|_| ShardReport::Complete { position });
+        }
+        let standby = self.standby.as_ref().filter(|_| !assignment.is_standby_ready)?;
+        (standby.durable >= self.epoch_start)
+            .then_some(ShardReport::StandbyReady { standby: standby.peer })
+    }
+
+    /// Returns the last position of this epoch that is durable on both machines.
+    fn get_replicated_position(&self, copy: &LocalCopy) -> Option<Position> {
+        let position = copy.durable.min(self.backup.as_ref()?.durable);
+        (position >= self.epoch_start).then_some(position)
+    }
+
+    fn append_record(&mut self, epoch: Epoch, copy: &mut LocalCopy, environment: &mut Environment) {
+        let update = copy.log.seal_record(epoch);
+        let byte_count = update.get_length();
+        self.uncommitted_bytes += byte_count;
+        let record =
+            UncommittedRecord { index: update.end.index, byte_count, sealed_at: environment.now };
+        self.uncommitted.push_back(record);
+        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
+            backup.push_update(update.clone());
+        }
+        copy.append_to_journal(update, environment);
+    }
+
+    /// Coalesces everything since the standby's position, once it has stored the previous delta.
+    fn queue_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        let Some(standby) = &self.standby else { return };
+        let position = standby.durable;
+        if environment.now < self.next_delta_at
+            || standby.queued != Some(position)
+            || position == copy.log.image.position
+            || !copy.get_assignment().is_active()
+        {
+            return;
+        }
+        self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
+        self.seal_open_record(copy, environment);
+        if let Some(standby) = &mut self.standby {
+            standby.push_update(copy.log.build_transfer(position));
+        }
+    }
+}

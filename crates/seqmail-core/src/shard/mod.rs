@@ -1,0 +1,199 @@
+//! A shard that runs on this node: its actors, their mailboxes and its connected clients.
+//!
+//! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
+//! one place: [`ShardHost::release_committed`] is the only way out for a send, ack or response.
+
+mod inbox;
+mod mailbox;
+mod parking;
+mod requests;
+mod scheduler;
+mod turns;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use rustc_hash::FxHashMap;
+
+use self::inbox::{Inbox, LaneSection};
+use self::mailbox::Mailbox;
+use self::requests::Session;
+use self::scheduler::{Schedule, Scheduler};
+use self::turns::Failures;
+use crate::config::Limits;
+use crate::format::client::Response;
+use crate::format::encode_value;
+use crate::id::{ActorId, ConnectionId, Epoch, ShardId};
+use crate::image::{ShardLog, Slot};
+use crate::link::Links;
+use crate::outbox::Outbox;
+use crate::placement::ShardMap;
+use crate::replication::Environment;
+use crate::status::{ActorFault, ShardStatus};
+use crate::time::Now;
+use crate::turn::Behavior;
+
+pub(crate) struct ShardHost {
+    shard: ShardId,
+    pub primary_epoch: Epoch,
+    slots: FxHashMap<ActorId, Slot>,
+    /// Indexed by slot, like the image's actors.
+    cells: Vec<Cell>,
+    scheduler: Scheduler,
+    inbox: Inbox,
+    /// Each effect with the record index that it waits for, in order.
+    effects: VecDeque<(u64, Effect)>,
+    /// Outbox chunks before this record index are in the node's outbox.
+    next_routed_index: u64,
+    sessions: BTreeMap<Slot, Session>,
+    /// Clients with messages that are not parked yet.
+    unparked_clients: BTreeSet<Slot>,
+    backlogged_actors: BTreeSet<ActorId>,
+    is_backlog_changed: bool,
+    /// By (sender, recipient).
+    gaps: BTreeMap<(ActorId, ActorId), ActorFault>,
+}
+
+/// The volatile part of one actor.
+#[derive(Default)]
+struct Cell {
+    mailbox: Mailbox,
+    /// For each inbound pair, the low bits of the last sequence number taken into the mailbox.
+    received: Vec<u32>,
+    schedule: Schedule,
+    behavior: Option<Box<dyn Behavior>>,
+    failures: Option<Box<Failures>>,
+}
+
+enum Effect {
+    Ack(LaneSection),
+    Respond(ConnectionId, Box<Response>),
+}
+
+impl ShardHost {
+    pub fn new(
+        shard: ShardId,
+        primary_epoch: Epoch,
+        log: &mut ShardLog,
+        now: Now,
+        limits: &Limits,
+    ) -> Self {
+        let mut host = Self {
+            shard,
+            primary_epoch,
+            slots: FxHashMap::default(),
+            cells: Vec::new(),
+            scheduler: Scheduler::default(),
+            inbox: Inbox::default(),
+            effects: VecDeque::new(),
+            next_routed_index: 0,
+            sessions: BTreeMap::new(),
+            unparked_clients: BTreeSet::new(),
+            backlogged_actors: BTreeSet::new(),
+            is_backlog_changed: false,
+            gaps: BTreeMap::new(),
+        };
+        for actor in &log.image.actors {
+            let slot = host.add_cell(actor.id);
+            let cell = &mut host.cells[slot as usize];
+            cell.received =
+                actor.inbound.get_counters().iter().map(|pair| pair.get_count() as u32).collect();
+            host.scheduler.watch_timers(slot, &mut cell.schedule, &actor.timers);
+        }
+        host.load_parked_messages(now.monotonic, limits, log);
+        host
+    }
+
+    /// Releases everything that the shard's commit index now covers.
+    pub fn release_committed(
+        &mut self,
+        log: &ShardLog,
+        shard_map: &ShardMap,
+        outbox: &mut Outbox,
+        environment: &mut Environment,
+    ) {
+        let commit_index = log.commit_index;
+        if self.next_routed_index <= commit_index {
+            let chunks = log.image.iter_chunks(self.next_routed_index);
+            for (id, bytes) in chunks.take_while(|(id, _)| id.index <= commit_index) {
+                if id.is_outbox() {
+                    outbox.add_chunk(environment.now, self.shard, id, bytes, shard_map);
+                }
+            }
+            self.next_routed_index = commit_index + 1;
+        }
+        while self.effects.front().is_some_and(|(index, _)| *index <= commit_index) {
+            match self.effects.pop_front() {
+                Some((_, Effect::Ack(section))) => self.inbox.mark_committed(section),
+                Some((_, Effect::Respond(connection, response))) => {
+                    environment.links.send_to_client(connection, encode_value(&response));
+                }
+                None => {}
+            }
+        }
+        self.inbox.send_acks(self.shard, &mut environment.links);
+        if std::mem::take(&mut self.is_backlog_changed) {
+            self.inbox.announce_backlog(
+                self.shard,
+                &self.backlogged_actors,
+                &mut environment.links,
+            );
+        }
+    }
+
+    /// Tells waiting clients to look for the new primary. What did not commit left no trace.
+    pub fn stop(self, links: &mut Links) {
+        for (_, effect) in self.effects {
+            if let Effect::Respond(connection, response) = effect
+                && let Response::Read { request_id, .. } = *response
+            {
+                links
+                    .send_to_client(connection, encode_value(&Response::NotPrimary { request_id }));
+            }
+        }
+        for session in self.sessions.into_values() {
+            let response = Response::SessionMoved { attempt: session.attempt };
+            links.send_to_client(session.connection, encode_value(&response));
+        }
+    }
+
+    pub fn get_status(&self, log: &ShardLog) -> ShardStatus {
+        let suspended = self.cells.iter().zip(&log.image.actors).filter_map(|(cell, actor)| {
+            let error = cell.failures.as_ref()?.suspension_error.clone()?;
+            Some(ActorFault::Suspended { actor: actor.id, error })
+        });
+        ShardStatus {
+            shard: self.shard,
+            actor_count: self.cells.len() as u64,
+            mailbox_count: self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum(),
+            outbox_bytes: log.get_outbox_bytes() as u64,
+            parked_bytes: log.image.get_inbox_bytes() as u64,
+            uncommitted_records: log.get_covering_index() - log.commit_index,
+            faults: suspended.chain(self.gaps.values().cloned()).collect(),
+        }
+    }
+
+    /// Delays `effect` until everything that the shard has done so far is committed.
+    fn defer_effect(&mut self, log: &ShardLog, effect: Effect) {
+        self.effects.push_back((log.get_covering_index(), effect));
+    }
+
+    /// Actors activate on their first message.
+    #[inline(always)]
+    fn find_or_create_actor(&mut self, id: ActorId, log: &mut ShardLog) -> Slot {
+        match self.slots.get(&id) {
+            Some(slot) => *slot,
+            None => {
+                log.create_actor(id);
+                self.add_cell(id)
+            }
+        }
+    }
+
+    #[cold]
+    fn add_cell(&mut self, id: ActorId) -> Slot {
+        let slot = self.cells.len() as Slot;
+        self.cells.push(Cell { schedule: Schedule::new(id), ..Cell::default() });
+        self.slots.insert(id, slot);
+        slot
+    }
+}

@@ -1,0 +1,246 @@
+//! What a primary does for clients: reads, and the sessions of the names that live in its shard.
+//!
+//! A named client is an actor without a handler. Its pair counters number its sends and its
+//! incoming messages, and its state says which client object owns the name.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{Effect, ShardHost};
+use crate::config::Limits;
+use crate::format::client::{PairCounts, ReadKind, RequestId, Response};
+use crate::format::codec::Reader;
+use crate::format::message::Message;
+use crate::format::{DecodeError, decode_value, encode_value};
+use crate::id::{ActorId, ConnectionId};
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::pair::PairTable;
+use crate::turn::TurnContext;
+
+/// Bounds one read response, and the incoming messages that a client has not consumed.
+const MAX_RESPONSE_BYTES: usize = 4 << 20;
+
+pub(super) struct Session {
+    pub connection: ConnectionId,
+    pub attempt: u64,
+    accepted_count: u64,
+    consumed_count: u64,
+    /// This many messages at the front of the mailbox have been sent to the client.
+    streamed_count: usize,
+    streamed_bytes: usize,
+}
+
+/// The state of a client actor.
+#[derive(Serialize, Deserialize)]
+struct NameOwner<'a> {
+    name: &'a str,
+    instance: u64,
+    attempt: u64,
+}
+
+impl ShardHost {
+    /// Reads the appended state and answers after a new commit, which a stale primary cannot make.
+    pub fn read_actors(
+        &mut self,
+        connection: ConnectionId,
+        request_id: RequestId,
+        actors: &[ActorId],
+        kind: ReadKind,
+        log: &mut ShardLog,
+    ) {
+        let mut values = Vec::new();
+        let mut byte_count = 0;
+        for id in actors {
+            let actor = self.slots.get(id).map(|slot| &log.image.actors[*slot as usize]);
+            let value = actor.and_then(|actor| read_actor(actor, kind));
+            byte_count += value.as_ref().map_or(1, Bytes::len);
+            values.push(value);
+            if byte_count >= MAX_RESPONSE_BYTES {
+                break;
+            }
+        }
+        log.request_commit();
+        self.respond(log, connection, Response::Read { request_id, values });
+    }
+
+    pub fn resume(
+        &mut self,
+        connection: ConnectionId,
+        request_id: RequestId,
+        actor: ActorId,
+        log: &mut ShardLog,
+    ) {
+        if let Some(slot) = self.slots.get(&actor) {
+            self.resume_actor(*slot);
+        }
+        self.read_actors(connection, request_id, &[], ReadKind::State, log);
+    }
+
+    /// Returns the name's slot if `connection` now holds its session.
+    pub fn open_session(
+        &mut self,
+        connection: ConnectionId,
+        name: &str,
+        (instance, attempt): (u64, u64),
+        is_reconnect: bool,
+        log: &mut ShardLog,
+    ) -> Option<Slot> {
+        let slot = self.find_or_create_actor(ActorId::for_client(name), log);
+        log.request_commit();
+        let actor = &log.image.actors[slot as usize];
+        let owner = actor.state.as_deref().and_then(|state| decode_value::<NameOwner>(state).ok());
+        if let Some(owner) = owner {
+            if owner.name != name || (is_reconnect && owner.instance != instance) {
+                self.respond(log, connection, Response::SessionFenced { attempt });
+                return None;
+            }
+            if owner.instance == instance && owner.attempt >= attempt {
+                return None;
+            }
+            if owner.instance != instance
+                && let Some(fenced) = self.sessions.remove(&slot)
+            {
+                self.respond(
+                    log,
+                    fenced.connection,
+                    Response::SessionFenced { attempt: fenced.attempt },
+                );
+            }
+        }
+        let (accepted_count, consumed_count) =
+            (actor.outbound.get_total_count(), actor.inbound.get_total_count());
+        log.record_state(slot, &encode_value(&NameOwner { name, instance, attempt }));
+        let session = Session {
+            connection,
+            attempt,
+            accepted_count,
+            consumed_count,
+            streamed_count: 0,
+            streamed_bytes: 0,
+        };
+        self.sessions.insert(slot, session);
+        self.respond(
+            log,
+            connection,
+            Response::SessionOpened { attempt, accepted_count, consumed_count },
+        );
+        self.stream_messages(slot, log);
+        Some(slot)
+    }
+
+    pub fn close_session(&mut self, connection: ConnectionId, slot: Slot) {
+        if self.has_session(connection, slot) {
+            self.sessions.remove(&slot);
+        }
+    }
+
+    pub fn has_session(&self, connection: ConnectionId, slot: Slot) -> bool {
+        self.sessions.get(&slot).is_some_and(|session| session.connection == connection)
+    }
+
+    /// Accepts the batch up to its first refusal. `context` is set up for the session's actor.
+    pub fn accept_sends(
+        &mut self,
+        slot: Slot,
+        first_number: u64,
+        messages: &[u8],
+        context: &mut TurnContext,
+        log: &mut ShardLog,
+    ) -> Result<(), DecodeError> {
+        let session = self.sessions.get_mut(&slot);
+        let Some(session) = session.filter(|session| session.accepted_count + 1 == first_number)
+        else {
+            return Ok(());
+        };
+        let mut reader = Reader::new(messages);
+        let mut result = Ok(());
+        while result.is_ok() && !reader.is_empty() {
+            let message = Message::read(&mut reader)?;
+            result = context.send(message.actor, message.payload);
+        }
+        session.accepted_count += context.recipients.len() as u64;
+        let (connection, count) = (session.connection, session.accepted_count);
+        log.request_commit();
+        log.record_sends(slot, context);
+        let response = match result {
+            Ok(()) => Response::Accepted { count },
+            Err(error) => Response::Refused { number: count + 1, error },
+        };
+        self.respond(log, connection, response);
+        Ok(())
+    }
+
+    pub fn consume_messages(
+        &mut self,
+        slot: Slot,
+        count: u64,
+        limits: &Limits,
+        log: &mut ShardLog,
+    ) {
+        let Some(session) = self.sessions.get_mut(&slot) else { return };
+        let mailbox = &mut self.cells[slot as usize].mailbox;
+        let new_count =
+            count.saturating_sub(session.consumed_count).min(mailbox.parked_count.into());
+        mailbox.handled_count = new_count as u32;
+        let previous_bytes = mailbox.parked_bytes;
+        session.consumed_count += new_count;
+        session.streamed_count = session.streamed_count.saturating_sub(new_count as usize);
+        let (connection, count) = (session.connection, session.consumed_count);
+        self.record_receipts(slot, limits, log);
+        if let Some(session) = self.sessions.get_mut(&slot) {
+            let consumed_bytes = previous_bytes - self.cells[slot as usize].mailbox.parked_bytes;
+            session.streamed_bytes = session.streamed_bytes.saturating_sub(consumed_bytes);
+        }
+        self.respond(log, connection, Response::Consumed { count });
+        self.stream_messages(slot, log);
+    }
+
+    /// Sends the connected client its next parked messages, once their parking has committed.
+    pub(super) fn stream_messages(&mut self, slot: Slot, log: &ShardLog) {
+        let Some(session) = self.sessions.get_mut(&slot) else { return };
+        let mailbox = &self.cells[slot as usize].mailbox;
+        let first_number = session.consumed_count + session.streamed_count as u64 + 1;
+        let mut messages = Vec::new();
+        for envelope in
+            mailbox.envelopes.range(session.streamed_count..mailbox.parked_count as usize)
+        {
+            if session.streamed_bytes >= MAX_RESPONSE_BYTES {
+                break;
+            }
+            let message = Message::read_validated(
+                &self.inbox.sections[envelope.section as usize].bytes,
+                envelope.offset,
+            );
+            message.write(&mut messages);
+            session.streamed_count += 1;
+            session.streamed_bytes += message.get_cost();
+        }
+        if !messages.is_empty() {
+            let connection = session.connection;
+            self.respond(
+                log,
+                connection,
+                Response::Messages { first_number, messages: messages.into() },
+            );
+        }
+    }
+
+    fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
+        self.defer_effect(log, Effect::Respond(connection, Box::new(response)));
+    }
+}
+
+fn read_actor(actor: &ActorImage, kind: ReadKind) -> Option<Bytes> {
+    let state = actor.state.as_ref()?;
+    let list_counts = |table: &PairTable| {
+        table.get_counters().iter().map(|pair| (pair.get_peer(), pair.get_count())).collect()
+    };
+    Some(match kind {
+        ReadKind::State => Bytes::copy_from_slice(state),
+        ReadKind::PairCounts => encode_value(&PairCounts {
+            accepted: list_counts(&actor.outbound),
+            handled: list_counts(&actor.inbound),
+        })
+        .into(),
+    })
+}

@@ -1,0 +1,132 @@
+//! Decides which actor runs next, when its timers fire and when its receipts are recorded.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use super::Cell;
+use crate::id::ActorId;
+use crate::image::{ActorImage, Slot};
+use crate::time::{Instant, WallTime};
+use crate::turn::Timer;
+
+#[derive(Default)]
+pub(super) struct Scheduler {
+    run_queue: VecDeque<Slot>,
+    /// An entry is stale unless it equals the actor's `watched_due`.
+    timers: BinaryHeap<Reverse<(WallTime, Slot)>>,
+    /// Actors by the time of their oldest unrecorded receipt. An entry is stale unless it equals
+    /// the actor's `unrecorded_since`.
+    unrecorded: VecDeque<(Instant, Slot)>,
+}
+
+/// The scheduling state of one actor.
+#[derive(Default)]
+pub(super) struct Schedule {
+    /// A copy, so that starting a turn does not touch the actor's image.
+    pub id: ActorId,
+    pub state: RunState,
+    pub is_timer_due: bool,
+    /// The next turn must be recorded, even if it only saves.
+    pub is_save_due: bool,
+    /// Timers and messages alternate, so that neither starves.
+    pub was_timer_turn: bool,
+    /// The last batch was cut short because it ran long.
+    pub has_yielded: bool,
+    pub unrecorded_since: Option<Instant>,
+    watched_due: Option<WallTime>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum RunState {
+    #[default]
+    Idle,
+    Queued,
+    Running,
+    Suspended,
+}
+
+impl Schedule {
+    pub fn new(id: ActorId) -> Self {
+        Self { id, ..Self::default() }
+    }
+
+    /// Whether the actor's messages wait for the actor itself, and not just for their turn.
+    pub fn is_slow(&self) -> bool {
+        self.has_yielded || matches!(self.state, RunState::Running | RunState::Suspended)
+    }
+}
+
+impl Scheduler {
+    #[inline]
+    pub fn has_ready_actor(&self) -> bool {
+        !self.run_queue.is_empty()
+    }
+
+    #[inline]
+    pub fn pop_ready_actor(&mut self) -> Option<Slot> {
+        self.run_queue.pop_front()
+    }
+
+    pub fn get_next_timer(&self) -> Option<WallTime> {
+        self.timers.peek().map(|Reverse((due, _))| *due)
+    }
+
+    #[inline(always)]
+    pub fn wake_actor(&mut self, slot: Slot, schedule: &mut Schedule) {
+        if schedule.state == RunState::Idle {
+            schedule.state = RunState::Queued;
+            self.run_queue.push_back(slot);
+        }
+    }
+
+    /// Makes sure that the actor is looked at no later than its earliest timer.
+    pub fn watch_timers(&mut self, slot: Slot, schedule: &mut Schedule, timers: &[Timer]) {
+        if let Some(due) = timers.iter().map(|timer| timer.due).min()
+            && schedule.watched_due.is_none_or(|watched| due < watched)
+        {
+            schedule.watched_due = Some(due);
+            self.timers.push(Reverse((due, slot)));
+        }
+    }
+
+    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell], actors: &[ActorImage]) {
+        while let Some(&Reverse((due, slot))) = self.timers.peek()
+            && due <= now
+        {
+            self.timers.pop();
+            let schedule = &mut cells[slot as usize].schedule;
+            if schedule.watched_due.take_if(|watched| *watched == due).is_none() {
+                continue;
+            }
+            let timers = &actors[slot as usize].timers;
+            if timers.iter().any(|timer| timer.due <= now) {
+                schedule.is_timer_due = true;
+                self.wake_actor(slot, schedule);
+            } else {
+                self.watch_timers(slot, schedule, timers);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn watch_receipts(&mut self, now: Instant, slot: Slot, schedule: &mut Schedule) {
+        if schedule.unrecorded_since.is_none() {
+            schedule.unrecorded_since = Some(now);
+            self.unrecorded.push_back((now, slot));
+        }
+    }
+
+    /// Schedules a save of each actor that has had an unrecorded receipt since `cutoff` or earlier.
+    pub fn wake_unrecorded(&mut self, cutoff: Instant, cells: &mut [Cell]) {
+        while let Some(&(since, slot)) = self.unrecorded.front()
+            && since <= cutoff
+        {
+            self.unrecorded.pop_front();
+            let schedule = &mut cells[slot as usize].schedule;
+            if schedule.unrecorded_since == Some(since) {
+                schedule.is_save_due = true;
+                self.wake_actor(slot, schedule);
+            }
+        }
+    }
+}

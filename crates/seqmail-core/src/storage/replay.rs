@@ -1,0 +1,139 @@
+//! Rebuilds a node's replicas, table and Raft entries from its journal. No handler runs.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+
+use super::{EntryHeader, Owner, Pin, Storage, is_self_contained};
+use crate::config::NodeConfig;
+use crate::format::codec::Reader;
+use crate::format::{DecodeError, decode_value};
+use crate::id::{Position, ShardId};
+use crate::image::{FragmentAssembler, ShardImage};
+use crate::journal::{Journal, JournalError, Lsn};
+use crate::placement::Table;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Journal(#[from] JournalError),
+    #[error("a journal entry has a valid checksum and invalid content: {0}")]
+    Entry(#[from] DecodeError),
+}
+
+impl RecoveryError {
+    /// Whether the disk has lost or changed data. The node must then return as an empty disk.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Journal(error) => error.is_damage(),
+            Self::Entry(_) => true,
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Recovered {
+    pub images: BTreeMap<ShardId, ShardImage>,
+    pub table: Option<Table>,
+    pub consensus_entries: Vec<Bytes>,
+}
+
+struct StoredUpdate {
+    lsn: Lsn,
+    base: Option<Position>,
+    end: Position,
+    operations: Bytes,
+}
+
+/// One shard's updates, from its last whole checkpoint onward.
+#[derive(Default)]
+struct ShardHistory {
+    updates: Vec<StoredUpdate>,
+    assembler: FragmentAssembler,
+    checkpoint_lsn: Option<Lsn>,
+}
+
+impl Storage {
+    pub fn recover(
+        config: &NodeConfig,
+        segments: Vec<Bytes>,
+    ) -> Result<(Self, Recovered), RecoveryError> {
+        let (journal, entries) =
+            Journal::recover(config.node_id, config.limits.journal_segment_bytes, segments)?;
+        let mut storage = Self::new(journal, &config.limits);
+        let mut recovered = Recovered::default();
+        let mut histories = BTreeMap::<ShardId, ShardHistory>::new();
+        for (lsn, entry) in entries {
+            let mut reader = Reader::new(&entry);
+            let header = reader.read_value()?;
+            let body = entry.slice(reader.get_offset()..);
+            let pin = Pin { lsn, checkpoint_bytes: body.len() };
+            match header {
+                EntryHeader::Update { shard, base, end } => {
+                    let updates = &mut histories.entry(shard).or_default().updates;
+                    if is_self_contained(base) {
+                        updates.clear();
+                    }
+                    updates.push(StoredUpdate { lsn, base, end, operations: body });
+                }
+                EntryHeader::Checkpoint { shard, fragment } => {
+                    let history = histories.entry(shard).or_default();
+                    if fragment.is_first {
+                        history.checkpoint_lsn = Some(lsn);
+                    }
+                    if let Some(operations) = history.assembler.push(&fragment, body)
+                        && let Some(lsn) = history.checkpoint_lsn
+                    {
+                        history.updates.retain(|update| update.lsn > lsn);
+                        let checkpoint =
+                            StoredUpdate { lsn, base: None, end: fragment.end, operations };
+                        history.updates.insert(0, checkpoint);
+                    }
+                }
+                EntryHeader::Table => {
+                    let table: Table = decode_value(&body)?;
+                    table.validate()?;
+                    recovered.table = Some(table);
+                    storage.pins.insert(Owner::Table, pin);
+                }
+                EntryHeader::TableDelta => {
+                    if let Some(table) = &mut recovered.table {
+                        table.apply_delta(&decode_value(&body)?);
+                    }
+                }
+                EntryHeader::Consensus { is_checkpoint } => {
+                    if is_checkpoint {
+                        recovered.consensus_entries.clear();
+                        storage.pins.insert(Owner::Consensus, pin);
+                    }
+                    if storage.pins.contains_key(&Owner::Consensus) {
+                        recovered.consensus_entries.push(Bytes::copy_from_slice(&body));
+                    }
+                }
+            }
+        }
+        for (shard, history) in histories {
+            // Without a checkpoint, these are the last entries of a replica that was removed.
+            let Some(first) = history.updates.first().filter(|first| is_self_contained(first.base))
+            else {
+                continue;
+            };
+            let pin = Pin { lsn: first.lsn, checkpoint_bytes: first.operations.len() };
+            storage.pins.insert(Owner::Shard(shard), pin);
+            recovered.images.insert(shard, replay_updates(&history.updates)?);
+        }
+        Ok((storage, recovered))
+    }
+}
+
+fn replay_updates(updates: &[StoredUpdate]) -> Result<ShardImage, DecodeError> {
+    let mut image = ShardImage::default();
+    for update in updates {
+        if !image.is_base(update.base) {
+            return Err(DecodeError("an update does not follow the previous one"));
+        }
+        image.apply_update(update.base, update.end, &update.operations)?;
+    }
+    image.detach_chunks();
+    Ok(image)
+}
