@@ -9,6 +9,8 @@ mod error;
 mod queue;
 mod scan;
 mod segments;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 
