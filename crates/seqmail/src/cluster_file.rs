@@ -206,7 +206,7 @@ fn validate_addresses(addresses: Vec<String>) -> Result<Vec<String>, ClusterFile
 }
 
 /// Returns a spelling of `address` that is equal for equal hosts and ports.
-fn canonicalize_address(address: &str) -> Result<String, &'static str> {
+pub(crate) fn canonicalize_address(address: &str) -> Result<String, &'static str> {
     let (host, port) = address.rsplit_once(':').ok_or("expected HOST:PORT")?;
     let port =
         port.parse::<std::num::NonZeroU16>().map_err(|_| "expected a port from 1 to 65535")?;

@@ -20,7 +20,7 @@ pub use context::{Timer, TimerId, TurnContext};
 
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
-use crate::id::{Epoch, ShardId};
+use crate::id::{ActorId, Epoch, ShardId};
 
 /// A reusable slot for one turn. Keep one for each thread, so that its buffers stay warm.
 #[derive(Default)]
@@ -73,6 +73,12 @@ impl<'a> Iterator for Messages<'a> {
 }
 
 impl Turn {
+    /// Returns the actor of the turn that was started last.
+    #[inline]
+    pub fn get_actor(&self) -> ActorId {
+        self.context.get_actor()
+    }
+
     /// Calls the handler. Once `should_yield` is set, a batch ends after its current message.
     pub fn run(&mut self, application: &Application, should_yield: &AtomicBool) {
         let result =

@@ -1,0 +1,130 @@
+//! One exchange between the core and the sockets and disk.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use seqmail_core::format::client::RequestId;
+use seqmail_core::format::{decode_value, encode_value};
+use seqmail_core::id::ConnectionId;
+use seqmail_core::io::NetworkEvent;
+use seqmail_core::node::Output;
+
+use super::NodeError;
+use super::queries::{ApplicationQuery, QueryQueue, measure_usage};
+use super::runtime::{Runtime, StateGuard, Stopped};
+use crate::disk::Disk;
+use crate::query::Query;
+use crate::transport::Transport;
+
+/// Timers are due by the wall clock, which can step during a poll.
+const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Everything that one thread at a time needs for an I/O pass.
+pub(super) struct Io {
+    transport: Transport,
+    disk: Disk,
+    queries: QueryQueue,
+    outputs: Vec<Output>,
+    events: Vec<NetworkEvent>,
+    answers: Vec<(ConnectionId, RequestId, Bytes)>,
+}
+
+impl Io {
+    pub fn new(transport: Transport, disk: Disk, queries: QueryQueue) -> Self {
+        Self { transport, disk, queries, outputs: vec![], events: vec![], answers: vec![] }
+    }
+
+    pub fn get_waker(&self) -> Arc<mio::Waker> {
+        self.transport.get_waker()
+    }
+
+    /// Executes the core's outputs, waits for input unless a turn is ready, and feeds it to the core.
+    pub fn run_pass<'a>(
+        &mut self,
+        runtime: &'a Runtime,
+        mut state: StateGuard<'a>,
+    ) -> Result<StateGuard<'a>, Stopped> {
+        state.core.set_time(runtime.clock.get_now());
+        let mut timeout = self.execute_outputs(runtime, state);
+        if !timeout.is_zero() && self.has_inputs() {
+            // Writes report their progress, which the core must see before the poll may block.
+            // Doing that here saves a poll that would find nothing.
+            let mut state = runtime.lock_state()?;
+            self.deliver_inputs(&mut state);
+            timeout = self.execute_outputs(runtime, state);
+        }
+        if self.has_inputs() {
+            timeout = Duration::ZERO;
+        }
+        (self.transport.poll(Some(timeout), &mut self.events))
+            .map_err(|error| runtime.fail(NodeError::Network(error)))?;
+        let completion = (self.disk.poll_completion().transpose())
+            .map_err(|error| runtime.fail(NodeError::Disk(error)))?;
+
+        let mut state = runtime.lock_state()?;
+        state.is_poll_blocking = false;
+        state.core.set_time(runtime.clock.get_now());
+        self.deliver_inputs(&mut state);
+        self.transport.adopt_connections(|| state.core.accept_connection());
+        if completion.is_some() {
+            state.core.handle_journal_synced();
+        }
+        Ok(state)
+    }
+
+    /// Releases the lock before any I/O. Returns how long a poll may wait.
+    fn execute_outputs(&mut self, runtime: &Runtime, mut state: StateGuard<'_>) -> Duration {
+        state.core.flush();
+        self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
+        let deadline = (!state.can_start_turn()).then(|| state.core.get_deadline());
+        state.is_poll_blocking = deadline.is_some();
+        drop(state);
+
+        let mut outputs = std::mem::take(&mut self.outputs);
+        for output in outputs.drain(..) {
+            match output {
+                Output::Network(command) => self.transport.execute(command),
+                Output::Write(write) => self.disk.submit(write),
+                Output::Query { connection, request_id, body } => {
+                    self.handle_query(connection, request_id, &body);
+                }
+            }
+        }
+        self.outputs = outputs;
+        self.transport.flush(&mut self.events);
+        deadline.map_or(Duration::ZERO, |deadline| {
+            (deadline - runtime.clock.get_monotonic()).min(MAX_POLL_TIMEOUT)
+        })
+    }
+
+    fn has_inputs(&self) -> bool {
+        !self.events.is_empty() || !self.answers.is_empty()
+    }
+
+    fn deliver_inputs(&mut self, state: &mut StateGuard<'_>) {
+        for event in self.events.drain(..) {
+            state.core.handle_network_event(event);
+        }
+        for (connection, request_id, body) in self.answers.drain(..) {
+            state.core.answer_query(connection, request_id, body);
+        }
+    }
+
+    fn handle_query(&mut self, connection: ConnectionId, request_id: RequestId, body: &[u8]) {
+        match decode_value(body) {
+            Ok(Query::Usage) => {
+                let usage =
+                    measure_usage(self.transport.get_bytes_sent(), self.disk.get_bytes_written());
+                self.answers.push((connection, request_id, encode_value(&usage).into()));
+            }
+            Ok(Query::Application(body)) => {
+                if self.queries.try_send(ApplicationQuery { connection, request_id, body }).is_err()
+                {
+                    tracing::warn!("dropped a query: the App::on_query function is not keeping up");
+                }
+            }
+            Err(error) => tracing::warn!(%error, "dropped a query"),
+        }
+    }
+}

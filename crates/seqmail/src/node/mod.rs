@@ -1,0 +1,187 @@
+//! The node driver: the threads, sockets and files around the core's state machine.
+//!
+//! One thread normally does everything except the disk writes. `journal/handler-threads.md` explains
+//! when there are more.
+
+mod io_pass;
+mod options;
+mod queries;
+mod runtime;
+mod scheduler;
+mod watchdog;
+mod worker;
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+
+use seqmail_core::config::NodeConfig;
+use seqmail_core::id::Incarnation;
+use seqmail_core::node::{Node as Core, RecoveryError};
+use seqmail_core::turn::Application;
+
+use self::io_pass::Io;
+pub use self::options::NodeOptions;
+use self::queries::{create_query_queue, serve_queries};
+use self::runtime::{Clock, Runtime};
+use self::watchdog::run_watchdog;
+use crate::data_directory::{DataDirectory, DataDirectoryError};
+use crate::disk::Disk;
+use crate::transport::Transport;
+use crate::{App, ClusterFile};
+
+/// A running node. Dropping it stops it.
+#[must_use = "dropping a Node stops it"]
+pub struct Node {
+    runtime: Arc<Runtime>,
+    /// Ends when the node must stop.
+    watchdog: Option<JoinHandle<()>>,
+}
+
+/// Why a node did not start, or stopped by itself.
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum NodeError {
+    #[error("invalid {name} {value}: {reason}")]
+    InvalidOption { name: &'static str, value: String, reason: &'static str },
+    #[error("no address in the cluster file belongs to this host; set the node's address")]
+    NoLocalAddress,
+    #[error(
+        "address {address} does not belong to this host; if it is forwarded here, set the listen \
+         address too"
+    )]
+    ForeignAddress { address: String },
+    #[error("cannot resolve address {address}: {error}")]
+    Resolve { address: String, error: io::Error },
+    /// The message names the socket address.
+    #[error(transparent)]
+    Bind(io::Error),
+    #[error(transparent)]
+    DataDirectory(#[from] DataDirectoryError),
+    #[error("cannot recover from data directory {path}: {error}")]
+    Recovery { path: PathBuf, error: RecoveryError },
+    /// The operating system refused a thread, a file descriptor or random bytes.
+    #[error("cannot start the node: {0}")]
+    Start(io::Error),
+    #[error("the node stopped after a disk error: {0}")]
+    Disk(io::Error),
+    #[error("the node stopped after a polling error: {0}")]
+    Network(io::Error),
+    /// A bug in seqmail. A panic in a handler only fails its turn.
+    #[error("the node stopped after an internal panic: {0}")]
+    Panicked(String),
+}
+
+impl Node {
+    /// Recovers from the data directory and starts the node's threads. The node joins the cluster
+    /// in the background, or waits for `Client::create_cluster`.
+    ///
+    /// An invalid option or a port in use leaves the data directory untouched.
+    pub fn start(
+        app: &App,
+        cluster: &ClusterFile,
+        options: NodeOptions,
+    ) -> Result<Self, NodeError> {
+        options.validate_limits()?;
+        let machine = options.resolve_machine()?;
+        let address = options.resolve_address(cluster)?;
+        let listener = options.bind_listener(&address)?;
+        let transport = Transport::new(cluster, Some(listener)).map_err(NodeError::Start)?;
+        let incarnation = getrandom::u64().map_err(|error| NodeError::Start(error.into()))?;
+
+        let mut directory = DataDirectory::open(&options.data_directory, cluster.get_cluster_id())?;
+        let config = NodeConfig {
+            cluster_id: cluster.get_cluster_id(),
+            node_id: directory.get_node_id(),
+            incarnation: Incarnation(incarnation),
+            address: address.clone(),
+            machine: machine.clone(),
+            seed_addresses: cluster.get_addresses().to_vec(),
+            limits: options.limits.clone(),
+            timeouts: options.timeouts,
+        };
+        let application = Arc::new(app.build_application());
+        let (core, clock) =
+            recover_core(config, &application, &mut directory, options.data_directory)?;
+        tracing::info!(node_id = %directory.get_node_id(), address, machine, "node started");
+
+        let waker = transport.get_waker();
+        // If the wake-up fails, the completion is seen at the core's next deadline.
+        let wake = move || drop(waker.wake());
+        let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
+            .map_err(NodeError::Start)?;
+        let (query_queue, queries) = create_query_queue();
+        let io = Io::new(transport, disk, query_queue);
+        let runtime = Arc::new(Runtime::new(core, application, io, clock));
+
+        // From here on, an error drops `node`, which ends the threads that have started.
+        let mut node = Self { runtime: runtime.clone(), watchdog: None };
+        let handler = app.query_handler.clone();
+        (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
+            .map_err(NodeError::Start)?;
+        let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
+        let watchdog = node.watchdog.insert(watchdog.map_err(NodeError::Start)?);
+        runtime.watchdog.get_or_init(|| watchdog.thread().clone());
+        if let Ok(state) = runtime.lock_state() {
+            runtime.spawn_worker(&state).map_err(NodeError::Start)?;
+        }
+        Ok(node)
+    }
+
+    /// Blocks until an error stops the node.
+    pub fn wait(mut self) -> Result<(), NodeError> {
+        self.join_threads()
+    }
+
+    /// Stops the node as a crash would: its shards fail over, and turns that have not committed run
+    /// again elsewhere. On return, the port and the data directory are free. A handler that is
+    /// still running keeps its thread, and has no effect.
+    ///
+    /// Returns the error that had already stopped the node, if any.
+    pub fn stop(mut self) -> Result<(), NodeError> {
+        self.runtime.request_stop();
+        self.join_threads()
+    }
+
+    fn join_threads(&mut self) -> Result<(), NodeError> {
+        if let Some(watchdog) = self.watchdog.take() {
+            // `spawn_thread` has turned any panic into the node's error.
+            let _: thread::Result<()> = watchdog.join();
+        }
+        // The watchdog has done this, unless it panicked or never started.
+        self.runtime.shut_down();
+        self.runtime.take_result()
+    }
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.runtime.request_stop();
+        // The error was logged when it occurred.
+        let _ = self.join_threads();
+    }
+}
+
+/// A damaged journal is kept aside, and the node starts empty: the other replicas have its data.
+fn recover_core(
+    mut config: NodeConfig,
+    application: &Arc<Application>,
+    directory: &mut DataDirectory,
+    path: PathBuf,
+) -> Result<(Core, Clock), NodeError> {
+    let segments = directory.read_segments().map_err(DataDirectoryError::from)?;
+    let clock = Clock::start();
+    let result = match Core::recover(config.clone(), application.clone(), segments, clock.get_now())
+    {
+        Err(error) if error.is_damage() => {
+            let kept_at = directory.quarantine()?;
+            let kept_at = kept_at.display();
+            tracing::error!(%error, %kept_at, "the journal is damaged; rejoining as an empty node");
+            config.node_id = directory.get_node_id();
+            Core::recover(config, application.clone(), Vec::new(), clock.get_now())
+        }
+        result => result,
+    };
+    result.map(|core| (core, clock)).map_err(|error| NodeError::Recovery { path, error })
+}

@@ -1,0 +1,132 @@
+//! How a node is configured, and which port it binds.
+
+use std::io;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::path::PathBuf;
+
+use seqmail_core::config::{Limits, Timeouts};
+use seqmail_core::journal::BLOCK_BYTES;
+
+use super::NodeError;
+use crate::ClusterFile;
+use crate::cluster_file::canonicalize_address;
+use crate::transport::bind_listener;
+
+#[derive(Clone, Debug)]
+pub struct NodeOptions {
+    /// The `HOST:PORT` at which other nodes and clients reach this node. It need not be in the
+    /// cluster file. The default is the first listed address that belongs to this host.
+    pub address: Option<String>,
+    /// The socket address to bind. The default is `address` if that is an IP address or
+    /// `localhost`, and otherwise its port on every interface.
+    pub listen: Option<SocketAddr>,
+    /// Created if it is missing. Each node needs its own.
+    pub data_directory: PathBuf,
+    /// The failure domain: the two copies of a commit are never on one machine. The default is the
+    /// host name, so containers that share a host must set it.
+    pub machine: Option<String>,
+    pub limits: Limits,
+    pub timeouts: Timeouts,
+}
+
+impl NodeOptions {
+    /// Returns the default options.
+    pub fn new(data_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            address: None,
+            listen: None,
+            data_directory: data_directory.into(),
+            machine: None,
+            limits: Limits::default(),
+            timeouts: Timeouts::default(),
+        }
+    }
+
+    pub(super) fn resolve_address(&self, cluster: &ClusterFile) -> Result<String, NodeError> {
+        let Some(address) = &self.address else {
+            let mut listed = cluster.get_addresses().iter();
+            let local = listed.find(|address| matches!(find_local_socket(address), Ok(Some(_))));
+            return local.cloned().ok_or(NodeError::NoLocalAddress);
+        };
+        match canonicalize_address(address.trim()) {
+            Ok(_) => Ok(address.trim().to_owned()),
+            Err(reason) => Err(build_option_error("address", format!("{address:?}"), reason)),
+        }
+    }
+
+    /// Not `/etc/machine-id`, which is equal in virtual machines that are cloned from one image.
+    pub(super) fn resolve_machine(&self) -> Result<String, NodeError> {
+        let get_host_name = || rustix::system::uname().nodename().to_string_lossy().into_owned();
+        let machine = self.machine.clone().unwrap_or_else(get_host_name);
+        match machine.trim() {
+            "" => Err(build_option_error("machine", format!("{machine:?}"), "expected a name")),
+            // Two spellings of one name must not count as two failure domains.
+            name => Ok(name.to_lowercase()),
+        }
+    }
+
+    pub(super) fn validate_limits(&self) -> Result<(), NodeError> {
+        let Self { limits, timeouts, .. } = self;
+        let sizes = [
+            ("limits.shard_outbox_bytes", limits.shard_outbox_bytes),
+            ("limits.lane_queue_bytes", limits.lane_queue_bytes),
+            ("limits.receive_window_bytes", limits.receive_window_bytes),
+            ("limits.shard_inbox_bytes", limits.shard_inbox_bytes),
+            ("limits.uncommitted_bytes", limits.uncommitted_bytes),
+            ("limits.part_bytes", limits.part_bytes),
+            ("limits.repair_bytes_per_second", limits.repair_bytes_per_second),
+            ("limits.journal_segment_bytes", limits.journal_segment_bytes),
+        ];
+        if let Some((name, _)) = sizes.into_iter().find(|(_, size)| *size == 0) {
+            return Err(build_option_error(name, 0, "expected at least 1"));
+        }
+        if !limits.journal_segment_bytes.is_multiple_of(BLOCK_BYTES) {
+            let (name, value) = ("limits.journal_segment_bytes", limits.journal_segment_bytes);
+            return Err(build_option_error(name, value, "expected a multiple of 4096"));
+        }
+        let intervals = [
+            ("timeouts.failure", timeouts.failure),
+            ("timeouts.standby_interval", timeouts.standby_interval),
+        ];
+        match intervals.into_iter().find(|(_, interval)| interval.as_millis() == 0) {
+            Some((name, value)) => {
+                Err(build_option_error(name, format!("{value:?}"), "expected at least 1ms"))
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn bind_listener(&self, address: &str) -> Result<TcpListener, NodeError> {
+        let socket = self.listen.map_or_else(|| choose_listen_socket(address), Ok)?;
+        bind_listener(&socket.to_string()).map_err(NodeError::Bind)
+    }
+}
+
+fn choose_listen_socket(address: &str) -> Result<SocketAddr, NodeError> {
+    let mut socket = find_local_socket(address)
+        .map_err(|error| NodeError::Resolve { address: address.to_owned(), error })?
+        .ok_or_else(|| NodeError::ForeignAddress { address: address.to_owned() })?;
+    // Debian resolves a host's own name to 127.0.1.1, which is not what its peers dial.
+    let is_host_name = address.parse::<SocketAddr>().is_err();
+    if is_host_name && !address.to_ascii_lowercase().starts_with("localhost:") {
+        socket.set_ip(match socket.ip() {
+            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
+            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
+        });
+    }
+    Ok(socket)
+}
+
+/// Resolves `address` to one of this host's IP addresses, IPv4 if it has both kinds.
+fn find_local_socket(address: &str) -> io::Result<Option<SocketAddr>> {
+    let is_local = |socket: &SocketAddr| {
+        let mut probe = *socket;
+        probe.set_port(0);
+        UdpSocket::bind(probe).is_ok()
+    };
+    Ok(address.to_socket_addrs()?.filter(is_local).min_by_key(SocketAddr::is_ipv6))
+}
+
+fn build_option_error(name: &'static str, value: impl ToString, reason: &'static str) -> NodeError {
+    NodeError::InvalidOption { name, value: value.to_string(), reason }
+}

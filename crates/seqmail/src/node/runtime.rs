@@ -1,0 +1,204 @@
+//! What the threads of one node share, and how they start and stop.
+
+use std::io;
+use std::num::NonZeroUsize;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
+use std::thread::{self, JoinHandle, Thread};
+use std::time::{Instant, SystemTime};
+
+use seqmail_core::node::Node as Core;
+use seqmail_core::time::{self, Now};
+use seqmail_core::turn::Application;
+
+use super::NodeError;
+use super::io_pass::Io;
+use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
+use super::watchdog::WorkerMonitor;
+use super::worker::run_worker;
+use crate::context::{to_microseconds, to_wall_time};
+
+/// The usual size of a main thread's stack, which handler code may have been written for.
+const STACK_BYTES: usize = 8 << 20;
+
+pub(super) struct Runtime {
+    pub application: Arc<Application>,
+    pub clock: Clock,
+    /// Held for one I/O pass. Its holder may wait for `state`, so a holder of `state` may only try
+    /// to lock it. `None` after the stop.
+    pub io: Mutex<Option<Io>>,
+    /// Indexed by worker.
+    pub monitors: Box<[WorkerMonitor]>,
+    /// Changes only while `state` is locked.
+    pub worker_count: AtomicUsize,
+    pub watchdog: OnceLock<Thread>,
+    /// Never held during a poll, TLS or a handler.
+    state: Mutex<State>,
+    task_dispatched: Condvar,
+    poll_waker: Arc<mio::Waker>,
+    is_stopping: AtomicBool,
+    error: Mutex<Option<NodeError>>,
+}
+
+pub(super) struct State {
+    pub core: Core,
+    pub scheduler: Scheduler,
+    /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
+    pub is_poll_blocking: bool,
+    pub is_watchdog_asleep: bool,
+}
+
+pub(super) type StateGuard<'a> = MutexGuard<'a, State>;
+
+/// The node is stopping, so the thread must end.
+pub(super) struct Stopped;
+
+#[derive(Clone, Copy)]
+pub(super) struct Clock {
+    origin: Instant,
+}
+
+impl Runtime {
+    pub fn new(core: Core, application: Arc<Application>, io: Io, clock: Clock) -> Self {
+        let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        let scheduler = Scheduler::new(core_count);
+        let state = State { core, scheduler, is_poll_blocking: false, is_watchdog_asleep: false };
+        Self {
+            application,
+            clock,
+            poll_waker: io.get_waker(),
+            io: Mutex::new(Some(io)),
+            monitors: (0..MAX_WORKER_COUNT).map(|_| WorkerMonitor::default()).collect(),
+            worker_count: AtomicUsize::new(0),
+            watchdog: OnceLock::new(),
+            state: Mutex::new(state),
+            task_dispatched: Condvar::new(),
+            is_stopping: AtomicBool::new(false),
+            error: Mutex::new(None),
+        }
+    }
+
+    /// Fails after a panic under the lock, which may have left the core inconsistent.
+    #[inline]
+    pub fn lock_state(&self) -> Result<StateGuard<'_>, Stopped> {
+        self.state.lock().ok().filter(|_| !self.is_stopping()).ok_or(Stopped)
+    }
+
+    pub fn wait_for_task<'a>(&self, state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        self.task_dispatched.wait(state).ok().filter(|_| !self.is_stopping()).ok_or(Stopped)
+    }
+
+    #[inline]
+    pub fn is_stopping(&self) -> bool {
+        self.is_stopping.load(Ordering::Acquire)
+    }
+
+    /// Makes the polling thread, if any, start another I/O pass.
+    pub fn interrupt_poll(&self, state: &mut State) {
+        if std::mem::take(&mut state.is_poll_blocking)
+            && let Err(source) = self.poll_waker.wake()
+        {
+            self.fail(NodeError::Network(source));
+        }
+    }
+
+    /// Gives each dispatched task a thread. Call it after anything that can dispatch one.
+    pub fn wake_workers(self: &Arc<Self>, state: &State) {
+        for _ in 0..state.scheduler.get_dispatched_count() {
+            self.task_dispatched.notify_one();
+        }
+        while self.worker_count.load(Ordering::Relaxed) < state.scheduler.get_busy_count() {
+            if let Err(error) = self.spawn_worker(state) {
+                tracing::warn!(%error, "cannot start a worker thread; its task waits for another");
+                return;
+            }
+        }
+    }
+
+    /// The `State` argument proves that the caller holds the lock.
+    pub fn spawn_worker(self: &Arc<Self>, _: &State) -> io::Result<()> {
+        let index = self.worker_count.load(Ordering::Relaxed);
+        self.spawn_thread("seqmail-worker", move |runtime| run_worker(runtime, index))?;
+        self.worker_count.store(index + 1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Starts a thread whose panic stops the node.
+    pub fn spawn_thread(
+        self: &Arc<Self>,
+        name: &'static str,
+        body: impl FnOnce(&Arc<Self>) -> Result<(), Stopped> + Send + 'static,
+    ) -> io::Result<JoinHandle<()>> {
+        let runtime = self.clone();
+        thread::Builder::new().name(name.to_owned()).stack_size(STACK_BYTES).spawn(move || {
+            if let Err(panic) = catch_unwind(AssertUnwindSafe(|| body(&runtime))) {
+                let message = (panic.downcast_ref::<String>().map(String::as_str))
+                    .or_else(|| panic.downcast_ref::<&str>().copied());
+                runtime.fail(NodeError::Panicked(message.unwrap_or("no message").to_owned()));
+            }
+        })
+    }
+
+    /// Stops the node. The first error is the one that `Node::wait` returns.
+    pub fn fail(&self, error: NodeError) -> Stopped {
+        tracing::error!("{error}");
+        self.error.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(error);
+        self.request_stop();
+        Stopped
+    }
+
+    pub fn request_stop(&self) {
+        self.is_stopping.store(true, Ordering::Release);
+        if let Some(watchdog) = self.watchdog.get() {
+            watchdog.unpark();
+        }
+    }
+
+    /// Ends the threads that are not in a handler, and releases the port and the data directory.
+    /// The others end when their handlers return, without touching the core.
+    pub fn shut_down(&self) {
+        self.is_stopping.store(true, Ordering::Release);
+        // Taking the lock orders the flag before any later wait on the condition variable.
+        drop(self.state.lock());
+        self.task_dispatched.notify_all();
+        self.monitors.iter().for_each(WorkerMonitor::request_yield);
+        // If the wake-up fails, the poll still ends at the core's next deadline.
+        let _ = self.poll_waker.wake();
+        drop(self.io.lock().unwrap_or_else(PoisonError::into_inner).take());
+    }
+
+    /// Returns the error that stopped the node.
+    pub fn take_result(&self) -> Result<(), NodeError> {
+        match self.error.lock().unwrap_or_else(PoisonError::into_inner).take() {
+            Some(error) => Err(error),
+            // The thread that poisoned the lock has not finished unwinding.
+            None if self.state.is_poisoned() || self.io.is_poisoned() => {
+                Err(NodeError::Panicked("see the panic message on standard error".to_owned()))
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+impl State {
+    #[inline]
+    pub fn can_start_turn(&self) -> bool {
+        self.core.has_ready_turn() && self.scheduler.allows_loop_turns()
+    }
+}
+
+impl Clock {
+    pub fn start() -> Self {
+        Self { origin: Instant::now() }
+    }
+
+    /// Read it with the state locked, so that the core never sees time go back.
+    pub fn get_now(self) -> Now {
+        Now { monotonic: self.get_monotonic(), wall: to_wall_time(SystemTime::now()) }
+    }
+
+    pub fn get_monotonic(self) -> time::Instant {
+        time::Instant(to_microseconds(self.origin.elapsed()))
+    }
+}

@@ -1,0 +1,339 @@
+//! Decides how many threads run, and what each of them does. It has no threads or clock of its own.
+//!
+//! Normally one thread runs the loop: I/O passes and turns, alternately. The turns of an actor that
+//! has stalled the loop run on other threads until one of them is quick again.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use seqmail_core::id::ActorId;
+use seqmail_core::turn::Turn;
+
+/// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
+pub(super) const MAX_WORKER_COUNT: usize = 512;
+
+/// The longest that a loop thread runs turns between two I/O passes. A turn that takes less is quick.
+pub(super) const SLICE_DURATION: Duration = Duration::from_millis(1);
+
+/// Known slow actors leave this many threads to the loop.
+const RESERVED_WORKER_COUNT: usize = 64;
+
+/// With shorter turns, more threads would mostly contend for the node's mutex.
+const MIN_PARALLEL_TURN_DURATION: Duration = Duration::from_micros(50);
+
+/// The loop starts no turns while this many more threads compute than there are cores. Otherwise
+/// the first turns of many CPU-bound actors would leave no CPU time for heartbeats.
+const MAX_EXCESS_COMPUTING_COUNT: usize = 16;
+
+/// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
+const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
+
+pub(super) struct Scheduler {
+    core_count: usize,
+    /// Dispatched, and not yet taken by a worker.
+    tasks: VecDeque<Task>,
+    /// Indexed by worker.
+    roles: Vec<Option<Role>>,
+    /// The dispatched and running tasks of each role.
+    role_counts: [usize; 4],
+    slow_actors: FxHashMap<ActorId, Workload>,
+    /// Started turns of slow actors that wait for a thread, for each workload.
+    deferred_turns: [VecDeque<Box<Turn>>; 2],
+}
+
+pub(super) enum Task {
+    Loop,
+    SlowTurn(Box<Turn>, Workload),
+}
+
+/// Why a turn is slow.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Workload {
+    /// It sleeps or waits, so it needs a thread and no core.
+    Blocking,
+    Computing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Role {
+    Loop,
+    Blocking,
+    Computing,
+    /// Computing for so long that it may never return, so other turns do not wait for its core.
+    Overdue,
+}
+
+impl Scheduler {
+    /// Starts with one dispatched loop task.
+    pub fn new(core_count: usize) -> Self {
+        let mut scheduler = Self {
+            core_count,
+            tasks: VecDeque::new(),
+            roles: vec![None; MAX_WORKER_COUNT],
+            role_counts: [0; 4],
+            slow_actors: FxHashMap::default(),
+            deferred_turns: Default::default(),
+        };
+        scheduler.dispatch(Task::Loop);
+        scheduler
+    }
+
+    /// Returns the number of threads that the dispatched and running tasks need.
+    #[inline]
+    pub fn get_busy_count(&self) -> usize {
+        self.role_counts.iter().sum()
+    }
+
+    pub fn get_dispatched_count(&self) -> usize {
+        self.tasks.len()
+    }
+
+    pub fn take_task(&mut self, worker: usize) -> Option<Task> {
+        let task = self.tasks.pop_front()?;
+        self.roles[worker] = Some(task.get_role());
+        Some(task)
+    }
+
+    pub fn end_task(&mut self, worker: usize) {
+        self.set_role(worker, None);
+    }
+
+    /// Whether the loop may start a turn, which might never return.
+    #[inline]
+    pub fn allows_loop_turns(&self) -> bool {
+        self.get_busy_count() < MAX_WORKER_COUNT
+            && self.get_count(Role::Computing) < self.core_count + MAX_EXCESS_COMPUTING_COUNT
+    }
+
+    /// Returns `None` for an actor whose turns run in the loop.
+    #[inline]
+    pub fn get_workload(&self, actor: ActorId) -> Option<Workload> {
+        if self.slow_actors.is_empty() { None } else { self.slow_actors.get(&actor).copied() }
+    }
+
+    pub fn defer_turn(&mut self, turn: Box<Turn>, workload: Workload) {
+        self.deferred_turns[workload as usize].push_back(turn);
+        self.dispatch_deferred_turns();
+    }
+
+    /// Adjusts the number of loop threads after a slice whose last turn was `actor`'s. Returns
+    /// whether `worker` stays in the loop; if not, it must end its task.
+    pub fn handle_slice_end(
+        &mut self,
+        worker: usize,
+        actor: ActorId,
+        mean_turn_duration: Duration,
+        has_ready_turn: bool,
+    ) -> bool {
+        if self.roles[worker] != Some(Role::Loop) {
+            self.record_slow_actor(worker, actor);
+            return false;
+        }
+        let loop_count = self.get_count(Role::Loop);
+        if mean_turn_duration < MIN_PARALLEL_TURN_DURATION {
+            return loop_count == 1;
+        }
+        let has_idle_core = loop_count + self.get_count(Role::Computing) < self.core_count;
+        if has_ready_turn && has_idle_core && self.has_unreserved_worker() {
+            self.dispatch(Task::Loop);
+        }
+        true
+    }
+
+    pub fn handle_slow_turn_end(&mut self, worker: usize, actor: ActorId, duration: Duration) {
+        if duration < SLICE_DURATION {
+            self.slow_actors.remove(&actor);
+        } else {
+            self.record_slow_actor(worker, actor);
+        }
+    }
+
+    /// `worker` has been in one slice or slow turn for a watchdog period.
+    pub fn handle_stall(&mut self, worker: usize, workload: Workload) {
+        self.set_role(worker, Some(workload.into()));
+    }
+
+    /// `worker` has been stalled for seconds.
+    pub fn handle_overdue(&mut self, worker: usize) {
+        if self.roles[worker] == Some(Role::Computing) {
+            self.set_role(worker, Some(Role::Overdue));
+        }
+    }
+
+    fn record_slow_actor(&mut self, worker: usize, actor: ActorId) {
+        if self.slow_actors.len() >= MAX_SLOW_ACTOR_COUNT {
+            self.slow_actors.clear();
+        }
+        let is_blocking = self.roles[worker] == Some(Role::Blocking);
+        let workload = if is_blocking { Workload::Blocking } else { Workload::Computing };
+        self.slow_actors.insert(actor, workload);
+    }
+
+    fn set_role(&mut self, worker: usize, role: Option<Role>) {
+        let previous = std::mem::replace(&mut self.roles[worker], role);
+        self.role_counts[previous.expect("the worker has a task") as usize] -= 1;
+        if let Some(role) = role {
+            self.role_counts[role as usize] += 1;
+        }
+        if self.get_count(Role::Loop) == 0 {
+            self.dispatch(Task::Loop);
+        }
+        self.dispatch_deferred_turns();
+    }
+
+    fn dispatch_deferred_turns(&mut self) {
+        for workload in [Workload::Computing, Workload::Blocking] {
+            while self.has_unreserved_worker()
+                && (workload == Workload::Blocking
+                    || self.get_count(Role::Computing) < self.core_count)
+                && let Some(turn) = self.deferred_turns[workload as usize].pop_front()
+            {
+                self.dispatch(Task::SlowTurn(turn, workload));
+            }
+        }
+    }
+
+    fn dispatch(&mut self, task: Task) {
+        self.role_counts[task.get_role() as usize] += 1;
+        match task {
+            Task::Loop => self.tasks.push_front(task),
+            Task::SlowTurn(..) => self.tasks.push_back(task),
+        }
+    }
+
+    fn has_unreserved_worker(&self) -> bool {
+        self.get_busy_count() < MAX_WORKER_COUNT - RESERVED_WORKER_COUNT
+    }
+
+    #[inline]
+    fn get_count(&self, role: Role) -> usize {
+        self.role_counts[role as usize]
+    }
+}
+
+impl Task {
+    fn get_role(&self) -> Role {
+        match self {
+            Self::Loop => Role::Loop,
+            Self::SlowTurn(_, workload) => (*workload).into(),
+        }
+    }
+}
+
+impl From<Workload> for Role {
+    fn from(workload: Workload) -> Self {
+        match workload {
+            Workload::Blocking => Self::Blocking,
+            Workload::Computing => Self::Computing,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const ACTOR: ActorId = ActorId { group: 1, key: 7 };
+    const SHORT: Duration = Duration::from_micros(1);
+    const LONG: Duration = Duration::from_millis(10);
+
+    fn start_scheduler(core_count: usize) -> Scheduler {
+        let mut scheduler = Scheduler::new(core_count);
+        take_loop_task(&mut scheduler, 0);
+        scheduler
+    }
+
+    #[track_caller]
+    fn take_loop_task(scheduler: &mut Scheduler, worker: usize) {
+        assert!(matches!(scheduler.take_task(worker), Some(Task::Loop)));
+    }
+
+    /// Stalls each successive loop thread while turns are allowed, and returns how many stalled.
+    fn stall_until_refused(scheduler: &mut Scheduler, workload: Workload) -> usize {
+        let mut worker = 0;
+        while scheduler.allows_loop_turns() {
+            scheduler.handle_stall(worker, workload);
+            worker += 1;
+            take_loop_task(scheduler, worker);
+        }
+        worker
+    }
+
+    #[test]
+    fn short_turns_stay_on_one_thread() {
+        let mut scheduler = start_scheduler(8);
+        assert!(scheduler.handle_slice_end(0, ACTOR, SHORT, true));
+        assert_eq!(scheduler.get_busy_count(), 1);
+    }
+
+    #[test]
+    fn long_turns_spread_over_the_cores_and_contract_again() {
+        let mut scheduler = start_scheduler(2);
+        for _ in 0..3 {
+            assert!(scheduler.handle_slice_end(0, ACTOR, MIN_PARALLEL_TURN_DURATION, true));
+        }
+        assert_eq!(scheduler.get_busy_count(), 2);
+        take_loop_task(&mut scheduler, 1);
+        assert!(!scheduler.handle_slice_end(1, ACTOR, SHORT, true));
+        scheduler.end_task(1);
+        assert!(scheduler.handle_slice_end(0, ACTOR, SHORT, true));
+        assert_eq!(scheduler.get_busy_count(), 1);
+    }
+
+    #[test]
+    fn an_actor_is_slow_from_a_stall_until_a_quick_turn() {
+        let mut scheduler = start_scheduler(2);
+        scheduler.handle_stall(0, Workload::Blocking);
+        take_loop_task(&mut scheduler, 1);
+        assert!(!scheduler.handle_slice_end(0, ACTOR, LONG, true));
+        scheduler.end_task(0);
+        for (duration, expected) in [(LONG, Some(Workload::Blocking)), (SHORT, None)] {
+            scheduler.defer_turn(Box::default(), scheduler.get_workload(ACTOR).unwrap());
+            assert!(matches!(scheduler.take_task(0), Some(Task::SlowTurn(..))));
+            scheduler.handle_slow_turn_end(0, ACTOR, duration);
+            scheduler.end_task(0);
+            assert_eq!(scheduler.get_workload(ACTOR), expected);
+        }
+    }
+
+    #[test]
+    fn the_last_thread_runs_the_loop_without_turns() {
+        let mut scheduler = start_scheduler(2);
+        assert_eq!(stall_until_refused(&mut scheduler, Workload::Blocking), MAX_WORKER_COUNT - 1);
+        scheduler.end_task(0);
+        assert!(scheduler.allows_loop_turns());
+    }
+
+    #[test]
+    fn first_turns_that_compute_are_limited_until_one_is_overdue() {
+        let mut scheduler = start_scheduler(2);
+        let stalled_count = stall_until_refused(&mut scheduler, Workload::Computing);
+        assert_eq!(stalled_count, 2 + MAX_EXCESS_COMPUTING_COUNT);
+        scheduler.handle_overdue(0);
+        assert!(scheduler.allows_loop_turns());
+    }
+
+    #[test]
+    fn computing_turns_get_one_thread_for_each_core() {
+        let mut scheduler = start_scheduler(2);
+        for _ in 0..10 {
+            scheduler.defer_turn(Box::default(), Workload::Computing);
+        }
+        assert_eq!(scheduler.get_dispatched_count(), 2);
+        assert!(scheduler.take_task(1).is_some() && scheduler.take_task(2).is_some());
+        scheduler.end_task(1);
+        scheduler.handle_overdue(2);
+        assert_eq!(scheduler.get_dispatched_count(), 2);
+    }
+
+    #[test]
+    fn blocking_turns_leave_threads_for_the_loop() {
+        let mut scheduler = start_scheduler(2);
+        for _ in 0..MAX_WORKER_COUNT {
+            scheduler.defer_turn(Box::default(), Workload::Blocking);
+        }
+        assert_eq!(scheduler.get_busy_count(), MAX_WORKER_COUNT - RESERVED_WORKER_COUNT);
+        assert!(scheduler.allows_loop_turns());
+    }
+}

@@ -1,0 +1,122 @@
+//! A worker thread: it runs the loop or one slow turn, as the scheduler decides, and otherwise parks.
+
+use std::ops::ControlFlow;
+use std::sync::{Arc, TryLockError};
+use std::time::Instant;
+
+use seqmail_core::turn::Turn;
+
+use super::runtime::{Runtime, StateGuard, Stopped};
+use super::scheduler::{SLICE_DURATION, Task};
+use super::watchdog::WorkerMonitor;
+
+/// A slice reads the clock after turns 1, 2, 4 and 8, and then once in this many turns.
+const CLOCK_STRIDE: u32 = 16;
+
+pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Stopped> {
+    let worker = Worker { runtime, index, monitor: &runtime.monitors[index] };
+    worker.monitor.attach_current_thread();
+    let mut state = runtime.lock_state()?;
+    loop {
+        let Some(task) = state.scheduler.take_task(index) else {
+            state = runtime.wait_for_task(state)?;
+            continue;
+        };
+        runtime.wake_workers(&state);
+        state = match task {
+            Task::Loop => worker.run_loop(state)?,
+            Task::SlowTurn(turn, _) => worker.run_slow_turn(state, turn)?,
+        };
+        state.scheduler.end_task(index);
+        runtime.interrupt_poll(&mut state);
+    }
+}
+
+struct Worker<'a> {
+    runtime: &'a Arc<Runtime>,
+    index: usize,
+    monitor: &'a WorkerMonitor,
+}
+
+impl<'a> Worker<'a> {
+    /// Alternates I/O passes and slices of turns, until another thread can do that alone.
+    fn run_loop(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        let mut turn = Turn::default();
+        loop {
+            match self.runtime.io.try_lock() {
+                Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
+                Err(TryLockError::WouldBlock) if state.can_start_turn() => {
+                    self.runtime.interrupt_poll(&mut state);
+                }
+                Err(TryLockError::WouldBlock) => return Ok(state),
+                Err(TryLockError::Poisoned(_)) => return Err(Stopped),
+            }
+            if state.can_start_turn() {
+                match self.run_slice(state, &mut turn)? {
+                    ControlFlow::Continue(guard) => state = guard,
+                    ControlFlow::Break(guard) => return Ok(guard),
+                }
+            }
+        }
+    }
+
+    /// Runs ready turns for up to `SLICE_DURATION`. Breaks if this thread must leave the loop.
+    fn run_slice(
+        &self,
+        mut state: StateGuard<'a>,
+        turn: &mut Turn,
+    ) -> Result<ControlFlow<StateGuard<'a>, StateGuard<'a>>, Stopped> {
+        let start_time = Instant::now();
+        let mut turn_count = 0_u32;
+        let mut last_actor = None;
+        self.monitor.begin_slice(self.runtime, &mut state);
+        while state.scheduler.allows_loop_turns() && state.core.start_turn(turn) {
+            let actor = turn.get_actor();
+            if let Some(workload) = state.scheduler.get_workload(actor) {
+                state.scheduler.defer_turn(Box::new(std::mem::take(turn)), workload);
+                continue;
+            }
+            drop(state);
+            turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+            turn_count += 1;
+            last_actor = Some(actor);
+            let is_clock_due =
+                turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
+            let is_over = is_clock_due && start_time.elapsed() >= SLICE_DURATION;
+            state = self.runtime.lock_state()?;
+            if is_over || self.monitor.should_yield() {
+                state.core.set_time(self.runtime.clock.get_now());
+                state.core.finish_turn(turn);
+                break;
+            }
+            state.core.finish_turn(turn);
+        }
+        self.monitor.end_slice();
+        let stays_in_loop = last_actor.is_none_or(|actor| {
+            let mean_duration = start_time.elapsed() / turn_count;
+            let has_ready_turn = state.core.has_ready_turn();
+            state.scheduler.handle_slice_end(self.index, actor, mean_duration, has_ready_turn)
+        });
+        self.runtime.wake_workers(&state);
+        Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
+    }
+
+    fn run_slow_turn(
+        &self,
+        mut state: StateGuard<'a>,
+        mut turn: Box<Turn>,
+    ) -> Result<StateGuard<'a>, Stopped> {
+        let actor = turn.get_actor();
+        self.monitor.begin_slice(self.runtime, &mut state);
+        drop(state);
+        let start_time = Instant::now();
+        turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+        let duration = start_time.elapsed();
+        state = self.runtime.lock_state()?;
+        self.monitor.end_slice();
+        state.core.set_time(self.runtime.clock.get_now());
+        state.core.finish_turn(&mut turn);
+        state.scheduler.handle_slow_turn_end(self.index, actor, duration);
+        Ok(state)
+    }
+}
