@@ -1,1 +1,102 @@
 //! The seqmail subcommands, for any application binary.
+//!
+//! Call [`run`] as the whole of `main`, or flatten [`Command`] into your own `clap` subcommands.
+
+mod address_list;
+mod administration;
+mod arguments;
+mod journal;
+mod node;
+mod setup;
+mod status;
+
+use std::fmt::Display;
+use std::io::{self, ErrorKind, IsTerminal, Write};
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use seqmail::App;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
+
+/// Runs the subcommand on the command line, with `app` as the nodes' application.
+///
+/// The exit status is 0 on success, 1 after an error, and 2 after invalid arguments.
+pub fn run(app: App) -> ExitCode {
+    #[derive(Parser)]
+    #[command(about = "Runs and administers a seqmail cluster")]
+    struct Arguments {
+        #[command(subcommand)]
+        command: Command,
+    }
+    match Arguments::parse().command.run(app) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    /// Write a new cluster file: the node addresses and the cluster's key
+    Init(setup::InitArguments),
+    /// Run a node until it is killed. The command is the same on every machine
+    Node(node::NodeArguments),
+    /// Create the cluster from the running nodes, once in its life
+    Create(setup::CreateArguments),
+    /// Show the nodes, shards and faults. Fails if the cluster is not serving
+    Status(status::StatusArguments),
+    /// Move all data off a node, so that it can stop without a failover
+    Drain(administration::DrainArguments),
+    /// Let suspended actors run again
+    Resume(administration::ResumeArguments),
+    /// Inspect a stopped node's journal
+    #[command(subcommand)]
+    Journal(journal::JournalCommand),
+}
+
+impl Command {
+    /// Logs to standard error, unless the program has set a `tracing` subscriber.
+    pub fn run(self, app: App) -> Result<()> {
+        start_logging()?;
+        match self {
+            Self::Init(arguments) => arguments.run(),
+            Self::Node(arguments) => arguments.run(&app),
+            Self::Create(arguments) => arguments.run(),
+            Self::Status(arguments) => arguments.run(),
+            Self::Drain(arguments) => arguments.run(),
+            Self::Resume(arguments) => arguments.run(),
+            Self::Journal(command) => command.run(),
+        }
+    }
+}
+
+/// Not `RUST_LOG`: a value that is meant for another program would hide a node's errors.
+const LOG_VARIABLE: &str = "SEQMAIL_LOG";
+
+fn start_logging() -> Result<()> {
+    let filter = match std::env::var(LOG_VARIABLE) {
+        Ok(value) if !value.is_empty() => {
+            value.parse().with_context(|| format!("invalid {LOG_VARIABLE} {value:?}"))?
+        }
+        _ => Targets::new().with_default(LevelFilter::INFO),
+    };
+    let layer = tracing_subscriber::fmt::layer()
+        .with_writer(io::stderr)
+        .with_ansi(io::stderr().is_terminal())
+        // Reporting a failed write would panic, and a full log disk must not stop a node.
+        .log_internal_errors(false);
+    let _ = tracing_subscriber::registry().with(filter).with(layer).try_init();
+    Ok(())
+}
+
+/// Unlike `print!`, this does not panic when a reader such as `head` closes the pipe.
+fn write_output(text: impl Display) -> Result<()> {
+    match write!(io::stdout(), "{text}") {
+        Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
+        result => result.context("cannot write to standard output"),
+    }
+}

@@ -1,0 +1,34 @@
+//! Arguments that several subcommands share.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Result;
+use seqmail::{Client, ClusterFile};
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ClusterPath {
+    /// The cluster file
+    #[arg(long = "cluster", value_name = "FILE", env = "SEQMAIL_CLUSTER")]
+    pub path: PathBuf,
+}
+
+impl ClusterPath {
+    pub fn load(&self) -> Result<ClusterFile> {
+        Ok(ClusterFile::load(&self.path)?)
+    }
+
+    /// Returns a client that works with any application.
+    pub fn connect(&self, timeout: Duration) -> Result<Client> {
+        let client = Client::connect_anonymous(&self.load()?)?;
+        client.set_timeout(timeout);
+        Ok(client)
+    }
+}
+
+/// Parses a positive number of seconds, with or without the unit.
+pub(crate) fn parse_timeout(text: &str) -> Result<Duration, &'static str> {
+    let seconds = text.trim().trim_end_matches('s').parse::<f64>().ok();
+    (seconds.filter(|seconds| *seconds > 0.0 && *seconds <= 1e9).map(Duration::from_secs_f64))
+        .ok_or("expected a positive number of seconds, at most 1e9")
+}

@@ -1,0 +1,52 @@
+//! The `init` and `create` subcommands.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use seqmail::{Client, ClusterFile};
+
+use crate::address_list::{DEFAULT_PORT, parse_address_list};
+use crate::arguments::{ClusterPath, parse_timeout};
+use crate::write_output;
+
+#[derive(Debug, clap::Args)]
+pub struct InitArguments {
+    #[command(flatten)]
+    cluster: ClusterPath,
+    #[arg(long, value_name = "HOST[:PORT]", num_args = 1.., required = true)]
+    #[arg(help = format!("The nodes, separated by commas or spaces. The default port is {DEFAULT_PORT}"))]
+    nodes: Vec<String>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct CreateArguments {
+    #[command(flatten)]
+    cluster: ClusterPath,
+    /// How long to wait for the listed nodes to start
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+impl InitArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let cluster = ClusterFile::generate(parse_address_list(&self.nodes))?;
+        cluster.save_new(&self.cluster.path)?;
+        write_output(format_args!(
+            "Wrote {} for {} nodes. It holds the cluster's key, so keep it secret.\n\
+             Next: copy it to every machine, run `node` on each, then run `create` once.\n",
+            self.cluster.path.display(),
+            cluster.get_addresses().len()
+        ))
+    }
+}
+
+impl CreateArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let cluster = self.cluster.load()?;
+        Client::create_cluster(&cluster, self.timeout)?;
+        write_output(format_args!(
+            "Created a cluster of {} nodes.\n",
+            cluster.get_addresses().len()
+        ))
+    }
+}

@@ -1,0 +1,122 @@
+use seqmail::{
+    ActorFault, ActorId, ClusterStatus, NodeId, NodeReport, NodeStatus, ShardStatus, Table,
+};
+use seqmail_core::format::handshake::NodeHello;
+use seqmail_core::id::Incarnation;
+use seqmail_core::placement::build_genesis_table;
+
+use super::report::{NodeState, Report, ShardState};
+
+const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
+
+/// A healthy cluster, in which node `index + 1` is at `ADDRESSES[index]`.
+struct Fixture {
+    table: Table,
+    statuses: Vec<Option<NodeStatus>>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let hellos: Vec<_> = (1..).zip(ADDRESSES).map(build_hello).collect();
+        let mut table = build_genesis_table(&hellos).unwrap();
+        for assignment in &mut table.assignments {
+            assignment.complete_epoch = assignment.epoch;
+            assignment.is_standby_ready = true;
+        }
+        let statuses = hellos.iter().map(|node| Some(build_status(&table, node.node_id))).collect();
+        Self { table, statuses }
+    }
+
+    fn build_report(&self) -> Report {
+        let nodes = ADDRESSES.iter().zip(self.statuses.clone()).map(|(address, status)| {
+            NodeReport { address: address.to_string(), status, usage: None, failure: None }
+        });
+        Report::build(&ClusterStatus { table: Some(self.table.clone()), nodes: nodes.collect() })
+    }
+}
+
+fn build_hello((id, address): (u64, &str)) -> NodeHello {
+    NodeHello {
+        node_id: NodeId(id),
+        incarnation: Incarnation(id),
+        address: address.to_owned(),
+        machine: format!("host{id}"),
+        table_version: 0,
+    }
+}
+
+fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
+    let shards = table.iter_assignments().filter(|(_, entry)| entry.primary == Some(node_id));
+    let shards = shards.map(|(shard, _)| ShardStatus {
+        shard,
+        actor_count: 100,
+        mailbox_count: 2,
+        outbox_bytes: 1 << 16,
+        parked_bytes: 0,
+        uncommitted_records: 0,
+        faults: Vec::new(),
+    });
+    NodeStatus {
+        node_id,
+        is_joined: true,
+        is_controller_leader: node_id == NodeId(2),
+        table_version: 1,
+        journal_bytes: 3 << 20,
+        retransmitted_count: 0,
+        shards: shards.collect(),
+    }
+}
+
+#[test]
+fn a_healthy_cluster_is_serving() {
+    let expected = "\
+cluster:            serving
+shards:             24 redundant
+controller leader:  b:1
+table version:      1
+
+ADDRESS  NODE              MACHINE  STATE  SHARDS  ACTORS  MAILBOX   OUTBOX  JOURNAL
+a:1      0000000000000001  host1    up          8     800       16  0.5 MiB  3.0 MiB
+b:1      0000000000000002  host2    up          8     800       16  0.5 MiB  3.0 MiB
+c:1      0000000000000003  host3    up          8     800       16  0.5 MiB  3.0 MiB
+";
+    assert_eq!(Fixture::new().build_report().to_string(), expected);
+}
+
+#[test]
+fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
+    let mut fixture = Fixture::new();
+    fixture.statuses[1] = None;
+    fixture.statuses[2] = None;
+    let report = fixture.build_report();
+    assert!(!report.is_serving);
+    assert_eq!(report.shard_counts[&ShardState::Unreachable], 24);
+    assert_eq!(report.nodes[1].state, NodeState::Unreachable);
+    assert_eq!(report.controller_leader, None);
+}
+
+#[test]
+fn every_problem_is_named() {
+    let mut fixture = Fixture::new();
+    fixture.table.assignments[5].is_halted = true;
+    let [sender, actor] = [8, 9].map(|key| ActorId { group: 1, key });
+    fixture.statuses[0].as_mut().unwrap().shards[0].faults = vec![
+        ActorFault::Suspended { actor, error: "first\nsecond".to_owned() },
+        ActorFault::SequenceGap { sender, recipient: actor, expected: 3, received: 5 },
+    ];
+    let report = fixture.build_report();
+    let text = report.to_string();
+    for expected in [
+        "NOT SERVING",
+        "23 redundant, 1 stopped",
+        "stopped shards 5: committed data is on ",
+        r"suspended actor 1/9: first\nsecond",
+        "sequence gap from 1/8 to 1/9: message 3 is lost",
+    ] {
+        assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
+    }
+    let json = serde_json::to_value(&report).unwrap();
+    assert_eq!(json["unavailable_shards"][0]["shard"], 5);
+    assert_eq!(json["shard_counts"]["stopped"], 1);
+    assert_eq!(json["suspended_actors"][0]["actor"], "1/9");
+}
