@@ -1,1 +1,184 @@
-//! Image tests.
+use bytes::Bytes;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::{ChunkId, FragmentAssembler, ShardImage, ShardLog, Update};
+use crate::id::{ActorId, Epoch, Position};
+use crate::turn::{Timer, TurnContext};
+
+const ACTOR_COUNT: u32 = 3;
+
+#[derive(Clone, Debug)]
+enum Step {
+    Resize { slot: u32, length: usize },
+    Write { slot: u32, offset: usize, value: u8 },
+    Receive { slot: u32, senders: Vec<u64> },
+    Send { slot: u32, recipients: Vec<u64> },
+    SetTimer { slot: u32, due: u64 },
+    Park,
+    ReleaseOldestChunk,
+    Seal { is_new_epoch: bool, is_standby_updated: bool },
+}
+
+fn generate_step() -> impl Strategy<Value = Step> {
+    let generate_keys = || prop::collection::vec(0..70_u64, 1..40);
+    let slots = || 0..ACTOR_COUNT;
+    prop_oneof![
+        (slots(), prop_oneof![0..200_usize, 16_000..17_000_usize])
+            .prop_map(|(slot, length)| Step::Resize { slot, length }),
+        (slots(), any::<usize>(), 0..2_u8).prop_map(|(slot, offset, value)| Step::Write {
+            slot,
+            offset,
+            value
+        }),
+        (slots(), generate_keys()).prop_map(|(slot, senders)| Step::Receive { slot, senders }),
+        (slots(), generate_keys()).prop_map(|(slot, recipients)| Step::Send { slot, recipients }),
+        (slots(), any::<u64>()).prop_map(|(slot, due)| Step::SetTimer { slot, due }),
+        Just(Step::Park),
+        Just(Step::ReleaseOldestChunk),
+        any::<(bool, bool)>().prop_map(|(is_new_epoch, is_standby_updated)| Step::Seal {
+            is_new_epoch,
+            is_standby_updated
+        }),
+    ]
+}
+
+fn get_actor(key: u64) -> ActorId {
+    ActorId { group: 1, key }
+}
+
+fn apply_in_fragments(image: &mut ShardImage, mut update: Update) {
+    let mut assembler = FragmentAssembler::default();
+    loop {
+        let (header, body) = update.take_fragment(1000);
+        if let Some(operations) = assembler.push(&header, body.concat().into()) {
+            return image.apply_update(header.base, header.end, &operations).unwrap();
+        }
+    }
+}
+
+/// Lists the content without the code under test.
+fn describe_image(image: &ShardImage) -> String {
+    let actors: Vec<_> = (image.actors.iter())
+        .map(|actor| {
+            (
+                actor.id,
+                actor.inbound.get_counters(),
+                actor.outbound.get_counters(),
+                &actor.timers,
+                &actor.state,
+            )
+        })
+        .collect();
+    let chunks: Vec<_> = image.iter_chunks(0).collect();
+    format!("{:?}", (image.position, actors, chunks, image.outbox_bytes, image.inbox_bytes))
+}
+
+fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
+    match step {
+        Step::Resize { slot, length } => {
+            states[slot as usize].resize(length, 1);
+            log.record_state(slot, &states[slot as usize]);
+        }
+        Step::Write { slot, offset, value } => {
+            let state = &mut states[slot as usize];
+            if let Some(index) = offset.checked_rem(state.len()) {
+                state[index] = value;
+            }
+            log.record_state(slot, state);
+            assert_eq!(log.image.actors[slot as usize].state.as_deref(), Some(&*state));
+        }
+        Step::Receive { slot, senders } => {
+            let indexes = senders.into_iter().map(get_actor).map(|sender| {
+                let index = log.image.actors[slot as usize].inbound.find_index(sender);
+                index.unwrap_or_else(|| log.add_sender(slot, sender)) as u32
+            });
+            let indexes: Vec<_> = indexes.collect();
+            log.record_receipts(slot, indexes.into_iter());
+        }
+        Step::Send { slot, recipients } => {
+            let mut context = TurnContext::default();
+            context.messages = vec![1, 7, 1, 42];
+            context.send_ends = vec![(4, recipients.len() as u32)];
+            context.recipients = recipients.into_iter().map(get_actor).collect();
+            log.record_sends(slot, &context);
+        }
+        Step::SetTimer { slot, due } => {
+            log.record_timers(slot, |timers| *timers = vec![Timer { id: 1, due }])
+        }
+        Step::Park => drop(log.add_inbox_chunk(Bytes::from_static(&[1, 7, 0, 1, 1, 0, 1]))),
+        Step::ReleaseOldestChunk => {
+            let oldest: Option<ChunkId> = log.image.iter_chunks(0).map(|(id, _)| id).next();
+            oldest.into_iter().for_each(|id| log.remove_chunk(id));
+        }
+        Step::Seal { .. } => {}
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn records_deltas_and_full_copies_reproduce_the_primary(steps in prop::collection::vec(generate_step(), 1..80)) {
+        let mut log = ShardLog::default();
+        let (mut backup, mut standby) = (ShardImage::default(), ShardImage::default());
+        let mut states = vec![Vec::new(); ACTOR_COUNT as usize];
+        let mut epoch = Epoch(1);
+        for key in 0..ACTOR_COUNT {
+            log.create_actor(get_actor(key.into()));
+        }
+        for step in steps {
+            let Step::Seal { is_new_epoch, is_standby_updated } = step else {
+                record_step(&mut log, &mut states, step);
+                continue;
+            };
+            epoch.0 += u64::from(is_new_epoch);
+            apply_in_fragments(&mut backup, log.seal_record(epoch));
+            let expected = describe_image(&log.image);
+            prop_assert_eq!(&describe_image(&backup), &expected);
+            prop_assert!(backup.validate_chunks().is_ok());
+            if is_standby_updated {
+                // From the backup, as after a takeover.
+                let delta = backup.build_transfer(standby.position);
+                apply_in_fragments(&mut standby, delta);
+                prop_assert_eq!(&describe_image(&standby), &expected);
+            }
+            let mut copy = ShardImage::default();
+            apply_in_fragments(&mut copy, log.build_transfer(Position::default()));
+            prop_assert_eq!(&describe_image(&copy), &expected);
+        }
+    }
+
+    #[test]
+    fn malformed_update_leaves_the_image_empty(operations in prop::collection::vec(0..12_u8, 0..40)) {
+        let mut image = ShardImage::default();
+        let end = Position { epoch: Epoch(1), index: 1 };
+        match image.apply_update(None, end, &operations.into()) {
+            Ok(()) => prop_assert_eq!(image.position, end),
+            Err(_) => prop_assert_eq!(describe_image(&image), describe_image(&ShardImage::default())),
+        }
+    }
+}
+
+#[test]
+fn divergent_replica_gets_a_full_copy() {
+    let mut log = ShardLog::default();
+    log.seal_record(Epoch(1));
+    log.seal_record(Epoch(2));
+    log.seal_record(Epoch(2));
+    let shared = Position { epoch: Epoch(1), index: 1 };
+    assert_eq!(log.build_transfer(shared).base, Some(shared));
+    assert_eq!(log.build_transfer(Position { epoch: Epoch(1), index: 2 }).base, None);
+}
+
+#[test]
+fn record_size_follows_the_change_and_not_the_state() {
+    let mut log = ShardLog::default();
+    let slot = log.create_actor(get_actor(0));
+    let mut state = vec![3; 1 << 20];
+    log.record_state(slot, &state);
+    log.seal_record(Epoch(1));
+    state[500_000] = 4;
+    log.record_state(slot, &state);
+    assert!(log.seal_record(Epoch(1)).get_length() < 32);
+}
