@@ -186,7 +186,8 @@ impl Model {
 
     fn crash_and_recover(&mut self, lost_sectors: u64, segment_blocks: usize) {
         self.start_write();
-        let mut valid_ranges = vec![self.durable_release..self.journal.get_durable_end().0];
+        let durable_range = self.durable_release..self.journal.get_durable_end().0;
+        let mut valid_ranges = vec![durable_range];
         if let Some(write) = self.write.take() {
             self.disk.store_sectors(&write, |sector| lost_sectors >> (sector % 64) & 1 == 0);
             self.journal.handle_synced();
