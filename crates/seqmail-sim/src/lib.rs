@@ -1,1 +1,28 @@
-//! Deterministic simulator for the seqmail protocol.
+//! A seeded, single-threaded, discrete-event simulator of a seqmail cluster.
+//!
+//! It runs the production `Node` and `ClientCore` on simulated networks, disks and clocks, and
+//! checks every promise after every event. [`run_seed`] draws a cluster, a workload and faults from
+//! one number; [`World`] runs a scripted scenario. `docs/simulator.md` describes both.
+
+mod checker;
+mod client_process;
+mod config;
+mod disk;
+mod fault_schedule;
+mod network;
+mod node_process;
+mod payload;
+mod random;
+mod runner;
+mod scheduler;
+mod workload;
+mod world;
+
+pub use checker::history::SendOutcome;
+pub use checker::{Property, Violation};
+pub use config::{NetworkConfig, ProcessConfig, WorkloadConfig, WorldConfig};
+pub use disk::{DiskCondition, DiskImage};
+pub use network::HostId;
+pub use payload::MessageId;
+pub use runner::{SeedReport, run_scenario, run_seed, run_seeds};
+pub use world::{Fault, Totals, World};

@@ -1,0 +1,72 @@
+//! Runs simulator seeds: `cargo run --release -p seqmail-sim --example simulate -- --seeds 0..1000`.
+
+use std::ops::Range;
+use std::process::ExitCode;
+
+use clap::Parser;
+use rayon::prelude::*;
+use seqmail_sim::{SeedReport, Totals, run_seeds};
+use tracing::Level;
+
+#[derive(Parser)]
+#[command(about = "Runs seqmail clusters in a deterministic simulator")]
+struct Arguments {
+    /// One seed, or a range such as 0..1000.
+    #[arg(long, value_parser = parse_seeds)]
+    seeds: Range<u64>,
+    /// The number of threads. The default is one for each core, or one with --trace.
+    #[arg(long)]
+    jobs: Option<usize>,
+    /// Prints faults and tables (info), also turns and messages (debug), or also frames (trace).
+    #[arg(long, num_args = 0..=1, default_missing_value = "info", value_name = "LEVEL")]
+    trace: Option<Level>,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seeds, jobs, trace } = Arguments::parse();
+    if let Some(level) = trace {
+        let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
+        format.with_max_level(level).init();
+    }
+    let thread_count = jobs.unwrap_or(usize::from(trace.is_some()));
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
+    pool.build_global().expect("the thread pool starts");
+    let is_single = seeds.end - seeds.start == 1;
+    let reports: Vec<_> = run_seeds(seeds)
+        .inspect(|report| {
+            if is_single || report.result.is_err() {
+                println!("{report}");
+            }
+        })
+        .collect();
+    print_summary(&reports);
+    if reports.iter().all(|report| report.result.is_ok()) {
+        ExitCode::SUCCESS
+    } else {
+        ExitCode::FAILURE
+    }
+}
+
+fn print_summary(reports: &[SeedReport]) {
+    let sum = |get_count: fn(&Totals) -> u64| -> u64 {
+        reports.iter().map(|report| get_count(&report.totals)).sum()
+    };
+    println!(
+        "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries",
+        reports.iter().filter(|report| report.result.is_ok()).count(),
+        reports.len(),
+        sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
+        sum(|totals| totals.fault_count as u64),
+        sum(|totals| totals.table_version),
+        sum(|totals| totals.delivery_count as u64),
+    );
+}
+
+fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
+    let parse = |part: &str| part.parse::<u64>().map_err(|error| format!("seed {part:?}: {error}"));
+    let seeds = match text.split_once("..") {
+        Some((start, end)) => parse(start)?..parse(end)?,
+        None => parse(text)?..parse(text)?.saturating_add(1),
+    };
+    if seeds.is_empty() { Err(format!("the range {text} has no seeds")) } else { Ok(seeds) }
+}

@@ -1,0 +1,176 @@
+//! The parameters of one simulated cluster.
+
+use std::time::Duration;
+
+use seqmail_core::config::{Limits, Timeouts};
+use seqmail_core::journal::BLOCK_BYTES;
+
+use crate::payload::MIN_PAYLOAD_BYTES;
+use crate::random::{Draw, Rng, micros, millis};
+
+#[derive(Clone, Debug)]
+pub struct WorldConfig {
+    /// Seeds every choice that the fields below leave open.
+    pub seed: u64,
+    /// The number of nodes on each machine.
+    pub node_counts: Vec<usize>,
+    pub client_count: usize,
+    pub limits: Limits,
+    pub timeouts: Timeouts,
+    pub network: NetworkConfig,
+    pub process: ProcessConfig,
+    pub workload: WorkloadConfig,
+}
+
+#[derive(Clone, Debug)]
+pub struct NetworkConfig {
+    pub min_delay: Duration,
+    pub max_delay: Duration,
+    /// The bandwidth of each direction of each connection.
+    pub bytes_per_second: usize,
+    /// What a connection holds beyond the sender's queue until the receiving process reads.
+    pub socket_buffer_bytes: usize,
+    /// The longest wait for a retransmission once a link works again.
+    pub max_backoff: Duration,
+    /// The longest time from an arrival to the poll that handles it.
+    pub max_wake_delay: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct ProcessConfig {
+    pub max_sync_time: Duration,
+    /// How many turns of a node overlap, apart from slow ones.
+    pub worker_count: usize,
+    /// The longest ordinary turn. With zero, the event loop runs turns inline.
+    pub max_turn_time: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct WorkloadConfig {
+    pub actor_count: u64,
+    /// The longest interval between two operations of a client.
+    pub max_client_interval: Duration,
+    pub max_payload_bytes: usize,
+    pub max_state_bytes: usize,
+    pub panic_probability: f64,
+    pub slow_turn_probability: f64,
+}
+
+impl WorldConfig {
+    /// Returns a fast, evenly timed cluster with one node on each machine, for scripted scenarios.
+    pub fn new(seed: u64, machine_count: usize) -> Self {
+        Self {
+            seed,
+            node_counts: vec![1; machine_count],
+            client_count: 2,
+            // Every simulated file is held in memory, so the journal is far smaller than usual.
+            limits: Limits {
+                journal_target_bytes: 1 << 20,
+                journal_segment_bytes: 256 << 10,
+                ..Limits::default()
+            },
+            timeouts: Timeouts::default(),
+            network: NetworkConfig {
+                min_delay: micros(100),
+                max_delay: micros(500),
+                bytes_per_second: 100 << 20,
+                socket_buffer_bytes: 256 << 10,
+                max_backoff: millis(10),
+                max_wake_delay: micros(50),
+            },
+            process: ProcessConfig {
+                max_sync_time: millis(2),
+                worker_count: 2,
+                max_turn_time: micros(100),
+            },
+            workload: WorkloadConfig {
+                actor_count: 24,
+                max_client_interval: millis(200),
+                max_payload_bytes: 256,
+                max_state_bytes: 256,
+                panic_probability: 0.0,
+                slow_turn_probability: 0.0,
+            },
+        }
+    }
+
+    /// Draws every parameter from `seed`.
+    pub fn draw(seed: u64) -> Self {
+        let rng = &mut Rng::with_seed(seed);
+        let machine_count = [2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8][rng.usize(..13)];
+        let shared_probability = [0.0, 0.0, 0.2, 0.6][rng.usize(..4)];
+        let min_delay = rng.draw_duration(micros(20), millis(2));
+        Self {
+            seed: rng.u64(..),
+            node_counts: (0..machine_count)
+                .map(|_| 1 + usize::from(rng.draw_bool(shared_probability)))
+                .collect(),
+            client_count: rng.usize(1..=3),
+            limits: draw_limits(rng),
+            timeouts: draw_timeouts(rng),
+            network: NetworkConfig {
+                min_delay,
+                max_delay: rng.draw_duration(min_delay, millis(15)),
+                bytes_per_second: rng.draw_scaled(1 << 20, 1 << 30),
+                socket_buffer_bytes: rng.draw_scaled(4 << 10, 1 << 20),
+                max_backoff: rng.draw_duration(millis(1), millis(2000)),
+                max_wake_delay: rng.draw_duration(micros(10), millis(3)),
+            },
+            process: ProcessConfig {
+                max_sync_time: rng.draw_duration(micros(200), millis(30)),
+                worker_count: rng.usize(1..=4),
+                max_turn_time: if rng.draw_bool(0.3) {
+                    Duration::ZERO
+                } else {
+                    rng.draw_duration(micros(10), millis(10))
+                },
+            },
+            workload: WorkloadConfig {
+                actor_count: rng.draw_scaled(2, 100) as u64,
+                max_client_interval: rng.draw_duration(millis(250), millis(1000)),
+                max_payload_bytes: rng.draw_scaled(MIN_PAYLOAD_BYTES, 20_000),
+                max_state_bytes: rng.draw_scaled(1, 20_000),
+                panic_probability: [0.0, 0.002, 0.05][rng.usize(..3)],
+                slow_turn_probability: [0.0, 0.001, 0.01][rng.usize(..3)],
+            },
+        }
+    }
+}
+
+/// Makes each limit tiny or leaves it at its default, so that each is the bottleneck in some seeds.
+fn draw_limits(rng: &mut Rng) -> Limits {
+    let defaults = Limits::default();
+    let tiny_probability = [0.0, 0.3, 0.6, 1.0][rng.usize(..4)];
+    let journal_segment_bytes = BLOCK_BYTES * rng.draw_scaled(1, 64);
+    let journal_target_bytes = rng.draw_scaled(16 << 10, 2 << 20);
+    let mut draw = |default: usize, low: usize, high: usize| {
+        if rng.draw_bool(tiny_probability) { rng.draw_scaled(low, high) } else { default }
+    };
+    Limits {
+        shard_outbox_bytes: draw(defaults.shard_outbox_bytes, 256, 32 << 10),
+        lane_queue_bytes: draw(defaults.lane_queue_bytes, 256, 32 << 10),
+        receive_window_bytes: draw(defaults.receive_window_bytes, 256, 64 << 10),
+        actor_backlog_bytes: draw(defaults.actor_backlog_bytes, 64, 4 << 10),
+        client_backlog_bytes: draw(defaults.client_backlog_bytes, 64, 8 << 10),
+        shard_inbox_bytes: draw(defaults.shard_inbox_bytes, 128, 16 << 10),
+        uncommitted_bytes: draw(defaults.uncommitted_bytes, 64, 16 << 10),
+        part_bytes: draw(defaults.part_bytes, 128, 8 << 10),
+        repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
+        journal_target_bytes,
+        journal_segment_bytes,
+    }
+}
+
+fn draw_timeouts(rng: &mut Rng) -> Timeouts {
+    if rng.bool() {
+        return Timeouts::default();
+    }
+    Timeouts {
+        failure: rng.draw_duration(millis(400), millis(1200)),
+        receipt_delay: rng.draw_duration(micros(100), millis(400)),
+        park_delay: rng.draw_duration(millis(1), millis(2000)),
+        standby_interval: rng.draw_duration(millis(20), millis(2000)),
+        rebalance_delay: rng.draw_duration(millis(100), millis(2000)),
+        ..Timeouts::default()
+    }
+}

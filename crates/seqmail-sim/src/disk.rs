@@ -1,0 +1,142 @@
+//! A node's disk: durable segment files, and at most one write that is not synced yet.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use seqmail_core::id::NodeId;
+use seqmail_core::journal::{BLOCK_BYTES, JournalWrite};
+use seqmail_core::time::Instant;
+
+use crate::random::{Draw, Rng, millis};
+
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskCondition {
+    /// Each sync takes up to this much longer.
+    Slow(Duration),
+    /// No sync completes.
+    Hung,
+    /// Creating a file fails, which stops the node.
+    Full,
+    /// The next sync fails with part of the write on disk, which stops the node.
+    Failing,
+}
+
+/// The durable content of a data directory.
+#[derive(Clone)]
+pub struct DiskImage {
+    pub(crate) node_id: NodeId,
+    pub(crate) segments: Vec<Vec<u8>>,
+}
+
+pub(crate) struct Disk {
+    pub image: DiskImage,
+    pub condition: Option<DiskCondition>,
+    /// Whether the next recovery may report damage.
+    pub is_corrupted: bool,
+    pub write_count: u64,
+    segment_bytes: usize,
+    max_sync_time: Duration,
+    pending: Option<PendingWrite>,
+}
+
+struct PendingWrite {
+    segment: usize,
+    offset: usize,
+    bytes: Vec<u8>,
+    sync_time: Instant,
+}
+
+impl DiskImage {
+    pub(crate) fn format(rng: &mut Rng) -> Self {
+        Self { node_id: NodeId(rng.u64(1..)), segments: Vec::new() }
+    }
+}
+
+impl Disk {
+    pub fn new(segment_bytes: usize, max_sync_time: Duration, rng: &mut Rng) -> Self {
+        Self {
+            image: DiskImage::format(rng),
+            condition: None,
+            is_corrupted: false,
+            write_count: 0,
+            segment_bytes,
+            max_sync_time,
+            pending: None,
+        }
+    }
+
+    pub fn read_segments(&self) -> Vec<Bytes> {
+        self.image.segments.iter().map(|segment| Bytes::copy_from_slice(segment)).collect()
+    }
+
+    /// Starts the write and returns its bytes.
+    pub fn submit(&mut self, write: &JournalWrite, now: Instant, rng: &mut Rng) -> &[u8] {
+        assert!(self.pending.is_none(), "{write:?} was issued while a write was outstanding");
+        let mut bytes = vec![0; write.get_length()];
+        write.encode_into(&mut bytes);
+        let mut sync_time = now + rng.draw_duration(self.max_sync_time / 16, self.max_sync_time);
+        if let Some(DiskCondition::Slow(delay)) = self.condition {
+            sync_time = sync_time + rng.draw_duration(millis(1).min(delay), delay);
+        }
+        self.write_count += 1;
+        let (segment, offset) = (write.segment as usize, write.offset as usize);
+        &self.pending.insert(PendingWrite { segment, offset, bytes, sync_time }).bytes
+    }
+
+    pub fn get_deadline(&self) -> Instant {
+        let pending = self.pending.as_ref().filter(|_| self.condition != Some(DiskCondition::Hung));
+        pending.map_or(Instant::NEVER, |write| write.sync_time)
+    }
+
+    /// Makes the outstanding write durable and returns its bytes. `None` is an I/O error.
+    pub fn sync(&mut self) -> Option<&[u8]> {
+        let is_new_file = self.pending.as_ref()?.segment == self.image.segments.len();
+        match self.condition {
+            Some(DiskCondition::Failing) => return None,
+            Some(DiskCondition::Full) if is_new_file => {
+                self.pending = None;
+                return None;
+            }
+            _ => {}
+        }
+        let write = self.pending.take()?;
+        let target = self.get_target(&write);
+        target.copy_from_slice(&write.bytes);
+        Some(target)
+    }
+
+    /// Leaves none, all or any subset of the outstanding write on disk, and returns that range.
+    pub fn crash(&mut self, rng: &mut Rng) -> &[u8] {
+        let Some(write) = self.pending.take().filter(|_| rng.draw_bool(0.75)) else { return &[] };
+        let unit_bytes = if rng.bool() { BLOCK_BYTES } else { SECTOR_BYTES };
+        let survival_probability = [0.0, 0.5, 0.9, 1.0][rng.usize(..4)];
+        let target = self.get_target(&write);
+        for (old, new) in target.chunks_mut(unit_bytes).zip(write.bytes.chunks(unit_bytes)) {
+            if rng.draw_bool(survival_probability) {
+                old.copy_from_slice(new);
+            }
+        }
+        target
+    }
+
+    /// Flips one bit of a byte that is not padding, if there is one.
+    pub fn flip_bit(&mut self, rng: &mut Rng) {
+        let get_data_count = |segment: &Vec<u8>| segment.iter().filter(|byte| **byte != 0).count();
+        let data_count: usize = self.image.segments.iter().map(get_data_count).sum();
+        let mut data = self.image.segments.iter_mut().flatten().filter(|byte| **byte != 0);
+        if let Some(byte) = data.nth(rng.usize(..data_count.max(1))) {
+            *byte ^= 1 << rng.u8(..8);
+            self.is_corrupted = true;
+        }
+    }
+
+    /// Creates the write's file, as zeros, if it is the next one.
+    fn get_target(&mut self, write: &PendingWrite) -> &mut [u8] {
+        if write.segment == self.image.segments.len() {
+            self.image.segments.push(vec![0; self.segment_bytes]);
+        }
+        &mut self.image.segments[write.segment][write.offset..][..write.bytes.len()]
+    }
+}

@@ -1,0 +1,390 @@
+//! Draws faults for one seed, and keeps them within the fault guarantee.
+//!
+//! Faults that keep their disks overlap freely. A fault that destroys data hits one machine, and
+//! only after the previous one is repaired. Each seed enables a random subset of the kinds, which
+//! reaches deeper states than always mixing all of them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seqmail_core::id::ShardId;
+use seqmail_core::placement::ShardHealth;
+use seqmail_core::time::Instant;
+
+use crate::checker::{Violation, ensure};
+use crate::disk::{DiskCondition, DiskImage};
+use crate::network::HostId;
+use crate::random::{Draw, Rng, micros, millis};
+use crate::world::{Fault, World};
+
+const MAX_NODE_COUNT: usize = 16;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Kind {
+    Kill,
+    PowerLoss,
+    TotalPowerLoss,
+    RollingRestart,
+    Pause,
+    Reset,
+    Partition,
+    BadLink,
+    PacketLoss,
+    ClockStep,
+    Disk,
+    Client,
+    Actor,
+    Drain,
+    AddNode,
+    Wipe,
+    Destroy,
+    OldDisk,
+    Corruption,
+}
+
+/// Each kind with its relative frequency.
+const KIND_WEIGHTS: [(Kind, usize); 19] = [
+    (Kind::Kill, 6),
+    (Kind::PowerLoss, 4),
+    (Kind::TotalPowerLoss, 2),
+    (Kind::RollingRestart, 1),
+    (Kind::Pause, 4),
+    (Kind::Reset, 6),
+    (Kind::Partition, 4),
+    (Kind::BadLink, 3),
+    (Kind::PacketLoss, 2),
+    (Kind::ClockStep, 1),
+    (Kind::Disk, 4),
+    (Kind::Client, 3),
+    (Kind::Actor, 3),
+    (Kind::Drain, 2),
+    (Kind::AddNode, 1),
+    (Kind::Wipe, 2),
+    (Kind::Destroy, 1),
+    (Kind::OldDisk, 1),
+    (Kind::Corruption, 1),
+];
+
+enum Action {
+    Inject(Fault),
+    Lift(Fault),
+    PlaceGraph,
+    CopyDisks,
+}
+
+struct FaultSchedule<'a> {
+    world: &'a mut World,
+    rng: Rng,
+    /// Keyed by time, then by order of insertion.
+    agenda: BTreeMap<(Instant, usize), Action>,
+    action_count: usize,
+    max_fault_duration: Duration,
+    disk_copies: BTreeMap<usize, DiskImage>,
+    /// Data was destroyed, and full redundancy has not been seen since.
+    is_repair_pending: bool,
+}
+
+/// Creates the cluster, runs it under load and faults, and checks that it converges.
+pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
+    let mut rng = Rng::with_seed(!world.get_config().seed);
+    let kind_probability = [0.15, 0.4, 0.4, 1.0][rng.usize(..4)];
+    let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
+    let kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
+    world.set_load(true);
+    world.create_cluster()?;
+    let mut schedule = FaultSchedule {
+        world,
+        agenda: BTreeMap::new(),
+        action_count: 0,
+        max_fault_duration: rng.draw_duration(millis(1000), millis(8000)),
+        disk_copies: BTreeMap::new(),
+        is_repair_pending: false,
+        rng,
+    };
+    schedule.run(&kinds)?;
+    world.check_convergence()?;
+    let is_undisturbed = world.get_table().members.values().all(|member| member.join_version == 1);
+    let has_had_faults = world.get_totals().fault_count > 0 || kinds.contains(&Kind::AddNode);
+    ensure!(is_undisturbed || has_had_faults, Liveness, "a node was evicted without any fault");
+    Ok(())
+}
+
+impl FaultSchedule<'_> {
+    fn run(&mut self, kinds: &[Kind]) -> Result<(), Violation> {
+        let end = self.world.get_time() + self.rng.draw_duration(millis(4000), millis(12_000));
+        let max_interval = self.rng.draw_duration(millis(1000), millis(6000));
+        let graph_delay = self.rng.draw_duration(millis(1), millis(4000));
+        self.schedule(graph_delay, Action::PlaceGraph);
+        if kinds.contains(&Kind::OldDisk) {
+            let copy_delay = self.rng.draw_duration(millis(1), millis(2000));
+            self.schedule(copy_delay, Action::CopyDisks);
+        }
+        while self.world.get_time() < end {
+            let interval = self.rng.draw_duration(millis(30), max_interval);
+            // A fault just after a table change hits the recovery that the change starts.
+            let should_stop_at_change = self.rng.draw_bool(0.4);
+            self.advance(interval, should_stop_at_change)?;
+            let delay = self.rng.draw_duration(micros(100), millis(50));
+            self.advance(delay, false)?;
+            if let Some(kind) = self.rng.choice(kinds) {
+                self.inject_kind(*kind)?;
+            }
+        }
+        let delay = self.rng.draw_duration(millis(10), millis(2000));
+        self.advance(delay, false)
+    }
+
+    /// Lets `duration` pass while the agenda runs.
+    fn advance(
+        &mut self,
+        duration: Duration,
+        should_stop_at_change: bool,
+    ) -> Result<(), Violation> {
+        let end = self.world.get_time() + duration;
+        let version = self.world.get_table().version;
+        let has_changed =
+            |world: &World| should_stop_at_change && world.get_table().version > version;
+        loop {
+            let next = self.agenda.keys().next().map_or(end, |(time, _)| end.min(*time));
+            if self.world.run_for_at_most(next - self.world.get_time(), has_changed)? || next == end
+            {
+                return Ok(());
+            }
+            match self.agenda.pop_first().expect("`next` is the time of an action").1 {
+                Action::Inject(fault) => self.world.inject(fault)?,
+                Action::Lift(fault) => self.world.lift(&fault)?,
+                Action::PlaceGraph => self.world.place_graph(),
+                Action::CopyDisks => {
+                    let nodes = self.world.iter_surviving_nodes();
+                    self.disk_copies =
+                        nodes.map(|node| (node, self.world.copy_disk(node))).collect();
+                }
+            }
+        }
+    }
+
+    fn inject_kind(&mut self, kind: Kind) -> Result<(), Violation> {
+        let node = self.draw_target();
+        let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
+        let fault = match kind {
+            Kind::Kill => Fault::Kill(node),
+            Kind::PowerLoss => Fault::PowerLoss(machine),
+            Kind::Pause => Fault::Pause(node),
+            Kind::PacketLoss => Fault::PacketLoss(host),
+            Kind::ClockStep => Fault::ClockStep(machine, self.rng.i64(-5_000_000..5_000_000)),
+            Kind::Disk => Fault::Disk(node, self.draw_disk_condition()),
+            Kind::Drain => Fault::Drain(node),
+            Kind::Client => {
+                let client = self.rng.usize(..self.world.get_config().client_count);
+                if self.rng.draw_bool(0.7) {
+                    Fault::KillClient(client)
+                } else {
+                    Fault::PauseClient(client)
+                }
+            }
+            Kind::Actor if self.rng.bool() => Fault::FailingActor(self.world.draw_actor()),
+            Kind::Actor => {
+                let turn_time = self.rng.draw_duration(millis(50), millis(5000));
+                Fault::SlowActor(self.world.draw_actor(), turn_time)
+            }
+            Kind::Partition => return self.partition(machine),
+            Kind::BadLink => {
+                let peer = self.draw_target();
+                return self.block(vec![host], vec![self.world.get_node_host(peer)]);
+            }
+            Kind::Reset => {
+                let probability = [0.3, 1.0][self.rng.usize(..2)];
+                let mut peers = self.list_hosts();
+                peers.retain(|_| self.rng.draw_bool(probability));
+                self.world.reset_connections(host, &peers, self.rng.bool());
+                return Ok(());
+            }
+            Kind::TotalPowerLoss => return self.cut_all_power(machine),
+            Kind::RollingRestart => {
+                self.schedule_rolling_restart();
+                return Ok(());
+            }
+            Kind::AddNode => return self.add_node(machine),
+            Kind::Wipe | Kind::Destroy if !self.claim_data_loss(machine) => return Ok(()),
+            Kind::Wipe => return self.wipe(node),
+            Kind::Destroy => return self.world.destroy_machine(machine),
+            Kind::OldDisk | Kind::Corruption => return self.roll_back_disks(kind, machine),
+        };
+        let duration = self.draw_fault_duration();
+        self.inject_for(fault, duration)
+    }
+
+    /// Returns the controller leader or a replica, preferably of a shard that is being repaired.
+    fn draw_target(&mut self) -> usize {
+        let table = self.world.get_table();
+        let degraded: Vec<_> = (table.iter_assignments())
+            .filter(|(_, assignment)| assignment.get_health() != ShardHealth::Redundant)
+            .map(|(shard, _)| shard)
+            .collect();
+        let any_shard = ShardId(self.rng.u16(..table.shard_map.shard_count));
+        let shard = self.rng.choice(degraded).unwrap_or(any_shard);
+        let target = match self.rng.usize(..5) {
+            role @ 0..3 => self.world.get_replicas(shard)[role],
+            3 => self.world.find_leader(),
+            _ => None,
+        };
+        let nodes: Vec<_> = self.world.iter_surviving_nodes().collect();
+        target.unwrap_or(nodes[self.rng.usize(..nodes.len())])
+    }
+
+    fn draw_disk_condition(&mut self) -> DiskCondition {
+        match self.rng.u8(..6) {
+            0 | 1 => DiskCondition::Slow(self.rng.draw_duration(millis(20), millis(2000))),
+            2 | 3 => DiskCondition::Hung,
+            4 => DiskCondition::Full,
+            _ => DiskCondition::Failing,
+        }
+    }
+
+    fn draw_fault_duration(&mut self) -> Duration {
+        let min_duration = if self.rng.bool() { millis(1) } else { millis(500) };
+        self.rng.draw_duration(min_duration, self.max_fault_duration)
+    }
+
+    fn list_hosts(&self) -> Vec<HostId> {
+        let nodes = self.world.iter_surviving_nodes().map(|node| self.world.get_node_host(node));
+        let clients = 0..self.world.get_config().client_count;
+        nodes.chain(clients.map(|client| self.world.get_client_host(client))).collect()
+    }
+
+    fn list_nodes(&self, machine: usize) -> Vec<usize> {
+        let nodes = self.world.iter_surviving_nodes();
+        nodes.filter(|node| self.world.get_machine(*node) == machine).collect()
+    }
+
+    fn list_machines(&self) -> BTreeSet<usize> {
+        self.world.iter_surviving_nodes().map(|node| self.world.get_machine(node)).collect()
+    }
+
+    fn schedule(&mut self, delay: Duration, action: Action) {
+        self.action_count += 1;
+        self.agenda.insert((self.world.get_time() + delay, self.action_count), action);
+    }
+
+    fn inject_for(&mut self, fault: Fault, duration: Duration) -> Result<(), Violation> {
+        self.schedule(duration, Action::Lift(fault.clone()));
+        self.world.inject(fault)
+    }
+
+    /// Separates the machine, and some other hosts with it, from the rest.
+    fn partition(&mut self, machine: usize) -> Result<(), Violation> {
+        let nodes = self.list_nodes(machine);
+        let hosts: Vec<_> = nodes.iter().map(|node| self.world.get_node_host(*node)).collect();
+        let probability = [0.0, 0.3][self.rng.usize(..2)];
+        let (inside, outside) = (self.list_hosts().into_iter())
+            .partition(|host| hosts.contains(host) || self.rng.draw_bool(probability));
+        self.block(inside, outside)
+    }
+
+    /// Blocks one direction or both.
+    fn block(&mut self, left: Vec<HostId>, right: Vec<HostId>) -> Result<(), Violation> {
+        let duration = self.draw_fault_duration();
+        let direction = self.rng.u8(..4);
+        if direction != 0 {
+            let fault = Fault::Block { sources: left.clone(), destinations: right.clone() };
+            self.inject_for(fault, duration)?;
+        }
+        if direction != 1 {
+            self.inject_for(Fault::Block { sources: right, destinations: left }, duration)?;
+        }
+        Ok(())
+    }
+
+    /// Machines return one by one, and `victim` sometimes never.
+    fn cut_all_power(&mut self, victim: usize) -> Result<(), Violation> {
+        if self.rng.draw_bool(0.3) && self.claim_data_loss(victim) {
+            self.world.destroy_machine(victim)?;
+        }
+        for machine in self.list_machines() {
+            let duration = self.draw_fault_duration();
+            self.inject_for(Fault::PowerLoss(machine), duration)?;
+        }
+        Ok(())
+    }
+
+    /// The interval is often shorter than a recovery.
+    fn schedule_rolling_restart(&mut self) {
+        let interval = self.rng.draw_duration(millis(20), millis(1500));
+        let nodes: Vec<_> = self.world.iter_surviving_nodes().collect();
+        for (rank, node) in (0..).zip(nodes) {
+            self.schedule(interval * rank, Action::Inject(Fault::Kill(node)));
+            self.schedule(interval * rank + interval / 2, Action::Lift(Fault::Kill(node)));
+        }
+    }
+
+    fn add_node(&mut self, existing_machine: usize) -> Result<(), Violation> {
+        let node_count = self.world.iter_surviving_nodes().count();
+        if node_count < MAX_NODE_COUNT {
+            // No machine has had this index, because each has at least one node.
+            let new_machine = self.world.get_node_count();
+            self.world.add_node(if self.rng.bool() { existing_machine } else { new_machine })?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether the guarantee covers losing the machine's disks now, and if so expects it.
+    fn claim_data_loss(&mut self, machine: usize) -> bool {
+        if self.is_repair_pending && self.world.find_missing_redundancy().is_some() {
+            return false;
+        }
+        let controllers = &self.world.get_table().controllers;
+        let survivor_count =
+            (controllers.iter().filter_map(|node_id| self.world.find_node(*node_id)))
+                .filter(|node| self.world.get_machine(*node) != machine)
+                .count();
+        // While a seat moves, the table lists one node more than Raft has voters.
+        let is_covered = 2 * survivor_count > controllers.len() && self.list_machines().len() > 2;
+        self.is_repair_pending |= is_covered;
+        is_covered
+    }
+
+    fn wipe(&mut self, target: usize) -> Result<(), Violation> {
+        let machine = self.world.get_machine(target);
+        let duration = self.draw_fault_duration();
+        self.inject_for(Fault::PowerLoss(machine), duration)?;
+        for node in self.list_nodes(machine) {
+            if node == target || self.rng.bool() {
+                self.world.wipe_disk(node);
+            }
+        }
+        Ok(())
+    }
+
+    /// Restores or corrupts the machine's disks. Such a disk can look like one that is up to date,
+    /// so the guarantee needs the other copy to be reachable: no other fault overlaps the repair.
+    fn roll_back_disks(&mut self, kind: Kind, machine: usize) -> Result<(), Violation> {
+        self.agenda.retain(|_, action| matches!(action, Action::PlaceGraph | Action::CopyDisks));
+        self.world.lift_all()?;
+        self.world.wait_until_redundant()?;
+        if !self.claim_data_loss(machine) {
+            return Ok(());
+        }
+        let mut machines = vec![machine];
+        if self.rng.draw_bool(0.4) {
+            machines.extend(self.list_machines().into_iter().filter(|other| *other != machine));
+        }
+        machines.iter().try_for_each(|machine| self.world.inject(Fault::PowerLoss(*machine)))?;
+        for node in self.list_nodes(machine) {
+            if kind == Kind::Corruption {
+                self.world.corrupt_disk(node);
+            } else if let Some(copy) = self.disk_copies.insert(node, self.world.copy_disk(node)) {
+                self.world.restore_disk(node, copy);
+            }
+        }
+        let downtime = self.draw_fault_duration();
+        self.world.run_for(downtime)?;
+        // The bad machine boots first, and the others follow within the controller's wait for them.
+        let max_interval = self.world.get_config().timeouts.cold_start / 2 / machines.len() as u32;
+        for machine in machines {
+            self.world.lift(&Fault::PowerLoss(machine))?;
+            let interval = self.rng.draw_duration(millis(1), max_interval);
+            self.world.run_for(interval)?;
+        }
+        self.world.wait_until_redundant()
+    }
+}

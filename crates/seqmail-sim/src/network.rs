@@ -1,0 +1,376 @@
+//! TCP-like connections between hosts: each direction delivers a prefix of its frames, in order.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use seqmail_core::id::ConnectionId;
+use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
+use seqmail_core::time::Instant;
+
+use crate::config::NetworkConfig;
+use crate::random::{Draw, Rng, micros, millis};
+use crate::scheduler::{Event, Scheduler};
+
+/// The time that the production transport allows for the TCP and TLS handshakes.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// One process that has sockets: a node or a client. The id survives its restarts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct HostId(pub(crate) usize);
+
+/// One end of a connection. The end that dialed is even, and its peer is the next odd number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct Socket(usize);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HostState {
+    Running,
+    /// The process is down and its machine is up, so connections are refused.
+    Stopped,
+    /// The machine is down, so nothing answers.
+    PoweredOff,
+}
+
+pub(crate) enum Input {
+    /// An inbound connection. Pass its new id to `Network::accept`.
+    Connection(Socket),
+    Event(NetworkEvent),
+}
+
+pub(crate) struct Network {
+    config: NetworkConfig,
+    rng: Rng,
+    hosts: Vec<Host>,
+    addresses: BTreeMap<String, HostId>,
+    ends: Vec<End>,
+    /// Traffic from the first host to the second is held.
+    blocked_links: BTreeSet<(HostId, HostId)>,
+    /// Hosts that lose packets, which TCP turns into delay.
+    pub lossy_hosts: BTreeSet<HostId>,
+    /// Sockets whose next packet could not be delivered.
+    stalled: Vec<Socket>,
+}
+
+struct Host {
+    state: HostState,
+    sockets: BTreeMap<ConnectionId, Socket>,
+    /// What the kernel holds until the process polls.
+    inbox: VecDeque<(Socket, Packet)>,
+}
+
+struct End {
+    host: HostId,
+    id: Option<ConnectionId>,
+    is_open: bool,
+    /// Whether the accepting process has completed the handshake.
+    is_established: bool,
+    has_sent_reset: bool,
+    /// Frames that do not fit the socket buffer yet.
+    unsent: VecDeque<Bytes>,
+    /// Packets with their earliest arrival. A `Deliver` event or `stalled` covers the first.
+    in_flight: VecDeque<(Instant, Packet)>,
+    has_pending_delivery: bool,
+    /// Bytes that have left `unsent` and that the peer's process has not read.
+    buffered_bytes: usize,
+}
+
+enum Packet {
+    Syn,
+    Frame(Bytes),
+    Reset(CloseReason),
+    /// Never on the wire: the kernel's report to the sender.
+    Drained(usize),
+}
+
+impl Network {
+    pub fn new(config: NetworkConfig, rng: Rng) -> Self {
+        Self {
+            config,
+            rng,
+            hosts: Vec::new(),
+            addresses: BTreeMap::new(),
+            ends: Vec::new(),
+            blocked_links: BTreeSet::new(),
+            lossy_hosts: BTreeSet::new(),
+            stalled: Vec::new(),
+        }
+    }
+
+    /// Adds a stopped host. Only a host with an `address` can be dialed.
+    pub fn add_host(&mut self, address: Option<&str>) -> HostId {
+        let host = HostId(self.hosts.len());
+        self.addresses.extend(address.map(|address| (address.to_owned(), host)));
+        self.hosts.push(Host {
+            state: HostState::Stopped,
+            sockets: BTreeMap::new(),
+            inbox: VecDeque::new(),
+        });
+        host
+    }
+
+    /// Closes the host's sockets. Its peers are told only if its machine stays up.
+    pub fn set_host_state(&mut self, scheduler: &mut Scheduler, host: HostId, state: HostState) {
+        for socket in self.find_open_sockets(|local, _| local == host) {
+            self.abort(scheduler, socket, state == HostState::Stopped);
+        }
+        self.hosts[host.0].state = state;
+        self.hosts[host.0].sockets.clear();
+        self.hosts[host.0].inbox.clear();
+        self.retry_stalled(scheduler);
+    }
+
+    pub fn get_host_state(&self, host: HostId) -> HostState {
+        self.hosts[host.0].state
+    }
+
+    pub fn set_blocked_links(
+        &mut self,
+        scheduler: &mut Scheduler,
+        links: BTreeSet<(HostId, HostId)>,
+    ) {
+        if !self.blocked_links.is_subset(&links) {
+            self.retry_stalled(scheduler);
+        }
+        self.blocked_links = links;
+    }
+
+    /// Fails the connections of `host` to `peers`, and loses some of the frames in flight. With
+    /// `is_half_open`, a peer finds out only when it next sends.
+    pub fn reset_connections(
+        &mut self,
+        scheduler: &mut Scheduler,
+        host: HostId,
+        peers: &[HostId],
+        is_half_open: bool,
+    ) {
+        for socket in self.find_open_sockets(|local, peer| local == host && peers.contains(&peer)) {
+            self.fail(scheduler, socket, "connection reset", !is_half_open);
+        }
+    }
+
+    pub fn execute(&mut self, scheduler: &mut Scheduler, host: HostId, command: NetworkCommand) {
+        match command {
+            NetworkCommand::Connect { connection, address } => {
+                let socket = Socket(self.ends.len());
+                self.ends.push(End { id: Some(connection), is_open: true, ..End::new(host) });
+                self.ends.push(End::new(self.addresses[&address]));
+                let previous = self.hosts[host.0].sockets.insert(connection, socket);
+                assert!(previous.is_none(), "{host:?} reuses {connection:?}");
+                self.transmit(scheduler, socket, Packet::Syn);
+                let timeout = scheduler.get_time() + CONNECT_TIMEOUT;
+                scheduler.schedule(timeout, Event::ConnectTimeout(socket));
+            }
+            NetworkCommand::Send { connection, frame } => {
+                if let Some(&socket) = self.hosts[host.0].sockets.get(&connection)
+                    && self.ends[socket.0].is_open
+                {
+                    let frame = Bytes::from(frame.parts.concat());
+                    scheduler.add_to_digest(&frame);
+                    self.ends[socket.0].unsent.push_back(frame);
+                    self.fill_socket_buffer(scheduler, socket);
+                }
+            }
+            NetworkCommand::Close { connection } => {
+                if let Some(socket) = self.hosts[host.0].sockets.remove(&connection) {
+                    self.ends[socket.0].id = None;
+                    self.close(scheduler, socket, true);
+                }
+            }
+        }
+    }
+
+    pub fn has_input(&self, host: HostId) -> bool {
+        !self.hosts[host.0].inbox.is_empty()
+    }
+
+    pub fn poll_input(&mut self, scheduler: &mut Scheduler, host: HostId) -> Option<Input> {
+        loop {
+            let (socket, packet) = self.hosts[host.0].inbox.pop_front()?;
+            let (end, peer) = (&self.ends[socket.0], socket.get_peer());
+            let event = match (packet, end.id) {
+                (Packet::Syn, _) if end.is_open && self.ends[peer.0].is_open => {
+                    return Some(Input::Connection(socket));
+                }
+                (Packet::Syn, _) => {
+                    self.close(scheduler, socket, true);
+                    continue;
+                }
+                (Packet::Frame(frame), Some(connection)) if end.is_open => {
+                    self.ends[peer.0].buffered_bytes -= frame.len();
+                    self.fill_socket_buffer(scheduler, peer);
+                    NetworkEvent::Received { connection, frame }
+                }
+                (Packet::Drained(byte_count), Some(connection)) => {
+                    NetworkEvent::Drained { connection, byte_count }
+                }
+                (Packet::Reset(reason), Some(connection)) => {
+                    self.hosts[host.0].sockets.remove(&connection);
+                    self.ends[socket.0].id = None;
+                    self.close(scheduler, socket, false);
+                    NetworkEvent::Closed { connection, reason }
+                }
+                _ => continue,
+            };
+            return Some(Input::Event(event));
+        }
+    }
+
+    pub fn accept(&mut self, socket: Socket, connection: ConnectionId) {
+        let end = &mut self.ends[socket.0];
+        end.id = Some(connection);
+        end.is_established = true;
+        let previous = self.hosts[end.host.0].sockets.insert(connection, socket);
+        assert!(previous.is_none(), "{:?} reuses {connection:?}", end.host);
+        self.ends[socket.get_peer().0].is_established = true;
+    }
+
+    pub fn handle_connect_timeout(&mut self, scheduler: &mut Scheduler, socket: Socket) {
+        if self.ends[socket.0].is_open && !self.ends[socket.0].is_established {
+            self.fail(scheduler, socket, "handshake timed out", true);
+        }
+    }
+
+    pub fn deliver(&mut self, scheduler: &mut Scheduler, socket: Socket) {
+        let peer = socket.get_peer();
+        let (source, destination) = (self.ends[socket.0].host, self.ends[peer.0].host);
+        while let Some((arrival, packet)) = self.ends[socket.0].in_flight.front() {
+            if *arrival > scheduler.get_time() {
+                return scheduler.schedule(*arrival, Event::Deliver(socket));
+            }
+            let is_syn = matches!(packet, Packet::Syn);
+            if !self.is_reachable(source, destination)
+                || (is_syn && !self.is_reachable(destination, source))
+            {
+                return self.stalled.push(socket);
+            }
+            let (_, packet) = self.ends[socket.0].in_flight.pop_front().expect("it has a front");
+            if is_syn {
+                self.ends[peer.0].is_open = self.hosts[destination.0].state == HostState::Running;
+            }
+            if self.ends[peer.0].is_open {
+                self.push_input(scheduler, peer, packet);
+            } else if is_syn {
+                self.send_reset(scheduler, peer, CloseReason::Refused);
+            } else if matches!(packet, Packet::Frame(_)) {
+                self.send_reset(scheduler, peer, CloseReason::Failed("connection reset".into()));
+            }
+        }
+        self.ends[socket.0].has_pending_delivery = false;
+    }
+
+    fn is_reachable(&self, source: HostId, destination: HostId) -> bool {
+        self.hosts[destination.0].state != HostState::PoweredOff
+            && !self.blocked_links.contains(&(source, destination))
+    }
+
+    fn find_open_sockets(&self, predicate: impl Fn(HostId, HostId) -> bool) -> Vec<Socket> {
+        let is_match = |socket: &Socket| {
+            let end = &self.ends[socket.0];
+            end.is_open && predicate(end.host, self.ends[socket.get_peer().0].host)
+        };
+        (0..self.ends.len()).map(Socket).filter(is_match).collect()
+    }
+
+    /// Retransmits after a random part of TCP's backoff.
+    fn retry_stalled(&mut self, scheduler: &mut Scheduler) {
+        for socket in std::mem::take(&mut self.stalled) {
+            let backoff = self.rng.draw_duration(micros(100), self.config.max_backoff);
+            scheduler.schedule(scheduler.get_time() + backoff, Event::Deliver(socket));
+        }
+    }
+
+    fn fill_socket_buffer(&mut self, scheduler: &mut Scheduler, socket: Socket) {
+        let mut byte_count = 0;
+        while self.ends[socket.0].buffered_bytes < self.config.socket_buffer_bytes
+            && let Some(frame) = self.ends[socket.0].unsent.pop_front()
+        {
+            byte_count += frame.len();
+            self.ends[socket.0].buffered_bytes += frame.len();
+            self.transmit(scheduler, socket, Packet::Frame(frame));
+        }
+        if byte_count > 0 {
+            self.push_input(scheduler, socket, Packet::Drained(byte_count));
+        }
+    }
+
+    fn transmit(&mut self, scheduler: &mut Scheduler, socket: Socket, packet: Packet) {
+        let mut delay = self.rng.draw_duration(self.config.min_delay, self.config.max_delay);
+        let is_lossy = |end: Socket| self.lossy_hosts.contains(&self.ends[end.0].host);
+        if (is_lossy(socket) || is_lossy(socket.get_peer())) && self.rng.draw_bool(0.1) {
+            delay += self.rng.draw_duration(millis(20), millis(1500));
+        }
+        let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
+        let end = &mut self.ends[socket.0];
+        let previous = end.in_flight.back().map_or(Instant(0), |(arrival, _)| *arrival);
+        let arrival = previous.max(scheduler.get_time() + delay)
+            + micros((length * 1_000_000 / self.config.bytes_per_second) as u64);
+        end.in_flight.push_back((arrival, packet));
+        if !std::mem::replace(&mut end.has_pending_delivery, true) {
+            scheduler.schedule(arrival, Event::Deliver(socket));
+        }
+    }
+
+    fn push_input(&mut self, scheduler: &mut Scheduler, socket: Socket, packet: Packet) {
+        let host = self.ends[socket.0].host;
+        self.hosts[host.0].inbox.push_back((socket, packet));
+        // The delay lets one poll see several events.
+        let delay = self.rng.draw_duration(Duration::ZERO, self.config.max_wake_delay);
+        scheduler.wake(host, scheduler.get_time() + delay);
+    }
+
+    fn send_reset(&mut self, scheduler: &mut Scheduler, socket: Socket, reason: CloseReason) {
+        if !std::mem::replace(&mut self.ends[socket.0].has_sent_reset, true) {
+            self.transmit(scheduler, socket, Packet::Reset(reason));
+        }
+    }
+
+    /// Aborts the socket and reports that to its process.
+    fn fail(&mut self, scheduler: &mut Scheduler, socket: Socket, reason: &str, notify_peer: bool) {
+        self.abort(scheduler, socket, notify_peer);
+        self.push_input(scheduler, socket, Packet::Reset(CloseReason::Failed(reason.into())));
+    }
+
+    /// Closes the socket and loses a suffix of its packets in flight.
+    fn abort(&mut self, scheduler: &mut Scheduler, socket: Socket, notify_peer: bool) {
+        let in_flight = &mut self.ends[socket.0].in_flight;
+        in_flight.truncate(self.rng.usize(0..=in_flight.len()));
+        self.close(scheduler, socket, notify_peer);
+    }
+
+    fn close(&mut self, scheduler: &mut Scheduler, socket: Socket, notify_peer: bool) {
+        let end = &mut self.ends[socket.0];
+        if !std::mem::replace(&mut end.is_open, false) {
+            return;
+        }
+        end.unsent.clear();
+        if !end.is_established {
+            end.in_flight.clear();
+        }
+        if notify_peer {
+            self.send_reset(scheduler, socket, CloseReason::Failed("closed by the peer".into()));
+        }
+    }
+}
+
+impl Socket {
+    fn get_peer(self) -> Self {
+        Self(self.0 ^ 1)
+    }
+}
+
+impl End {
+    fn new(host: HostId) -> Self {
+        Self {
+            host,
+            id: None,
+            is_open: false,
+            is_established: false,
+            has_sent_reset: false,
+            unsent: VecDeque::new(),
+            in_flight: VecDeque::new(),
+            has_pending_delivery: false,
+            buffered_bytes: 0,
+        }
+    }
+}

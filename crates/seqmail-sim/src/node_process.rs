@@ -1,0 +1,274 @@
+//! Drives one production `Node` as the real event loop does: sockets, a disk and workers.
+
+use std::sync::atomic::AtomicBool;
+
+use seqmail_core::config::NodeConfig;
+use seqmail_core::id::Incarnation;
+use seqmail_core::node::{Node, Output};
+use seqmail_core::time::{Instant, Now, WallTime};
+use seqmail_core::turn::Turn;
+
+use crate::checker::{Violation, ensure, violation};
+use crate::disk::{Disk, DiskImage};
+use crate::network::{HostId, HostState, Input};
+use crate::random::{Draw, micros};
+use crate::workload::TurnEnvironment;
+use crate::world::{CLUSTER_ID, Environment};
+
+/// The wall time at which every run starts.
+const WALL_ORIGIN: WallTime = 1_800_000_000_000_000;
+/// The least time between two polls of a node.
+const POLL_MICROS: u64 = 10;
+/// More consecutive polls than this without any input or output are a busy loop.
+const MAX_IDLE_SPIN_COUNT: u32 = 1000;
+
+pub(crate) struct NodeProcess {
+    pub index: usize,
+    pub machine_index: usize,
+    pub host: HostId,
+    pub address: String,
+    pub disk: Disk,
+    pub is_paused: bool,
+    /// The error of the machine's wall clock, in microseconds.
+    pub clock_offset: i64,
+    /// A disk error stopped the process.
+    pub has_failed: bool,
+    pub poll_count: u64,
+    run: Option<Run>,
+}
+
+/// The memory of a running process.
+struct Run {
+    node: Node,
+    /// The simulated time at which the node's monotonic clock was 0.
+    origin: Instant,
+    max_wall: WallTime,
+    turns: Vec<RunningTurn>,
+    idle_turns: Vec<Turn>,
+    checked_table_version: u64,
+    spin_count: u32,
+}
+
+struct RunningTurn {
+    turn: Turn,
+    end: Instant,
+    /// A slow turn holds no worker: the production pool moves the others to another thread.
+    is_slow: bool,
+}
+
+impl NodeProcess {
+    pub fn new(index: usize, machine_index: usize, environment: &mut Environment) -> Self {
+        let address = format!("node{index}:7000");
+        let Environment { config, network, rng, .. } = environment;
+        Self {
+            index,
+            machine_index,
+            host: network.add_host(Some(&address)),
+            address,
+            disk: Disk::new(config.limits.journal_segment_bytes, config.process.max_sync_time, rng),
+            is_paused: false,
+            clock_offset: 0,
+            has_failed: false,
+            poll_count: 0,
+            run: None,
+        }
+    }
+
+    pub fn get_node(&self) -> Option<&Node> {
+        self.run.as_ref().map(|run| &run.node)
+    }
+
+    /// Starts or crashes the process, unless it is in `state` already.
+    pub fn set_state(
+        &mut self,
+        state: HostState,
+        environment: &mut Environment,
+    ) -> Result<(), Violation> {
+        let Environment { network, scheduler, workload, rng, .. } = environment;
+        if network.get_host_state(self.host) == state {
+            return Ok(());
+        }
+        let _span = self.enter_span(scheduler.get_time());
+        tracing::info!("is now {state:?}");
+        network.set_host_state(scheduler, self.host, state);
+        self.run = None;
+        workload.lock().history.record_disk_content(self.machine_index, self.disk.crash(rng));
+        if state == HostState::Running { self.start(environment) } else { Ok(()) }
+    }
+
+    pub fn poll(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        let time = environment.scheduler.get_time();
+        let _span = self.enter_span(time);
+        let wall = self.get_wall_time(time);
+        let Some(run) = self.run.as_mut().filter(|_| !self.is_paused) else { return Ok(()) };
+        self.poll_count += 1;
+        run.max_wall = run.max_wall.max(wall);
+        run.node.set_time(Now { monotonic: Instant(time.0 - run.origin.0), wall });
+        let mut event_count = run.read_sockets(self.host, environment) + run.finish_turns(time);
+        if self.disk.get_deadline() <= time {
+            let Some(bytes) = self.disk.sync() else {
+                self.has_failed = true;
+                return self.set_state(HostState::Stopped, environment);
+            };
+            environment.workload.lock().history.record_disk_content(self.machine_index, bytes);
+            run.node.handle_journal_synced();
+            event_count += 1;
+        }
+        run.check_table(environment)?;
+        event_count += run.start_turns(self.index, wall, environment)?;
+        run.node.flush();
+        run.check_table(environment)?;
+        let Environment { network, scheduler, rng, .. } = environment;
+        while let Some(output) = run.node.poll_output() {
+            match output {
+                Output::Network(command) => network.execute(scheduler, self.host, command),
+                Output::Write(write) => {
+                    scheduler.add_to_digest(self.disk.submit(&write, time, rng))
+                }
+                Output::Query { connection, request_id, body } => {
+                    run.node.answer_query(connection, request_id, body);
+                }
+            }
+            event_count += 1;
+        }
+        let deadline =
+            if network.has_input(self.host) { time } else { run.get_deadline(environment) };
+        run.spin_count = if event_count == 0 && deadline <= time { run.spin_count + 1 } else { 0 };
+        ensure!(run.spin_count < MAX_IDLE_SPIN_COUNT, Liveness, "node {} spins", self.index);
+        let deadline = deadline.min(self.disk.get_deadline()).max(time + micros(POLL_MICROS));
+        environment.scheduler.wake(self.host, deadline);
+        Ok(())
+    }
+
+    fn start(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        let time = environment.scheduler.get_time();
+        let config = NodeConfig {
+            cluster_id: CLUSTER_ID,
+            node_id: self.disk.image.node_id,
+            incarnation: Incarnation(environment.rng.u64(..)),
+            address: self.address.clone(),
+            machine: format!("machine{}", self.machine_index),
+            seed_addresses: environment.seed_addresses.clone(),
+            limits: environment.config.limits.clone(),
+            timeouts: environment.config.timeouts.clone(),
+        };
+        tracing::info!("starts as {}", config.node_id);
+        let origin = Instant(if environment.rng.bool() { time.0 } else { 0 });
+        let now = Now { monotonic: Instant(time.0 - origin.0), wall: self.get_wall_time(time) };
+        let is_corrupted = std::mem::take(&mut self.disk.is_corrupted);
+        let application = environment.application.clone();
+        let node = match Node::recover(config, application, self.disk.read_segments(), now) {
+            Ok(node) => node,
+            Err(error) if error.is_damage() && is_corrupted => {
+                tracing::info!("discards its disk: {error}");
+                self.disk.image = DiskImage::format(&mut environment.rng);
+                return self.start(environment);
+            }
+            Err(error) => return Err(violation!(Recovery, "node {}: {error}", self.index)),
+        };
+        self.run = Some(Run {
+            node,
+            origin,
+            max_wall: now.wall,
+            turns: Vec::new(),
+            idle_turns: Vec::new(),
+            checked_table_version: 0,
+            spin_count: 0,
+        });
+        environment.scheduler.wake(self.host, time);
+        Ok(())
+    }
+
+    fn get_wall_time(&self, time: Instant) -> WallTime {
+        (WALL_ORIGIN + time.0).saturating_add_signed(self.clock_offset)
+    }
+
+    fn enter_span(&self, time: Instant) -> tracing::span::EnteredSpan {
+        tracing::info_span!("node", us = time.0, index = self.index).entered()
+    }
+}
+
+impl Run {
+    fn read_sockets(&mut self, host: HostId, environment: &mut Environment) -> usize {
+        let Environment { network, scheduler, rng, .. } = environment;
+        // The real transport bounds its work per poll, so a flush can come between any two frames.
+        let max_count = if rng.draw_bool(0.2) { 1 } else { usize::MAX };
+        let mut count = 0;
+        while count < max_count
+            && let Some(input) = network.poll_input(scheduler, host)
+        {
+            match input {
+                Input::Connection(socket) => network.accept(socket, self.node.accept_connection()),
+                Input::Event(event) => self.node.handle_network_event(event),
+            }
+            count += 1;
+        }
+        count
+    }
+
+    fn finish_turns(&mut self, time: Instant) -> usize {
+        let running_count = self.turns.len();
+        for RunningTurn { mut turn, .. } in self.turns.extract_if(.., |turn| turn.end <= time) {
+            self.node.finish_turn(&mut turn);
+            self.idle_turns.push(turn);
+        }
+        running_count - self.turns.len()
+    }
+
+    /// Runs each handler at once. The node learns of the result only when the turn's time is up.
+    fn start_turns(
+        &mut self,
+        node_index: usize,
+        wall: WallTime,
+        environment: &mut Environment,
+    ) -> Result<usize, Violation> {
+        let (time, max_wall) = (environment.scheduler.get_time(), self.max_wall);
+        let max_count = environment.rng.draw_scaled(1, 64);
+        let mut count = 0;
+        while count < max_count && self.can_start_turn(environment) {
+            let mut turn = self.idle_turns.pop().unwrap_or_default();
+            if !self.node.start_turn(&mut turn) {
+                self.idle_turns.push(turn);
+                break;
+            }
+            count += 1;
+            let Environment { workload, application, config, rng, .. } = environment;
+            workload.lock().turn =
+                TurnEnvironment { node_index, time, wall, max_wall, ..Default::default() };
+            turn.run(application, &AtomicBool::new(rng.draw_bool(0.1)));
+            let TurnEnvironment { duration, violation, .. } =
+                std::mem::take(&mut workload.lock().turn);
+            violation.map_or(Ok(()), Err)?;
+            let max_time = config.process.max_turn_time;
+            let end = time + duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
+            self.turns.push(RunningTurn { turn, end, is_slow: duration.is_some() });
+            self.finish_turns(time);
+        }
+        Ok(count)
+    }
+
+    fn can_start_turn(&self, environment: &Environment) -> bool {
+        let busy_count = self.turns.iter().filter(|turn| !turn.is_slow).count();
+        busy_count < environment.config.process.worker_count && self.node.has_ready_turn()
+    }
+
+    fn check_table(&mut self, environment: &mut Environment) -> Result<(), Violation> {
+        let Some(table) = self.node.get_table() else { return Ok(()) };
+        let previous = std::mem::replace(&mut self.checked_table_version, table.version);
+        ensure!(
+            previous <= table.version,
+            Placement,
+            "version {} follows {previous}",
+            table.version
+        );
+        if previous < table.version { environment.check_table(table) } else { Ok(()) }
+    }
+
+    fn get_deadline(&self, environment: &Environment) -> Instant {
+        if self.can_start_turn(environment) {
+            return Instant(0);
+        }
+        let deadline = Instant(self.node.get_deadline().0.saturating_add(self.origin.0));
+        self.turns.iter().map(|turn| turn.end).fold(deadline, Instant::min)
+    }
+}

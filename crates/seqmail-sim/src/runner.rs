@@ -1,0 +1,56 @@
+//! Runs seeds and scenarios, and turns a panic into a result that names the seed.
+
+use std::fmt;
+use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use rayon::prelude::*;
+
+use crate::checker::{Violation, violation};
+use crate::config::WorldConfig;
+use crate::fault_schedule::run_random_faults;
+use crate::world::{Totals, World};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SeedReport {
+    pub seed: u64,
+    pub totals: Totals,
+    pub result: Result<(), Violation>,
+}
+
+/// Runs the cluster, workload and faults that `seed` determines.
+pub fn run_seed(seed: u64) -> SeedReport {
+    SeedReport { seed, ..run_scenario(WorldConfig::draw(seed), run_random_faults) }
+}
+
+/// Runs `seeds` on the current `rayon` pool. Each seed stays on one thread.
+pub fn run_seeds(seeds: Range<u64>) -> impl ParallelIterator<Item = SeedReport> {
+    seeds.par_bridge().map(run_seed)
+}
+
+/// Runs `script` on a new world.
+pub fn run_scenario(
+    config: WorldConfig,
+    script: impl FnOnce(&mut World) -> Result<(), Violation>,
+) -> SeedReport {
+    tracing::info!("{config:?}");
+    let seed = config.seed;
+    let mut world = World::new(config);
+    let result = catch_unwind(AssertUnwindSafe(|| script(&mut world))).unwrap_or_else(|panic| {
+        let message = (panic.downcast_ref::<String>().map(String::as_str))
+            .or_else(|| panic.downcast_ref::<&str>().copied());
+        Err(violation!(Panic, "{}", message.unwrap_or("no message")))
+    });
+    SeedReport { seed, totals: world.get_totals(), result }
+}
+
+impl fmt::Display for SeedReport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { seed, totals: Totals { simulated_time, digest, .. }, result } = self;
+        write!(formatter, "seed {seed} at {simulated_time:?}, digest {digest:016x}: ")?;
+        match result {
+            Ok(()) => write!(formatter, "passed"),
+            Err(violation) => write!(formatter, "{violation}"),
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The liveness check: once faults end, the cluster repairs itself, drains, and goes quiet.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seqmail_core::placement::ShardHealth;
+
+use super::{WAIT_TIMEOUT, World};
+use crate::checker::bounds::check_idle_journal;
+use crate::checker::{Violation, ensure, violation};
+use crate::random::millis;
+
+/// The conditions below read every node's status, so they are not tested after each event.
+const SAMPLE_INTERVAL: Duration = millis(100);
+/// An idle node polls for its timeouts and for heartbeats: a few for each of at most 20 peers.
+const MAX_IDLE_POLLS_PER_SECOND: f64 = 1500.0;
+
+impl World {
+    /// Ends all faults and the load, and checks the promises that hold only at the end of a run.
+    pub fn check_convergence(&mut self) -> Result<(), Violation> {
+        self.set_load(false);
+        self.lift_all()?;
+        self.wait_until_drained()?;
+        let actors = self.environment.workload.lock().actors.clone();
+        self.administrator.read_pair_counts(actors, &mut self.environment);
+        self.wait_until_none(|world| world.administrator.find_pending_work())?;
+        for client in &self.clients {
+            client.check_accepted_count(&self.environment.workload.lock())?;
+        }
+        self.wait_until_quiet()
+    }
+
+    /// Runs until every node has joined and every shard has all the copies that it can have.
+    pub fn wait_until_redundant(&mut self) -> Result<(), Violation> {
+        self.wait_until_none(Self::find_missing_redundancy)
+    }
+
+    /// Returns a node, replica or controller seat that is not repaired yet, if there is one.
+    pub fn find_missing_redundancy(&self) -> Option<String> {
+        let table = self.get_table();
+        for index in self.iter_surviving_nodes() {
+            let status = self.get_status(index);
+            let is_current = |(is_joined, version)| is_joined && version == table.version;
+            let progress = status.map(|status| (status.is_joined, status.table_version));
+            if !progress.is_some_and(is_current) || !table.is_up(self.get_node_id(index)) {
+                return Some(format!(
+                    "node {index} has not joined table {}: {progress:?}",
+                    table.version
+                ));
+            }
+        }
+        let eligible_machines: BTreeSet<_> = (table.members.values())
+            .filter(|member| member.is_up && !member.is_draining)
+            .map(|member| &member.machine)
+            .collect();
+        for (shard, assignment) in table.iter_assignments() {
+            if assignment.get_health() != ShardHealth::Redundant
+                || assignment.iter_replicas().any(|node_id| self.find_node(node_id).is_none())
+                || (assignment.standby.is_none() && eligible_machines.len() > 2)
+            {
+                return Some(format!("shard {shard} is not redundant: {assignment:x?}"));
+            }
+        }
+        let is_replaceable = eligible_machines.len() >= table.controllers.len();
+        let mut members = table.members.iter();
+        let lost = members.find(|(id, member)| {
+            self.find_node(**id).is_none()
+                && (member.is_up || (is_replaceable && table.controllers.contains(id)))
+        });
+        lost.map(|(node_id, _)| format!("the lost disk {node_id} is up or has a controller seat"))
+    }
+
+    /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
+    fn wait_until_none(
+        &mut self,
+        find_obstacle: impl Fn(&Self) -> Option<String>,
+    ) -> Result<(), Violation> {
+        let end = self.get_time() + WAIT_TIMEOUT;
+        while let Some(obstacle) = find_obstacle(self) {
+            ensure!(self.get_time() < end, Liveness, "after {WAIT_TIMEOUT:?}, {obstacle}");
+            self.run_for(SAMPLE_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    /// Reads every actor, which confirms all committed turns, until nothing is left to handle.
+    fn wait_until_drained(&mut self) -> Result<(), Violation> {
+        let end = self.get_time() + WAIT_TIMEOUT;
+        loop {
+            self.wait_until_none(|world| {
+                world.find_missing_redundancy().or_else(|| world.find_backlog())
+            })?;
+            let turn_count = self.get_totals().turn_count;
+            let actors = self.environment.workload.lock().actors.clone();
+            self.administrator.read_states(actors, &mut self.environment);
+            self.wait_until_none(|world| world.administrator.find_pending_work())?;
+            let result = match self.administrator.timer_actor_count {
+                _ if turn_count != self.get_totals().turn_count => {
+                    Err(violation!(Liveness, "turns still run"))
+                }
+                0 => self.environment.workload.lock().history.check_all_handled(),
+                count => Err(violation!(Timer, "{count} actors have a timer that never fired")),
+            };
+            if result.is_ok() || self.get_time() >= end {
+                return result;
+            }
+            self.run_for(5 * SAMPLE_INTERVAL)?;
+        }
+    }
+
+    fn find_backlog(&self) -> Option<String> {
+        let statuses = (0..self.nodes.len()).filter_map(|index| self.get_status(index));
+        let shards: Vec<_> = statuses.flat_map(|status| status.shards).collect();
+        if shards.len() != self.get_table().assignments.len() {
+            return Some(format!("{} primaries are running", shards.len()));
+        }
+        let busy = shards.iter().find(|shard| {
+            shard.mailbox_count
+                + shard.outbox_bytes
+                + shard.parked_bytes
+                + shard.uncommitted_records
+                > 0
+        });
+        let mut clients = self.clients.iter().chain([&self.administrator]);
+        let client_work = clients.find_map(|client| client.find_pending_work());
+        client_work.or(busy.map(|shard| format!("a shard is not drained: {shard:?}")))
+    }
+
+    /// Waits for a period, longer than any timeout, without a table change or a disk write.
+    fn wait_until_quiet(&mut self) -> Result<(), Violation> {
+        let timeouts = &self.environment.config.timeouts;
+        let period = timeouts.rebalance_delay.max(timeouts.standby_interval) + timeouts.failure;
+        let end = self.get_time() + WAIT_TIMEOUT;
+        let get_activity = |world: &Self| {
+            let write_count: u64 = world.nodes.iter().map(|node| node.disk.write_count).sum();
+            (world.get_table().version, write_count)
+        };
+        loop {
+            let activity = get_activity(self);
+            self.nodes.iter_mut().for_each(|node| node.poll_count = 0);
+            if !self.run_for_at_most(period, |world| get_activity(world) != activity)? {
+                break;
+            }
+            let is_in_time = self.get_time() < end;
+            ensure!(is_in_time, Liveness, "(table version, write count) still rises: {activity:?}");
+        }
+        let obstacle = self.find_missing_redundancy().or_else(|| self.find_backlog());
+        obstacle.map_or(Ok(()), |obstacle| Err(violation!(Liveness, "quiet, but {obstacle}")))?;
+        for node in &self.nodes {
+            let rate = node.poll_count as f64 / period.as_secs_f64();
+            let is_idle = rate < MAX_IDLE_POLLS_PER_SECOND;
+            ensure!(is_idle, Liveness, "idle node {} polls {rate:.0} times a second", node.index);
+            if let Some(status) = self.get_status(node.index) {
+                check_idle_journal(&status, self.get_table(), &self.environment.config)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,220 @@
+//! The faults that a world supports. Keeping them within the guarantee is up to the caller.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use seqmail_core::format::client::Administration;
+use seqmail_core::id::ActorId;
+
+use super::{Environment, World};
+use crate::checker::Violation;
+use crate::disk::{Disk, DiskCondition, DiskImage};
+use crate::network::{HostId, HostState};
+
+/// A condition that lasts from [`World::inject`] to [`World::lift`]. Faults overlap freely.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// The node's process is dead. Its machine resets and refuses its connections.
+    Kill(usize),
+    /// The machine is silent. Like a kill, this tears each node's unsynced write.
+    PowerLoss(usize),
+    /// The node's process does not run, and its kernel fills its socket buffers.
+    Pause(usize),
+    /// Traffic from each of `sources` to each of `destinations` is held until the fault ends.
+    Block {
+        sources: Vec<HostId>,
+        destinations: Vec<HostId>,
+    },
+    /// One in ten of the host's frames waits for retransmissions.
+    PacketLoss(HostId),
+    /// The machine's wall clock is off by this many microseconds.
+    ClockStep(usize, i64),
+    /// The node's disk. After an I/O error the node stays down until the fault ends.
+    Disk(usize, DiskCondition),
+    /// The administrator keeps the node draining.
+    Drain(usize),
+    /// The client is dead. It returns under the same name.
+    KillClient(usize),
+    PauseClient(usize),
+    /// Each turn of the actor takes this long.
+    SlowActor(ActorId, Duration),
+    /// Each turn of the actor panics. The administrator resumes it when the fault ends.
+    FailingActor(ActorId),
+}
+
+impl World {
+    pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
+        self.record_fault(format_args!("{fault:?}"));
+        self.faults.push(fault);
+        self.apply_faults()
+    }
+
+    /// Ends one injection of `fault`, if there is one.
+    pub fn lift(&mut self, fault: &Fault) -> Result<(), Violation> {
+        let Some(index) = self.faults.iter().position(|other| other == fault) else {
+            return Ok(());
+        };
+        tracing::info!(us = self.get_time().0, "lifts {fault:?}");
+        self.faults.remove(index);
+        self.apply_faults()
+    }
+
+    pub fn lift_all(&mut self) -> Result<(), Violation> {
+        tracing::info!(us = self.get_time().0, "lifts all faults");
+        self.faults.clear();
+        self.apply_faults()
+    }
+
+    /// Fails the connections from `host` to `peers`, and loses some of the frames that `host` has in
+    /// flight. With `is_half_open`, a peer finds out only when it next sends.
+    pub fn reset_connections(&mut self, host: HostId, peers: &[HostId], is_half_open: bool) {
+        self.record_fault(format_args!(
+            "reset of {host:?} to {peers:?}, half open: {is_half_open}"
+        ));
+        let Environment { network, scheduler, .. } = &mut self.environment;
+        network.reset_connections(scheduler, host, peers, is_half_open);
+    }
+
+    /// Cuts the machine's power for good.
+    pub fn destroy_machine(&mut self, machine_index: usize) -> Result<(), Violation> {
+        self.record_fault(format_args!("destruction of machine {machine_index}"));
+        self.destroyed_machines.push(machine_index);
+        self.apply_faults()
+    }
+
+    /// Returns a crash-consistent copy of the node's disk.
+    pub fn copy_disk(&self, node_index: usize) -> DiskImage {
+        self.nodes[node_index].disk.image.clone()
+    }
+
+    /// Gives a node that is down an earlier copy of its disk.
+    pub fn restore_disk(&mut self, node_index: usize, image: DiskImage) {
+        self.record_fault(format_args!("old disk {} in node {node_index}", image.node_id));
+        self.get_idle_disk(node_index).image = image;
+    }
+
+    /// Gives a node that is down an empty disk, and so a new `NodeId`.
+    pub fn wipe_disk(&mut self, node_index: usize) {
+        self.record_fault(format_args!("empty disk in node {node_index}"));
+        self.get_idle_disk(node_index).image = DiskImage::format(&mut self.environment.rng);
+    }
+
+    /// Flips a random bit in the journal of a node that is down.
+    pub fn corrupt_disk(&mut self, node_index: usize) {
+        self.record_fault(format_args!("bit flip in node {node_index}"));
+        let mut rng = self.environment.rng.fork();
+        self.get_idle_disk(node_index).flip_bit(&mut rng);
+    }
+
+    /// Derives the state of every component from the list of faults.
+    pub(super) fn apply_faults(&mut self) -> Result<(), Violation> {
+        self.apply_network_faults();
+        self.apply_actor_faults();
+        let Self { faults, environment, .. } = self;
+        let time = environment.scheduler.get_time();
+        for node in &mut self.nodes {
+            node.is_paused = faults.contains(&Fault::Pause(node.index));
+            (node.clock_offset, node.disk.condition) = (0, None);
+            for fault in faults.iter() {
+                match *fault {
+                    Fault::ClockStep(machine, offset) if machine == node.machine_index => {
+                        node.clock_offset += offset;
+                    }
+                    Fault::Disk(index, condition) if index == node.index => {
+                        node.disk.condition = Some(condition);
+                    }
+                    _ => {}
+                }
+            }
+            node.has_failed &= node.disk.condition.is_some();
+            let state = if faults.contains(&Fault::PowerLoss(node.machine_index))
+                || self.destroyed_machines.contains(&node.machine_index)
+            {
+                HostState::PoweredOff
+            } else if node.has_failed || faults.contains(&Fault::Kill(node.index)) {
+                HostState::Stopped
+            } else {
+                HostState::Running
+            };
+            node.set_state(state, environment)?;
+            environment.scheduler.wake(node.host, time);
+        }
+        for (index, client) in self.clients.iter_mut().enumerate() {
+            client.is_paused = faults.contains(&Fault::PauseClient(index));
+            let is_killed = faults.contains(&Fault::KillClient(index));
+            client.set_state(
+                if is_killed { HostState::Stopped } else { HostState::Running },
+                environment,
+            );
+            environment.scheduler.wake(client.host, time);
+        }
+        self.administrator.set_state(HostState::Running, environment);
+        Ok(())
+    }
+
+    /// Asks again whenever the table differs from the faults: a cancelled request can still arrive.
+    pub(super) fn update_drains(&mut self) {
+        let Some(table) = self.environment.tables.get_newest() else { return };
+        let members: Vec<_> =
+            table.members.iter().map(|(id, entry)| (*id, entry.is_draining)).collect();
+        for (node_id, was_draining) in members {
+            let index = self.find_node(node_id);
+            let is_draining = index.is_some_and(|index| self.faults.contains(&Fault::Drain(index)));
+            if let Some(&(requested, operation)) = self.drain_operations.get(&node_id) {
+                if requested == is_draining && self.administrator.is_outstanding(operation) {
+                    continue;
+                }
+                self.administrator.cancel_operation(operation);
+            }
+            if is_draining != was_draining {
+                let change = Administration::SetDraining { node_id, is_draining };
+                let administrator = &mut self.administrator;
+                let operation = administrator
+                    .start_operation(&mut self.environment, |core| core.administer(change));
+                self.drain_operations.insert(node_id, (is_draining, operation));
+            }
+        }
+    }
+
+    fn apply_network_faults(&mut self) {
+        let Environment { network, scheduler, .. } = &mut self.environment;
+        let mut blocked_links = BTreeSet::new();
+        network.lossy_hosts.clear();
+        for fault in &self.faults {
+            match fault {
+                Fault::Block { sources, destinations } => {
+                    for source in sources {
+                        blocked_links.extend(destinations.iter().map(|host| (*source, *host)));
+                    }
+                }
+                Fault::PacketLoss(host) => network.lossy_hosts.extend([*host]),
+                _ => {}
+            }
+        }
+        network.set_blocked_links(scheduler, blocked_links);
+    }
+
+    fn apply_actor_faults(&mut self) {
+        let mut workload = self.environment.workload.lock();
+        workload.slow_actors.clear();
+        workload.failing_actors.clear();
+        for fault in &self.faults {
+            match *fault {
+                Fault::SlowActor(actor, time) => workload.slow_actors.extend([(actor, time)]),
+                Fault::FailingActor(actor) => workload.failing_actors.extend([actor]),
+                _ => {}
+            }
+        }
+    }
+
+    fn get_idle_disk(&mut self, node_index: usize) -> &mut Disk {
+        let node = &mut self.nodes[node_index];
+        assert!(node.get_node().is_none(), "node {node_index} must be down to change its disk");
+        &mut node.disk
+    }
+
+    fn record_fault(&mut self, description: std::fmt::Arguments) {
+        tracing::info!(us = self.get_time().0, "injects {description}");
+        self.fault_count += 1;
+    }
+}
