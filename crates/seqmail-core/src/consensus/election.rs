@@ -15,8 +15,10 @@ use std::time::Duration;
 use raft::eraftpb::MessageType;
 use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole, majority};
 
-use super::format::{Body, Eligibility, LogPosition, Report};
+use super::format::{Body, Eligibility, LogPosition, Report, Snapshot};
+use super::translation::convert_snapshot_to_raft;
 use super::{Consensus, Sender, StateMachine};
+use crate::format::DecodeError;
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
 
@@ -63,6 +65,8 @@ pub struct Election {
     /// The members whose responses justified the last campaign.
     supporters: BTreeMap<NodeId, Incarnation>,
     campaigned_at: Instant,
+    /// The last term whose leader has resigned. Its delayed messages do not renew the lease.
+    resigned_term: u64,
 }
 
 /// A commitment to a leader or candidate, during which a member supports no other.
@@ -112,6 +116,13 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    /// Restarts the lease when a vote leaves this member, however long its write took.
+    pub(super) fn renew_lease(&mut self) {
+        if let Some(Lease { holder, incarnation, .. }) = self.election.lease {
+            self.grant_lease(holder, incarnation);
+        }
+    }
+
     /// Follows up on a message that has left this member a follower.
     pub(super) fn update_lease(
         &mut self,
@@ -126,7 +137,9 @@ impl<S: StateMachine> Consensus<S> {
             MessageType::MsgRequestVote => raft.vote == sender.node_id.0,
             _ => false,
         };
-        if is_bound_to_sender && term == raft.term {
+        if raft.term == self.election.resigned_term {
+            self.node.raft.leader_id = INVALID_ID;
+        } else if is_bound_to_sender && term == raft.term {
             self.grant_lease(sender.node_id, sender.incarnation);
         } else if is_new_role {
             self.start_election(None);
@@ -142,6 +155,7 @@ impl<S: StateMachine> Consensus<S> {
         if term != self.node.raft.term || self.get_leader() != Some(sender) {
             return;
         }
+        self.election.resigned_term = term;
         self.start_election(Some(sender));
         match successor {
             Some(successor) if successor == self.node_id => self.election.deadline = self.now,
@@ -191,6 +205,7 @@ impl<S: StateMachine> Consensus<S> {
             // The poller may need this member's support and cannot have it.
             let deadline = self.now + self.get_rank_delay(Some(sender.node_id));
             self.election.deadline = self.election.deadline.min(deadline);
+            self.offer_committed_state(sender.node_id, &report);
         } else {
             self.defer_first_poll();
         }
@@ -208,6 +223,21 @@ impl<S: StateMachine> Consensus<S> {
             self.election.responses.insert(sender.node_id, response);
             self.campaign_if_supported(false);
         }
+    }
+
+    /// Installs a snapshot from a member that is not the leader. Committed state is valid from any.
+    pub(super) fn handle_committed_state(
+        &mut self,
+        term: u64,
+        snapshot: Snapshot,
+    ) -> Result<(), DecodeError> {
+        if self.is_leader() || snapshot.position.index <= self.node.raft.raft_log.committed {
+            return Ok(());
+        }
+        self.node.mut_store().received_state = Some(S::decode(&snapshot.state)?);
+        self.prepare_indirect_commit(term);
+        self.node.raft.restore(convert_snapshot_to_raft(snapshot));
+        Ok(())
     }
 
     /// The vote of a recovering member counts only if the poll has accounted for its restart.
@@ -267,9 +297,30 @@ impl<S: StateMachine> Consensus<S> {
         self.observe_version(report.observed_version);
         let LogPosition { term, index } = report.commit;
         if !self.is_leader() && self.node.raft.raft_log.maybe_commit(index, term) {
-            // The votes so far were counted for a membership that may now change.
-            self.end_candidacy();
+            self.prepare_indirect_commit(report.term);
             self.process_ready();
+        }
+    }
+
+    /// After a disk rollback, a removed voter may hold the only copy of the last committed entries.
+    /// It can neither campaign nor support `poller`, so it passes them on.
+    fn offer_committed_state(&mut self, poller: NodeId, report: &Report) {
+        if !self.is_voter()
+            && self.get_log().applied_index > report.commit.index
+            && self.get_members().contains(&poller)
+            && let Some(snapshot) = self.get_log().build_snapshot()
+        {
+            self.send(poller, Body::CommittedState { term: self.node.raft.term, snapshot });
+        }
+    }
+
+    /// Accompanies a commit that this member learns from a peer in `peer_term`, not from a leader.
+    fn prepare_indirect_commit(&mut self, peer_term: u64) {
+        // The votes so far were counted for a membership that may now change.
+        self.end_candidacy();
+        // `raft` acknowledges its commit index unchecked, and an older leader's log may differ.
+        if peer_term > self.node.raft.term {
+            self.node.raft.become_follower(peer_term, INVALID_ID);
         }
     }
 
@@ -286,7 +337,7 @@ impl<S: StateMachine> Consensus<S> {
         // `raft` requires a durable log, and the membership must be the committed one.
         if !self.is_voter()
             || own_report.eligibility == Eligibility::Unavailable
-            || self.node.raft.raft_log.persisted < own_report.last.index
+            || self.has_pending_entries()
             || self.get_log().applied_index < own_report.commit.index
         {
             return false;
@@ -319,9 +370,10 @@ impl<S: StateMachine> Consensus<S> {
             |expected| eligibilities.iter().filter(|&&actual| actual == expected).count();
         let current_count = count_supporters(Eligibility::Current);
         let past_grace_count = count_supporters(Eligibility::RecoveringPastGrace);
-        let round_step = if current_count >= quorum
-            || eligibilities.len() >= voter_count.min(quorum + 1)
-        {
+        // Two voters that have promoted a third overlap its majorities in only one member.
+        let tolerates_old_disk = eligibilities.len() >= voter_count.min(quorum + 1)
+            && !(voter_count == 2 && self.get_log().has_unapplied_promotion());
+        let round_step = if current_count >= quorum || tolerates_old_disk {
             1
         } else if allows_bare_majority && has_best_log && current_count + past_grace_count >= quorum
         {

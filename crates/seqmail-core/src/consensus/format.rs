@@ -35,6 +35,11 @@ pub enum Body {
         sent_at: u64,
         report: Report,
     },
+    /// Answers a poll on behalf of a member that has the newer log but cannot campaign.
+    CommittedState {
+        term: u64,
+        snapshot: Snapshot,
+    },
     /// The sender is no longer the leader of `term`. `successor` should campaign first.
     Resignation {
         term: u64,
@@ -137,6 +142,10 @@ impl Body {
                     return Ok(());
                 }
                 report.commit.validate(report.term)
+            }
+            Self::CommittedState { term, snapshot } => {
+                validate_term(*term)?;
+                snapshot.validate(*term)
             }
             Self::Resignation { .. } | Self::RecoveryComplete { .. } => Ok(()),
         }

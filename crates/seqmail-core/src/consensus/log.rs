@@ -8,7 +8,7 @@ use super::StateMachine;
 use super::format::{
     LogPosition, Payload, Record, RecordBase, Snapshot, validate_entries, validate_term,
 };
-use super::membership::Membership;
+use super::membership::{Membership, MembershipChange};
 use super::translation::{
     convert_entries_from_raft, convert_entries_to_raft, convert_snapshot_to_raft,
 };
@@ -88,6 +88,14 @@ impl<S: StateMachine> Log<S> {
         }
     }
 
+    pub fn build_snapshot(&self) -> Option<Snapshot> {
+        Some(Snapshot {
+            state: self.state.as_ref()?.encode().into(),
+            position: self.get_position(self.applied_index),
+            membership: self.membership.clone(),
+        })
+    }
+
     pub fn build_checkpoint(&self) -> Record {
         let base = RecordBase::Checkpoint(self.build_snapshot());
         self.build_record(base, self.get_unapplied_entries())
@@ -115,6 +123,15 @@ impl<S: StateMachine> Log<S> {
             }
         }
         copy.get_version() >= version
+    }
+
+    pub fn has_unapplied_promotion(&self) -> bool {
+        self.get_unapplied_entries().iter().any(|entry| {
+            matches!(
+                Payload::decode(&entry.data),
+                Ok(Payload::Membership(MembershipChange::Promote(_)))
+            )
+        })
     }
 
     fn create_blank() -> Self {
@@ -163,14 +180,6 @@ impl<S: StateMachine> Log<S> {
     fn build_record(&self, base: RecordBase, entries: &[Entry]) -> Record {
         let HardState { term, vote, commit, .. } = self.hard_state;
         Record { base, entries: convert_entries_from_raft(entries), term, vote, commit }
-    }
-
-    fn build_snapshot(&self) -> Option<Snapshot> {
-        Some(Snapshot {
-            state: self.state.as_ref()?.encode().into(),
-            position: self.get_position(self.applied_index),
-            membership: self.membership.clone(),
-        })
     }
 
     fn get_unapplied_entries(&self) -> &[Entry] {

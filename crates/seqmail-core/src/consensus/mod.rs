@@ -13,6 +13,8 @@ mod leadership;
 mod log;
 mod membership;
 mod persistence;
+#[cfg(test)]
+mod tests;
 mod translation;
 
 use std::collections::VecDeque;
@@ -120,6 +122,9 @@ impl<S: StateMachine> Consensus<S> {
             Body::Poll { sent_at, report } => self.handle_poll(sender, sent_at, report),
             Body::PollResponse { poller, sent_at, report } if poller == self.incarnation => {
                 self.handle_poll_response(sender, Instant(sent_at), report);
+            }
+            Body::CommittedState { term, snapshot } => {
+                self.handle_committed_state(term, snapshot)?
             }
             Body::Resignation { term, successor } => {
                 self.handle_resignation(sender.node_id, term, successor);

@@ -24,6 +24,7 @@ pub struct PendingWrite {
     /// The last `Ready` that is durable once this write is.
     ready_number: Option<u64>,
     has_vote: bool,
+    has_entries: bool,
     held_messages: Vec<Output>,
 }
 
@@ -49,13 +50,13 @@ impl<S: StateMachine> Consensus<S> {
 
             // The commit index is persisted too, because it determines the membership. A blank
             // member neither votes nor acknowledges, so it has nothing to persist.
-            let has_change = ready.hs().is_some() || !ready.entries().is_empty();
+            let has_entries = !ready.entries().is_empty();
             if has_snapshot {
                 let record = log.build_checkpoint();
-                self.write_record(&record, has_vote);
-            } else if has_change && log.state.is_some() {
+                self.write_record(&record, has_vote, true);
+            } else if (has_entries || ready.hs().is_some()) && log.state.is_some() {
                 let record = log.build_increment(ready.entries());
-                self.write_record(&record, has_vote);
+                self.write_record(&record, has_vote, has_entries);
             }
 
             self.send_raft_messages(ready.take_messages(), false);
@@ -73,12 +74,15 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn write_checkpoint(&mut self) {
         let record = self.get_log().build_checkpoint();
-        self.write_record(&record, false);
+        self.write_record(&record, false, false);
     }
 
     pub(super) fn complete_write(&mut self) {
         let write = self.pending_writes.pop_front().expect("handle_persisted follows a Persist");
         self.outputs.extend(write.held_messages);
+        if write.has_vote {
+            self.renew_lease();
+        }
         if let Some(ready_number) = write.ready_number {
             self.node.on_persist_ready(ready_number);
         }
@@ -98,13 +102,19 @@ impl<S: StateMachine> Consensus<S> {
         self.pending_writes.iter().any(|write| write.has_vote)
     }
 
-    fn write_record(&mut self, record: &Record, has_vote: bool) {
+    /// Returns whether a change of the log is not yet durable.
+    pub(super) fn has_pending_entries(&self) -> bool {
+        self.pending_writes.iter().any(|write| write.has_entries)
+    }
+
+    fn write_record(&mut self, record: &Record, has_vote: bool, has_entries: bool) {
         let is_checkpoint = matches!(record.base, RecordBase::Checkpoint(_));
         self.outputs.push_back(Output::Persist { bytes: encode_value(record), is_checkpoint });
         self.pending_writes.push_back(PendingWrite {
             started_at: self.now,
             ready_number: None,
             has_vote,
+            has_entries,
             held_messages: Vec::new(),
         });
     }

@@ -1,0 +1,141 @@
+//! Changes of the voter set. All durations are virtual time.
+
+use super::cluster::{Cluster, create_ids, to_duration};
+use super::failover::run_scenario;
+use crate::id::NodeId;
+
+const NEW_NODE: NodeId = NodeId(10);
+
+fn replace_voter(cluster: &Cluster, replaced: NodeId) -> Vec<NodeId> {
+    let remaining = cluster.get_ids().into_iter().filter(|&node| node != replaced);
+    remaining.chain([NEW_NODE]).collect()
+}
+
+#[test]
+fn wiped_voter_is_replaced_by_a_bare_majority() {
+    run_scenario(&[3, 5], |mut cluster| {
+        let mut nodes = cluster.get_ids();
+        cluster.random.shuffle(&mut nodes);
+        let voters = replace_voter(&cluster, nodes[0]);
+        let (failed, running) = nodes.split_at(nodes.len() / 2);
+        failed.iter().for_each(|&node| cluster.crash(node));
+        cluster.restart(NEW_NODE);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(1500), |cluster| {
+            running.iter().chain([&NEW_NODE]).all(|&node| cluster.is_converged(node, &voters))
+        });
+        cluster.crash(running[0]);
+        cluster.commit_commands(1);
+    });
+}
+
+#[test]
+fn voter_stays_until_its_replacement_has_caught_up() {
+    run_scenario(&[2, 3, 5], |mut cluster| {
+        let original_voters = cluster.get_ids();
+        let voters = replace_voter(&cluster, cluster.get_followers()[0]);
+        cluster.set_desired_voters(&voters);
+        cluster.run_for(to_duration(2000));
+        let leader = cluster.get_process(cluster.get_leader());
+        assert_eq!(leader.get_voters(), original_voters);
+        assert!(leader.get_members().contains(&NEW_NODE));
+        cluster.restart(NEW_NODE);
+        cluster.wait_for_convergence(to_duration(500), &voters);
+    });
+}
+
+#[test]
+fn leader_hands_over_when_it_is_not_desired() {
+    run_scenario(&[1, 2, 3, 5], |mut cluster| {
+        let leader = cluster.get_leader();
+        let voters = replace_voter(&cluster, leader);
+        cluster.restart(NEW_NODE);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(600), |cluster| !cluster.get_process(leader).is_leader());
+        cluster.wait_for_leader(to_duration(30), Some(leader));
+        cluster.wait_for_convergence(to_duration(500), &voters);
+    });
+}
+
+#[test]
+fn removed_member_is_harmless_and_can_return() {
+    for learns_of_removal in [false, true] {
+        run_scenario(&[3, 5], |mut cluster| {
+            let leaders = cluster.leaders_by_term.clone();
+            let (all_nodes, removed) = (cluster.get_ids(), cluster.get_followers()[0]);
+            let voters = Vec::from_iter(all_nodes.iter().copied().filter(|&node| node != removed));
+            if !learns_of_removal {
+                cluster.partition(&[removed]);
+            }
+            cluster.set_desired_voters(&voters);
+            cluster.wait_for_convergence(to_duration(300), &voters);
+            cluster.blocked_links.clear();
+            cluster.run_for(to_duration(3000));
+            cluster.commit_commands(1);
+            cluster.set_desired_voters(&all_nodes);
+            cluster.wait_for_convergence(to_duration(500), &all_nodes);
+            assert_eq!(cluster.leaders_by_term, leaders);
+        });
+    }
+}
+
+#[test]
+fn voters_are_added_under_continuous_proposals() {
+    run_scenario(&[2], |mut cluster| {
+        let voters = create_ids(5);
+        voters[2..].iter().for_each(|&node| cluster.restart(node));
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(1000), |cluster| {
+            cluster.propose_command();
+            cluster.get_process(voters[4]).get_voters() == voters
+        });
+    });
+}
+
+#[test]
+fn removed_voter_passes_on_what_an_old_disk_has_lost() {
+    run_scenario(&[3], |mut cluster| {
+        let leader = cluster.get_leader();
+        let (removed, lagging) = (cluster.get_followers()[0], cluster.get_followers()[1]);
+        let old_disk = cluster.members[&leader].disk.clone();
+        let mut voters = [leader, lagging];
+        voters.sort_unstable();
+        cluster.partition(&[lagging]);
+        cluster.commit_commands(1);
+        cluster.set_desired_voters(&voters);
+        cluster.run_for(to_duration(150));
+        assert_eq!(cluster.get_process(removed).get_voters(), voters);
+
+        cluster.crash(leader);
+        cluster.get_member_mut(leader).disk = old_disk;
+        cluster.blocked_links.clear();
+        cluster.restart(leader);
+        cluster.wait_for_convergence(to_duration(1000), &voters);
+    });
+}
+
+#[test]
+fn two_voters_wait_for_a_third_that_they_may_have_promoted() {
+    run_scenario(&[2], |mut cluster| {
+        let (leader, follower) = (cluster.get_leader(), cluster.get_followers()[0]);
+        let old_disk = cluster.members[&leader].disk.clone();
+        let voters = create_ids(3);
+        cluster.restart(voters[2]);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(500), |cluster| {
+            cluster.get_process(leader).get_voters() == voters
+        });
+        // The follower holds the promotion but never learns that it has committed.
+        cluster.crash(follower);
+        cluster.commit_commands(1);
+
+        cluster.crash_all();
+        cluster.get_member_mut(leader).disk = old_disk;
+        cluster.restart(leader);
+        cluster.restart(follower);
+        cluster.run_for(to_duration(1000));
+        cluster.restart(voters[2]);
+        cluster.commit_commands(1);
+        cluster.wait_for_convergence(to_duration(500), &voters);
+    });
+}

@@ -1,0 +1,247 @@
+//! Seeded fault schedules. `CONSENSUS_SEEDS=START..END` selects other seeds than the default.
+
+use std::hash::Hasher;
+use std::ops::Range;
+use std::panic;
+
+use super::cluster::{Cluster, create_ids, to_duration};
+use crate::consensus::election::RECOVERY_GRACE;
+use crate::id::NodeId;
+
+const DEFAULT_SEEDS: Range<u64> = 0..50;
+const STEP_COUNT: usize = 600;
+const MAX_STEP_MILLISECONDS: u64 = 100;
+const NODE_COUNT: usize = 7;
+
+#[test]
+fn random_faults_preserve_safety_and_liveness() {
+    let seeds = std::env::var("CONSENSUS_SEEDS").map_or(DEFAULT_SEEDS, |text| {
+        let (start, end) = text.split_once("..").expect("CONSENSUS_SEEDS is START..END");
+        start.parse().unwrap()..end.parse().unwrap()
+    });
+    let failed_seeds: Vec<u64> =
+        seeds.filter(|&seed| panic::catch_unwind(|| run_schedule(seed)).is_err()).collect();
+    assert!(failed_seeds.is_empty(), "failed seeds: {failed_seeds:?}");
+}
+
+#[test]
+fn seed_determines_every_output() {
+    for seed in 0..5 {
+        assert_eq!(run_schedule(seed), run_schedule(seed), "seed {seed}");
+    }
+    assert_ne!(run_schedule(0), run_schedule(1));
+}
+
+/// Returns a hash of all outputs.
+fn run_schedule(seed: u64) -> u64 {
+    let mut schedule = Schedule::new(seed);
+    let fault_percent = schedule.cluster.random.u8(3..30);
+    for _ in 0..STEP_COUNT {
+        if schedule.cluster.random.u8(..100) < fault_percent {
+            schedule.inject_fault();
+        }
+        schedule.run_step();
+    }
+    schedule.repair_all();
+    // Long enough for the recovery grace and for replacing every voter.
+    for _ in 0..200 {
+        schedule.run_step();
+    }
+    let Schedule { mut cluster, desired_voters, .. } = schedule;
+    cluster.wait_for_leader(to_duration(100), None);
+    // A lost command would make this one diverge from the history.
+    cluster.commit_commands(1);
+    cluster.wait_for_convergence(to_duration(500), &desired_voters);
+    cluster.trace.finish()
+}
+
+struct Schedule {
+    cluster: Cluster,
+    founders: Vec<NodeId>,
+    /// The nodes that have not been wiped.
+    nodes: Vec<NodeId>,
+    desired_voters: Vec<NodeId>,
+    /// Rollbacks and wipes are separate schedules: together they exceed the fault guarantee.
+    has_rollbacks: bool,
+    /// The node that has been rolled back and has not yet recovered.
+    old_disk_node: Option<NodeId>,
+    has_unreplaced_voter: bool,
+}
+
+impl Schedule {
+    fn new(seed: u64) -> Self {
+        let mut cluster = Cluster::new(seed);
+        let founders = create_ids(cluster.random.choice([2, 3, 3, 5, 5]).unwrap());
+        let mut schedule = Self {
+            has_rollbacks: cluster.random.bool(),
+            cluster,
+            desired_voters: founders.clone(),
+            founders,
+            nodes: create_ids(NODE_COUNT as u64),
+            old_disk_node: None,
+            has_unreplaced_voter: false,
+        };
+        schedule.nodes.clone().into_iter().for_each(|node| schedule.restart(node));
+        schedule
+    }
+
+    fn run_step(&mut self) {
+        let cluster = &mut self.cluster;
+        // Bursts take the log past compaction, so that lagging members need snapshots.
+        let command_count = if cluster.random.u8(..100) == 0 { 150 } else { 1 };
+        for _ in 0..command_count {
+            cluster.propose_command();
+            if command_count > 1 {
+                cluster.run_for(to_duration(4));
+                Self::restart_before_grace(cluster, &mut self.old_disk_node);
+            }
+        }
+        let max_step = cluster.random.choice([2, 20, MAX_STEP_MILLISECONDS, MAX_STEP_MILLISECONDS]);
+        let step = to_duration(cluster.random.u64(..max_step.unwrap()));
+        cluster.run_for(step);
+        Self::restart_before_grace(cluster, &mut self.old_disk_node);
+    }
+
+    /// After the grace, safety rests on observed versions. This schedule reports none, and instead
+    /// checks that the quorum rules alone tolerate the old disk.
+    fn restart_before_grace(cluster: &mut Cluster, old_disk_node: &mut Option<NodeId>) {
+        let Some(node) = *old_disk_node else { return };
+        let step_end = cluster.now + to_duration(MAX_STEP_MILLISECONDS);
+        match cluster.members[&node].process.as_ref().map(|process| process.recovering_since) {
+            Some(Some(since)) if step_end - since >= RECOVERY_GRACE => cluster.restart(node),
+            Some(None) => *old_disk_node = None,
+            _ => {}
+        }
+    }
+
+    fn inject_fault(&mut self) {
+        let cluster = &mut self.cluster;
+        let leaders = cluster.select_running(|process| process.is_leader());
+        let candidates = match cluster.random.u8(..4) {
+            0 if !leaders.is_empty() => &leaders,
+            1 => &self.nodes,
+            _ => &self.desired_voters,
+        };
+        let node = *cluster.random.choice(candidates).unwrap();
+        let other = *cluster.random.choice(&self.nodes).unwrap();
+        match cluster.random.u8(..24) {
+            0 => cluster.crash(node),
+            1 => {
+                cluster.crash(node);
+                self.report_failure(node);
+            }
+            // A report may also be late or wrong.
+            2 => self.report_failure(node),
+            3..=5 => self.restart(node),
+            6 => self.nodes.clone().into_iter().for_each(|node| self.restart(node)),
+            7 => cluster.partition(&[node]),
+            8 => cluster.partition(&[node, other]),
+            9 => {
+                cluster.blocked_links.insert((node, other));
+            }
+            10 => cluster.blocked_links.extend(self.nodes.iter().map(|&sender| (sender, node))),
+            11 => cluster.blocked_links.clear(),
+            12 => {
+                cluster.loss_percent = cluster.random.u8(..30);
+                cluster.duplicate_percent = cluster.random.u8(..10);
+                cluster.latency_micros =
+                    100..=cluster.random.choice([500, 20_000, 200_000]).unwrap();
+                cluster.write_micros = 100..=cluster.random.choice([500, 20_000, 400_000]).unwrap();
+            }
+            13 => cluster.get_member_mut(node).is_paused = true,
+            14 => cluster.get_member_mut(node).is_disk_hung = true,
+            15 => cluster.call(node, |process, _| process.request_checkpoint()),
+            16 | 17 => self.change_desired_voters(),
+            18 | 19 if self.has_rollbacks => self.roll_back_disk(node),
+            18 | 19 => self.wipe(node),
+            _ => self.repair_all(),
+        }
+    }
+
+    fn restart(&mut self, node: NodeId) {
+        self.cluster.crash(node);
+        if self.founders.contains(&node) && self.cluster.members[&node].disk.is_empty() {
+            // A client repeats an interrupted creation.
+            self.cluster.found(node, &self.founders);
+        } else {
+            self.cluster.restart(node);
+        }
+    }
+
+    fn report_failure(&mut self, failed: NodeId) {
+        for &node in &self.nodes {
+            self.cluster.call(node, |process, now| process.handle_peer_failure(now, failed));
+        }
+    }
+
+    fn change_desired_voters(&mut self) {
+        if !self.has_unreplaced_voter || self.is_membership_converged() {
+            self.has_unreplaced_voter = false;
+            let mut voters = self.nodes.clone();
+            self.cluster.random.shuffle(&mut voters);
+            voters.truncate(self.cluster.random.choice([2, 3, 3, 5, 5]).unwrap());
+            voters.sort_unstable();
+            self.cluster.set_desired_voters(&voters);
+            self.desired_voters = voters;
+        }
+    }
+
+    fn roll_back_disk(&mut self, node: NodeId) {
+        if self.old_disk_node.is_some() || self.cluster.members[&node].disk.is_empty() {
+            return;
+        }
+        self.cluster.crash(node);
+        let length = self.cluster.members[&node].disk.len();
+        let lost_count = self.cluster.random.choice([3, 20, length]).unwrap().min(length);
+        let old_length = length - self.cluster.random.usize(..lost_count);
+        self.cluster.get_member_mut(node).disk.truncate(old_length);
+        self.old_disk_node = Some(node);
+        if self.cluster.random.bool() {
+            self.cluster.restart(node);
+        }
+    }
+
+    /// Replaces a voter by a blank node with a new id, if the others still form a majority.
+    fn wipe(&mut self, node: NodeId) {
+        if self.desired_voters.len() < 3
+            || !self.desired_voters.contains(&node)
+            || !self.is_membership_converged()
+        {
+            return;
+        }
+        self.cluster.crash(node);
+        let replacement = NodeId(self.cluster.members.len() as u64 + 1);
+        for nodes in [&mut self.nodes, &mut self.desired_voters] {
+            nodes.retain(|&other| other != node);
+            nodes.push(replacement);
+        }
+        self.has_unreplaced_voter = true;
+        self.cluster.set_desired_voters(&self.desired_voters);
+        self.cluster.restart(replacement);
+    }
+
+    /// Returns whether the desired voters are the members, with no change in progress.
+    fn is_membership_converged(&self) -> bool {
+        self.desired_voters.iter().all(|&node| {
+            self.cluster.is_converged(node, &self.desired_voters) && {
+                let process = self.cluster.get_process(node);
+                process.get_log().applied_index == process.get_last_position().index
+            }
+        }) && !self.cluster.select_running(|process| process.can_propose()).is_empty()
+    }
+
+    fn repair_all(&mut self) {
+        let healthy = Cluster::new(0);
+        self.cluster.blocked_links.clear();
+        self.cluster.loss_percent = 0;
+        self.cluster.latency_micros = healthy.latency_micros;
+        self.cluster.write_micros = healthy.write_micros;
+        for node in self.nodes.clone() {
+            self.cluster.get_member_mut(node).is_disk_hung = false;
+            self.cluster.resume(node);
+            if self.cluster.members[&node].process.is_none() {
+                self.restart(node);
+            }
+        }
+    }
+}
