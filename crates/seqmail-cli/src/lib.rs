@@ -6,6 +6,7 @@ mod address_list;
 mod administration;
 mod arguments;
 mod journal;
+pub mod local_cluster;
 mod node;
 mod setup;
 mod status;

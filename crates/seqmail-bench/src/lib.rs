@@ -1,1 +1,0 @@
-//! The vote mesh benchmark, its verifier and the seqmail binary.

@@ -1,0 +1,251 @@
+//! The voter as a seqmail actor: messages, timers and measurements.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use fastrand::Rng;
+use seqmail::{
+    Actor, ActorId, Address, App, Batch, CodecError, Context, Placement, State, Timer, TimerId,
+};
+
+use super::latency::{self, Bucket, Recorder, SampleKey};
+use super::voter::{VoteSink, Voter};
+use super::workload::{Workload, read_clock, to_system_time};
+
+/// Returns the application that every node of the `seqmail` binary runs.
+pub fn build_app() -> App {
+    App::new("seqmail-bench", env!("CARGO_PKG_VERSION"))
+        .register::<VoterActor<false>>()
+        .register::<VoterActor<true>>()
+        .on_query(|_| postcard::to_stdvec(&latency::take_samples()).expect("integers serialize"))
+}
+
+/// Placement belongs to a group, so the same code is registered once for each kind.
+pub struct VoterActor<const IS_GRAPH_PLACED: bool>(pub Voter);
+
+/// A message that is not a vote.
+pub enum Control {
+    /// Starts or cancels the run. The client sends it to the first actor, and it spreads down a tree.
+    SetWorkload(Workload),
+    /// Answered by a `ProbeReply`.
+    Probe,
+}
+
+impl Control {
+    const MARKER: &[u8] = b"control:";
+
+    pub fn encode(&self) -> Vec<u8> {
+        match self {
+            Self::SetWorkload(workload) => [Self::MARKER, bytemuck::bytes_of(workload)].concat(),
+            Self::Probe => Self::MARKER.to_vec(),
+        }
+    }
+
+    fn decode(message: &[u8]) -> Option<Self> {
+        match message.strip_prefix(Self::MARKER)? {
+            [] => Some(Self::Probe),
+            body => bytemuck::checked::try_pod_read_unaligned(body).ok().map(Self::SetWorkload),
+        }
+    }
+}
+
+impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
+    const GROUP: u16 = if IS_GRAPH_PLACED { 2 } else { 1 };
+    const PLACEMENT: Placement = if IS_GRAPH_PLACED { Placement::Graph } else { Placement::Hash };
+    type Message = [u8];
+
+    fn create(key: u64) -> Self {
+        Self(Voter::new(key as u32))
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, message: &[u8]) {
+        self.handle_messages(context, std::iter::once((sender, message)));
+    }
+
+    fn handle_batch(&mut self, context: &mut Context, batch: &mut Batch<'_, [u8]>) {
+        self.handle_messages(context, batch);
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
+        if timer.id == FORWARD_TIMER {
+            return self.forward_workload(context);
+        }
+        SCRATCH.with_borrow_mut(|Scratch { rng, vote_buffer, .. }| {
+            self.0.run_tick(&mut ContextSink::<IS_GRAPH_PLACED>(context), rng, vote_buffer);
+        });
+        self.schedule_tick(context);
+    }
+}
+
+impl<const IS_GRAPH_PLACED: bool> State for VoterActor<IS_GRAPH_PLACED> {
+    fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
+        self.0.save(buffer);
+        Ok(())
+    }
+
+    fn load(bytes: &[u8]) -> Result<Self, CodecError> {
+        Voter::load(bytes).map(Self)
+    }
+}
+
+const TICK_TIMER: TimerId = 0;
+const FORWARD_TIMER: TimerId = 1;
+const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Children of each actor in the start tree: one for each bit of `pending_children`.
+const TREE_DEGREE: u64 = 64;
+const SLOW_VOTE_DELAY: Duration = Duration::from_millis(20);
+
+/// What a handler thread reuses between turns.
+struct Scratch {
+    /// Seeded by the operating system, so a turn that runs again never repeats a nonce.
+    rng: Rng,
+    vote_buffer: Vec<u8>,
+    /// The healthy votes of the current batch, as runs of (tick, count).
+    tick_runs: Vec<(u32, u32)>,
+    witnessed_senders: Vec<u32>,
+    recorder: Recorder,
+}
+
+thread_local! {
+    static SCRATCH: RefCell<Scratch> = RefCell::new(Scratch {
+        rng: Rng::with_seed(getrandom::u64().expect("the operating system has a random source")),
+        vote_buffer: Vec::new(),
+        tick_runs: Vec::new(),
+        witnessed_senders: Vec::new(),
+        recorder: Recorder::register(),
+    });
+}
+
+impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
+    #[inline]
+    fn handle_messages<'a>(
+        &mut self,
+        context: &mut Context,
+        messages: impl Iterator<Item = (ActorId, &'a [u8])>,
+    ) {
+        SCRATCH.with_borrow_mut(|scratch| {
+            scratch.tick_runs.clear();
+            scratch.witnessed_senders.clear();
+            let is_slow = self.0.header.workload.is_slow(self.0.header.key);
+            let mut vote_count = 0;
+            for (sender, message) in messages {
+                let Some(vote) = self.0.receive_vote(sender.key, message) else {
+                    self.handle_control(context, sender, message, &mut scratch.rng);
+                    continue;
+                };
+                vote_count += 1;
+                if is_slow {
+                    self.block_on_vote();
+                } else if !self.0.header.workload.is_slow(vote.sender) {
+                    match scratch.tick_runs.last_mut() {
+                        Some((tick, count)) if *tick == vote.tick => *count += 1,
+                        _ => scratch.tick_runs.push((vote.tick, 1)),
+                    }
+                    if self.0.is_witness(vote) {
+                        scratch.witnessed_senders.push(vote.sender);
+                    }
+                }
+            }
+            self.measure_batch(scratch, vote_count);
+        });
+    }
+
+    #[inline]
+    fn measure_batch(&mut self, scratch: &Scratch, vote_count: u64) {
+        let workload = &self.0.header.workload;
+        // A vote can overtake the start message. It is verified, but has no schedule to be timed by.
+        if !workload.is_started() {
+            return;
+        }
+        let (now, window) = (read_clock(), workload.get_measured_window());
+        for &(tick, count) in &scratch.tick_runs {
+            let due_time = workload.get_due_time(tick);
+            if let Some(offset) = due_time.checked_sub(window.start) {
+                let bucket = Bucket::from_micros(now.saturating_sub(due_time));
+                let second = (offset / 1_000_000) as u32;
+                scratch.recorder.record(SampleKey { second, bucket }, count);
+            }
+        }
+        if window.contains(&now) {
+            self.0.header.measured_count += vote_count;
+        }
+        for sender in &scratch.witnessed_senders {
+            self.0.record_arrival(*sender, now);
+        }
+    }
+
+    /// After the window the backlog drains at full speed, or verification would wait for minutes.
+    #[cold]
+    fn block_on_vote(&self) {
+        let workload = &self.0.header.workload;
+        if workload.is_cancelled == 0 && read_clock() < workload.get_measured_window().end {
+            std::thread::sleep(SLOW_VOTE_DELAY);
+        }
+    }
+
+    #[cold]
+    fn handle_control(
+        &mut self,
+        context: &mut Context,
+        sender: ActorId,
+        message: &[u8],
+        rng: &mut Rng,
+    ) {
+        match Control::decode(message) {
+            Some(Control::Probe) => self.0.answer_probe(rng, |reply| {
+                context.send_to(sender, bytemuck::bytes_of(&reply)).is_ok()
+            }),
+            Some(Control::SetWorkload(workload)) if workload.is_valid_for(self.0.header.key) => {
+                if !self.0.header.workload.is_started() {
+                    self.0.start(workload, rng);
+                } else if workload.is_cancelled == 0 {
+                    self.0.record_corrupt_message();
+                }
+                self.0.header.workload.is_cancelled = workload.is_cancelled;
+                self.0.header.pending_children = u64::MAX;
+                self.schedule_tick(context);
+                self.forward_workload(context);
+            }
+            _ => self.0.record_corrupt_message(),
+        }
+    }
+
+    fn schedule_tick(&self, context: &mut Context) {
+        match self.0.get_next_due_time() {
+            // A due time in the past fires at once, so a late tick runs late and is never skipped.
+            Some(due_time) => context.set_timer_at(TICK_TIMER, to_system_time(due_time)),
+            None => context.cancel_timer(TICK_TIMER),
+        }
+    }
+
+    fn forward_workload(&mut self, context: &mut Context) {
+        let header = &mut self.0.header;
+        let (workload, first_key) = (header.workload, u64::from(header.workload.first_key));
+        let first_child = first_key + (u64::from(header.key) - first_key) * TREE_DEGREE + 1;
+        let children = (first_child..u64::from(workload.get_keys().end))
+            .take(TREE_DEGREE as usize)
+            .filter(|child| header.pending_children >> (child - first_child) & 1 == 1)
+            .map(Address::<Self>::new);
+        let result = context.multicast(children, &Control::SetWorkload(workload).encode());
+        header.pending_children = 0;
+        if let Err(refusals) = result {
+            for (child, _) in refusals.0 {
+                header.pending_children |= 1 << (child.key - first_child);
+            }
+            context.set_timer(FORWARD_TIMER, FORWARD_RETRY_DELAY);
+        }
+    }
+}
+
+struct ContextSink<'a, 'b, const IS_GRAPH_PLACED: bool>(&'a mut Context<'b>);
+
+impl<const IS_GRAPH_PLACED: bool> VoteSink for ContextSink<'_, '_, IS_GRAPH_PLACED> {
+    #[inline]
+    fn send_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
+        let to_address = |key: &u32| Address::<VoterActor<IS_GRAPH_PLACED>>::new((*key).into());
+        match self.0.multicast(recipients.iter().map(to_address), vote) {
+            Ok(()) => Vec::new(),
+            Err(refusals) => refusals.0.iter().map(|(actor, _)| actor.key as u32).collect(),
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! What each end of a pair remembers about the votes between them.
+
+use bytemuck::{Pod, Zeroable};
+
+/// A count and an order-sensitive digest. Both ends of a pair are equal once it has drained.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Tally {
+    pub count: u32,
+    pub digest: u32,
+}
+
+impl Tally {
+    /// Each step is a bijection of the digest, so later votes never cancel an earlier difference.
+    #[inline]
+    pub fn fold(&mut self, checksum: u32) {
+        self.count = self.count.wrapping_add(1);
+        self.digest = (self.digest ^ checksum).wrapping_mul(0x9e37_79b1).rotate_left(15);
+    }
+}
+
+/// A map from actor keys to values, as two sorted arrays.
+///
+/// A lookup among 25 peers reads two cache lines of keys, and the bytes that change with each vote
+/// are contiguous. Offsets are stable once every peer is known, which is after the first tick.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct PeerMap<V> {
+    pub keys: Vec<u32>,
+    pub values: Vec<V>,
+}
+
+impl<V: Copy + Default> PeerMap<V> {
+    pub fn get(&self, key: u32) -> Option<V> {
+        self.keys.binary_search(&key).ok().map(|index| self.values[index])
+    }
+
+    #[inline]
+    pub fn get_or_insert(&mut self, key: u32) -> &mut V {
+        let index = self.keys.binary_search(&key).unwrap_or_else(|index| self.insert(index, key));
+        &mut self.values[index]
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (u32, V)> {
+        self.keys.iter().copied().zip(self.values.iter().copied())
+    }
+
+    #[cold]
+    fn insert(&mut self, index: usize, key: u32) -> usize {
+        self.keys.insert(index, key);
+        self.values.insert(index, V::default());
+        index
+    }
+}
+
+impl PeerMap<Tally> {
+    pub fn count_votes(&self) -> u64 {
+        self.values.iter().map(|tally| u64::from(tally.count)).sum()
+    }
+}

@@ -1,0 +1,205 @@
+//! One actor's state and logic. Time and sends are arguments, so tests run it without a cluster.
+
+use bytemuck::{CheckedBitPattern, NoUninit, Pod, Zeroable};
+use fastrand::Rng;
+use seqmail::CodecError;
+
+use super::graph::compute_neighbors;
+use super::ledger::{PeerMap, Tally};
+use super::model::{randomize_model, update_model};
+use super::vote::VoteHeader;
+use super::workload::Workload;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Voter {
+    pub header: Header,
+    /// By recipient. The keys follow from the workload, and are not saved.
+    pub sent: PeerMap<Tally>,
+    /// By sender.
+    pub received: PeerMap<Tally>,
+    /// For each sender that this actor witnesses, when its last vote was handled.
+    pub witnessed: PeerMap<u64>,
+    pub model: Vec<u64>,
+}
+
+/// The fixed-size part of the state. The fields that change on every tick are last, next to the
+/// model, so that a commit records few ranges.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit, CheckedBitPattern)]
+#[repr(C)]
+pub struct Header {
+    pub workload: Workload,
+    pub key: u32,
+    pub witness_tag: u32,
+    /// A bit for each child in the start tree that has not been sent the current workload.
+    pub pending_children: u64,
+    /// The nonces of the probes that this actor has answered.
+    pub probes: Tally,
+    pub refused_count: u64,
+    /// The longest interval, in the measured window or the drain, between votes of one sender in
+    /// `witnessed`.
+    pub max_vote_gap: u64,
+    /// Messages with a wrong checksum, sender or format.
+    pub corrupt_count: u32,
+    pub tick_count: u32,
+    /// Votes that were handled during the measured window.
+    pub measured_count: u64,
+    pub model_checksum: u64,
+}
+
+/// Where a tick's votes go.
+pub trait VoteSink {
+    /// Sends `vote` to each of `recipients`, and returns those that were refused.
+    fn send_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32>;
+}
+
+/// An actor's answer to a probe.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub struct ProbeReply {
+    pub key: u32,
+    pub nonce: u32,
+    /// The actor's probe tally with `nonce` folded in.
+    pub probes: Tally,
+}
+
+impl Voter {
+    pub fn new(key: u32) -> Self {
+        Self { header: Header { key, ..Header::default() }, ..Self::default() }
+    }
+
+    pub fn start(&mut self, workload: Workload, rng: &mut Rng) {
+        let key = self.header.key;
+        let neighbors = compute_neighbors(&workload, key);
+        // The search starts at the actor's own key, which spreads the witnesses over the actors.
+        let healthy_neighbors = neighbors.iter().filter(|neighbor| !workload.is_slow(**neighbor));
+        let witness = healthy_neighbors.min_by_key(|neighbor| neighbor.wrapping_sub(key));
+        self.header.witness_tag = witness.copied().unwrap_or(key);
+        self.header.workload = workload;
+        self.sent = PeerMap { values: vec![Tally::default(); neighbors.len()], keys: neighbors };
+        self.model = vec![0; workload.state_bytes.div_ceil(8) as usize];
+        self.header.model_checksum = randomize_model(&mut self.model, rng);
+    }
+
+    /// Returns `None` after the last tick.
+    pub fn get_next_due_time(&self) -> Option<u64> {
+        let Header { workload, tick_count, .. } = &self.header;
+        (*tick_count < workload.tick_count && workload.is_cancelled == 0)
+            .then(|| workload.get_due_time(*tick_count))
+    }
+
+    /// Changes the model and sends the next tick's votes, which it builds in `buffer`.
+    #[inline]
+    pub fn run_tick(&mut self, sink: &mut impl VoteSink, rng: &mut Rng, buffer: &mut Vec<u8>) {
+        let Header { workload, key, tick_count: tick, witness_tag, .. } = self.header;
+        let model_change = update_model(&mut self.model, rng);
+        self.header.model_checksum = self.header.model_checksum.wrapping_add(model_change);
+        self.header.tick_count += 1;
+
+        let vote_header = VoteHeader { sender: key, tick, witness_tag: witness_tag as u8 };
+        let group_size = if workload.has_shared_payload() { self.sent.keys.len() } else { 1 };
+        for _ in 0..workload.get_votes_per_neighbor(key, tick) {
+            let tallies = self.sent.values.chunks_mut(group_size);
+            for (recipients, tallies) in self.sent.keys.chunks(group_size).zip(tallies) {
+                let vote_bytes = workload.choose_payload_bytes(rng);
+                if buffer.len() < vote_bytes {
+                    buffer.resize(vote_bytes, 0);
+                }
+                let vote = &mut buffer[..vote_bytes];
+                let checksum = vote_header.write_vote(vote, rng);
+                let refused = sink.send_vote(recipients, vote);
+                self.header.refused_count += refused.len() as u64;
+                for (recipient, tally) in recipients.iter().zip(tallies) {
+                    if refused.is_empty() || !refused.contains(recipient) {
+                        tally.fold(checksum);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Enters `message` in the ledger. Returns `None`, and changes nothing, unless it is an intact
+    /// vote of `sender`.
+    #[inline]
+    pub fn receive_vote(&mut self, sender: u64, message: &[u8]) -> Option<VoteHeader> {
+        let (vote, checksum) = VoteHeader::read_vote(message)?;
+        if u64::from(vote.sender) != sender {
+            return None;
+        }
+        self.received.get_or_insert(vote.sender).fold(checksum);
+        Some(vote)
+    }
+
+    pub fn record_corrupt_message(&mut self) {
+        self.header.corrupt_count = self.header.corrupt_count.saturating_add(1);
+    }
+
+    #[inline]
+    pub fn is_witness(&self, vote: VoteHeader) -> bool {
+        vote.witness_tag == self.header.key as u8
+    }
+
+    /// Notes that a vote of the witnessed `sender` was handled at `now`.
+    ///
+    /// A vote arrives only after its sender's commit, so the gap between two covers any time in
+    /// which the sender committed nothing, even if it kept running turns.
+    pub fn record_arrival(&mut self, sender: u32, now: u64) {
+        let previous = std::mem::replace(self.witnessed.get_or_insert(sender), now);
+        let gap_start = previous.max(self.header.workload.get_measured_window().start);
+        self.header.max_vote_gap = self.header.max_vote_gap.max(now.saturating_sub(gap_start));
+    }
+
+    /// Draws a nonce and passes the reply to `send_reply`, which returns whether it was accepted.
+    pub fn answer_probe(&mut self, rng: &mut Rng, send_reply: impl FnOnce(ProbeReply) -> bool) {
+        let (nonce, mut probes) = (rng.u32(..), self.header.probes);
+        probes.fold(nonce);
+        if send_reply(ProbeReply { key: self.header.key, nonce, probes }) {
+            self.header.probes = probes;
+        }
+    }
+
+    /// Appends the state in the host's byte order. The arrays that can grow follow the others.
+    #[inline]
+    pub fn save(&self, buffer: &mut Vec<u8>) {
+        let lengths = [self.received.keys.len() as u32, self.witnessed.keys.len() as u32];
+        buffer.extend_from_slice(bytemuck::bytes_of(&lengths));
+        buffer.extend_from_slice(bytemuck::bytes_of(&self.header));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.model));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.sent.values));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.received.values));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.values));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.received.keys));
+        buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.keys));
+    }
+
+    pub fn load(mut bytes: &[u8]) -> Result<Self, CodecError> {
+        let total_bytes = bytes.len();
+        let voter = Self::read(&mut bytes).filter(|_| bytes.is_empty());
+        voter.ok_or_else(|| CodecError::new(format!("malformed voter of {total_bytes} bytes")))
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let [received_count, witnessed_count] = read_value::<[u32; 2]>(bytes)?;
+        let header: Header = read_value(bytes)?;
+        let workload = &header.workload;
+        let mut voter = Self { header, ..Self::default() };
+        voter.model = read_array(bytes, workload.state_bytes.div_ceil(8))?;
+        voter.sent.values = read_array(bytes, workload.fan_out)?;
+        voter.received.values = read_array(bytes, received_count)?;
+        voter.witnessed.values = read_array(bytes, witnessed_count)?;
+        voter.received.keys = read_array(bytes, received_count)?;
+        voter.witnessed.keys = read_array(bytes, witnessed_count)?;
+        if workload.is_started() {
+            workload.is_valid_for(header.key).then_some(())?;
+            voter.sent.keys = compute_neighbors(workload, header.key);
+        }
+        Some(voter)
+    }
+}
+
+fn read_value<T: CheckedBitPattern>(bytes: &mut &[u8]) -> Option<T> {
+    bytemuck::checked::try_pod_read_unaligned(bytes.split_off(..size_of::<T>())?).ok()
+}
+
+fn read_array<T: Pod>(bytes: &mut &[u8], count: u32) -> Option<Vec<T>> {
+    Some(bytemuck::pod_collect_to_vec(bytes.split_off(..count as usize * size_of::<T>())?))
+}

@@ -1,0 +1,268 @@
+//! Starts the mesh on a cluster, watches it run, waits for it to drain, and verifies it.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use seqmail::{Actor, ActorId, Address, Client, ClusterFile, SendFailure};
+
+use super::Run;
+use super::monitor::Monitor;
+use super::prober::Prober;
+use super::report::{format_count, format_figure};
+use crate::mesh::actor::{Control, VoterActor, build_app};
+use crate::mesh::graph::compute_neighbors;
+use crate::mesh::latency::Histogram;
+use crate::mesh::voter::{Header, Voter};
+use crate::mesh::workload::{Profile, Workload, read_clock};
+use crate::verify::{LedgerAudit, Totals, Violations};
+
+pub struct Outcome {
+    pub workload: Workload,
+    pub node_count: usize,
+    pub totals: Totals,
+    pub violations: Violations,
+    pub probe_reply_count: u64,
+}
+
+/// The client's handle to the actors of one run.
+pub struct Mesh {
+    pub client: Client,
+    pub workload: Workload,
+}
+
+pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
+    let (mesh, node_count) = prepare_mesh(run, cluster_file)?;
+    let mesh = run.mesh.get_or_init(|| mesh);
+    let (monitor, workload) = (&run.monitor, mesh.workload);
+    let window = workload.get_measured_window();
+    std::thread::scope(|scope| {
+        let _stop_guard = StopGuard(monitor);
+        scope.spawn(|| monitor.watch_status(&mesh.client, &window));
+        scope.spawn(|| monitor.watch_latency(&mesh.client, &window, build_progress_printer(run)));
+        mesh.send_workload(workload).context("cannot start the actors")?;
+        run.print_progress(format!(
+            "{} actors each send {} votes, {:.0} times a second",
+            format_count(workload.actor_count.into()),
+            workload.fan_out,
+            run.options.rate
+        ));
+        let mut prober = Prober::new(mesh);
+        prober.probe_until(window.end)?;
+        run.print_progress("Draining, then comparing both ends of every pair");
+        let (totals, mut violations) = audit_drained_mesh(run, mesh)?;
+        let (probe_reply_count, probe_violations) = prober.finish()?;
+        violations.append(probe_violations);
+        wait_until(REPAIR_TIMEOUT, || monitor.lock_metrics().redundancy.is_redundant());
+        Ok(Outcome { workload, node_count, totals, violations, probe_reply_count })
+    })
+}
+
+impl Mesh {
+    pub fn get_actor_id(&self, key: u32) -> ActorId {
+        let is_graph_placed = self.workload.profile == Profile::Sheet;
+        let group = if is_graph_placed { GraphVoter::GROUP } else { HashVoter::GROUP };
+        ActorId { group, key: key.into() }
+    }
+
+    pub fn read_voters(&self, keys: impl IntoIterator<Item = u32>) -> Result<Vec<Option<Voter>>> {
+        match self.workload.profile {
+            Profile::Sheet => read_voters::<true>(&self.client, keys),
+            _ => read_voters::<false>(&self.client, keys),
+        }
+    }
+
+    /// Stops the ticks of an unfinished run, so that it does not keep loading the cluster.
+    pub fn cancel(&self) -> Result<()> {
+        self.client.set_timeout(CANCEL_TIMEOUT);
+        self.send_workload(Workload { is_cancelled: 1, ..self.workload })
+    }
+
+    fn send_workload(&self, workload: Workload) -> Result<()> {
+        let root = self.get_actor_id(workload.first_key);
+        let message = Control::SetWorkload(workload).encode();
+        let deadline = Instant::now() + REFUSAL_TIMEOUT;
+        loop {
+            match self.client.start_send_to(root, message.as_slice()).wait() {
+                // The client's node may not have the table with the graph yet.
+                Err(SendFailure::Refused(_)) if Instant::now() < deadline => {
+                    std::thread::sleep(POLL_INTERVAL);
+                }
+                result => return result.map_err(|failure| anyhow!("{failure}")),
+            }
+        }
+    }
+}
+
+type HashVoter = VoterActor<false>;
+type GraphVoter = VoterActor<true>;
+
+/// The time for the start message to spread: a constant, and microseconds for each actor.
+const START_DELAY: u64 = 300_000;
+const START_DELAY_PER_ACTOR: u64 = 5;
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long to wait for an idle cluster before each reading of the actors.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// An idle cluster whose ledgers have not changed for this long has nothing more to deliver.
+const IDLE_CONFIRMATION: Duration = Duration::from_secs(10);
+/// How long to wait for full redundancy after the verification.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(30);
+/// The state that one read asks for.
+const READ_BYTES: u32 = 64 << 20;
+
+/// Stops the monitor's threads on every path out of their scope.
+struct StopGuard<'a>(&'a Monitor);
+
+impl Drop for StopGuard<'_> {
+    fn drop(&mut self) {
+        self.0.stop();
+    }
+}
+
+/// Returns a mesh whose first tick is imminent, and the number of nodes.
+fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> {
+    let timeout = run.options.get_timeout();
+    if run.options.connect.is_none() {
+        Client::create_cluster(cluster_file, timeout).context("cannot create the cluster")?;
+    }
+    let inspector = Client::connect_anonymous(cluster_file)?;
+    inspector.set_timeout(timeout);
+    let table = inspector.get_status()?.table.context(
+        "no node of the cluster file answers with a placement table: start `seqmail node` on \
+         each machine, then run `seqmail create`",
+    )?;
+    inspector.wait_until_redundant()?;
+    let node_count = table.members.values().filter(|member| member.is_up).count();
+    let mut workload = run.options.build_workload(node_count)?;
+
+    let unused_hash_key = find_unused_key::<false>(&inspector)?;
+    let has_graph = table.shard_map.graphs.contains_key(&GraphVoter::GROUP);
+    let has_run_sheet = has_graph && find_unused_key::<true>(&inspector)? > 0;
+    let client_name = if workload.profile == Profile::Sheet {
+        ensure!(
+            !has_run_sheet,
+            "this cluster has already run --profile sheet, and a graph placement is permanent: \
+             create a new cluster"
+        );
+        let edges = workload.get_keys().flat_map(|key| {
+            let neighbors = compute_neighbors(&workload, key).into_iter();
+            neighbors.map(move |neighbor| (u64::from(key), u64::from(neighbor)))
+        });
+        inspector.place_graph::<GraphVoter>(edges)?;
+        "bench-sheet".to_owned()
+    } else {
+        workload.first_key = unused_hash_key;
+        ensure!(workload.is_valid_for(unused_hash_key), "earlier runs have used up the actor keys");
+        format!("bench-{unused_hash_key}")
+    };
+    drop(inspector);
+
+    let client = Client::connect_with_timeout(cluster_file, &build_app(), &client_name, timeout)?;
+    // Discards the latency samples that an interrupted run has left.
+    client.query_nodes(&[])?;
+    let start_delay = START_DELAY + START_DELAY_PER_ACTOR * u64::from(workload.actor_count);
+    workload.start_time = read_clock() + start_delay;
+    Ok((Mesh { client, workload }, node_count))
+}
+
+/// Returns the first key after the group's earlier runs. Fails if one of them is still ticking.
+fn find_unused_key<const IS_GRAPH_PLACED: bool>(client: &Client) -> Result<u32> {
+    let mut key = 0;
+    while let Some(Some(root)) = read_voters::<IS_GRAPH_PLACED>(client, [key])?.pop()
+        && root.header.workload.is_started()
+    {
+        let Header { workload, tick_count, .. } = root.header;
+        if root.get_next_due_time().is_some() {
+            bail!(
+                "another run is active on this cluster, at tick {tick_count} of {}",
+                workload.tick_count
+            );
+        }
+        key = workload.get_keys().end;
+    }
+    Ok(key)
+}
+
+fn read_voters<const IS_GRAPH_PLACED: bool>(
+    client: &Client,
+    keys: impl IntoIterator<Item = u32>,
+) -> Result<Vec<Option<Voter>>> {
+    let addresses: Vec<Address<VoterActor<IS_GRAPH_PLACED>>> =
+        keys.into_iter().map(|key| Address::new(key.into())).collect();
+    let actors = client.read_many(&addresses).context("cannot read the actors")?;
+    Ok(actors.into_iter().map(|actor| Some(actor?.0)).collect())
+}
+
+/// Reads all actors until a reading has no violation, or until they stop making progress.
+fn audit_drained_mesh(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations)> {
+    let (mut previous_totals, mut progress_time) = (Totals::default(), Instant::now());
+    let mut busy_time = progress_time;
+    loop {
+        // This saves futile readings, and lets a late duplicate arrive. It never passes a run.
+        let poll_count = run.monitor.lock_metrics().poll_count;
+        let is_idle = wait_until(IDLE_TIMEOUT, || {
+            let metrics = run.monitor.lock_metrics();
+            metrics.poll_count > poll_count && metrics.cluster.is_idle
+        });
+        let (totals, violations) = audit_mesh(mesh)?;
+        if totals != previous_totals {
+            (previous_totals, progress_time) = (totals, Instant::now());
+        }
+        if !is_idle {
+            busy_time = Instant::now();
+        }
+        if violations.count == 0
+            || progress_time.max(busy_time).elapsed() > IDLE_CONFIRMATION
+            || progress_time.elapsed() > run.options.get_timeout()
+        {
+            return Ok((totals, violations));
+        }
+    }
+}
+
+fn audit_mesh(mesh: &Mesh) -> Result<(Totals, Violations)> {
+    let workload = mesh.workload;
+    let actor_bytes = workload.state_bytes + 20 * workload.fan_out + size_of::<Header>() as u32;
+    let keys_per_read = READ_BYTES.div_ceil(actor_bytes) as usize;
+    let mut audit = LedgerAudit::new(workload);
+    for first_key in workload.get_keys().step_by(keys_per_read) {
+        let keys = (first_key..workload.get_keys().end).take(keys_per_read);
+        mesh.read_voters(keys)?.into_iter().for_each(|voter| audit.add_actor(voter));
+    }
+    Ok(audit.finish())
+}
+
+/// Returns whether `condition` held within `timeout`.
+fn wait_until(timeout: Duration, condition: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + timeout;
+    while !condition() {
+        if Instant::now() >= deadline {
+            return false;
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    true
+}
+
+fn build_progress_printer(run: &Run) -> impl FnMut(&Histogram) {
+    let mut previous_time = read_clock();
+    move |latency| {
+        let Some(mesh) = run.mesh.get() else { return };
+        let (now, window) = (read_clock(), mesh.workload.get_measured_window());
+        let interval = now.saturating_sub(std::mem::replace(&mut previous_time, now));
+        let seconds = now.saturating_sub(window.start) as f64 / 1e6;
+        if seconds < 0.5 || (now > window.end && latency.count_samples() == 0) {
+            return;
+        }
+        let cluster = run.monitor.lock_metrics().cluster.clone();
+        run.print_progress(format!(
+            "{seconds:6.1} s  {:>10} votes/s   p99 {:>5} ms   {} of {} nodes up   {}",
+            format_figure(Some(latency.count_samples() as f64 * 1e6 / interval as f64)),
+            format_figure(latency.get_quantile_millis(0.99)),
+            cluster.reachable_count,
+            cluster.node_count,
+            if cluster.is_redundant { "redundant" } else { "recovering" },
+        ));
+    }
+}

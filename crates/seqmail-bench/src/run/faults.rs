@@ -1,0 +1,227 @@
+//! `--fault`: its syntax, its validation, and its injection into a local cluster.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::fmt;
+use std::str::FromStr;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use clap::ValueEnum;
+use seqmail_cli::local_cluster::{LocalCluster, MachineState};
+use serde::Serialize;
+
+use super::options::parse_seconds;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Fault {
+    kind: FaultKind,
+    /// From the start of the measured window.
+    time: Duration,
+    target: Target,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    Wipe,
+    RestartAll,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Target {
+    Seeded,
+    Leader,
+    Machine(usize),
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct InjectedFault {
+    pub kind: FaultKind,
+    /// From the start of the measured window.
+    pub seconds: f64,
+    /// `None` for `restart-all`.
+    pub machine: Option<usize>,
+}
+
+pub struct FaultInjector {
+    /// In time order.
+    pending: VecDeque<Fault>,
+    /// Each paused machine, and when it resumes.
+    resumptions: Vec<(usize, Instant)>,
+    rng: fastrand::Rng,
+}
+
+impl FaultInjector {
+    pub fn new(faults: &[Fault], seed: u64) -> Self {
+        let (pending, rng) = (sort_by_time(faults).into(), fastrand::Rng::with_seed(seed));
+        Self { pending, resumptions: Vec::new(), rng }
+    }
+
+    /// Resumes the machines whose pause is over, and injects at most one fault that is due. A fault
+    /// waits until its target is running, and `:leader` until `leader_address` names one.
+    pub fn inject_due_fault(
+        &mut self,
+        cluster: &mut LocalCluster,
+        elapsed: Duration,
+        leader_address: Option<&str>,
+    ) -> Result<Option<InjectedFault>> {
+        for (machine, _) in self.resumptions.extract_if(.., |(_, time)| *time <= Instant::now()) {
+            cluster.resume(machine)?;
+        }
+        let Some(&Fault { kind, target, .. }) = self.pending.front().filter(|f| f.time <= elapsed)
+        else {
+            return Ok(None);
+        };
+        let mut machine = None;
+        if kind != FaultKind::RestartAll {
+            machine = self.choose_machine(cluster, target, leader_address);
+            if machine.is_none() {
+                return Ok(None);
+            }
+        }
+        self.pending.pop_front();
+        match (kind, machine) {
+            (FaultKind::Kill, Some(machine)) => cluster.kill(machine),
+            (FaultKind::Pause, Some(machine)) => {
+                cluster.pause(machine)?;
+                self.resumptions.push((machine, Instant::now() + PAUSE_DURATION));
+            }
+            (FaultKind::Wipe, Some(machine)) => {
+                cluster.wipe(machine)?;
+                cluster.restart(machine)?;
+            }
+            (FaultKind::RestartAll, _) | (_, None) => {
+                let machines = list_machines(cluster, |state| state != MachineState::Killed);
+                cluster.kill_all();
+                self.resumptions.clear();
+                machines.into_iter().try_for_each(|machine| cluster.restart(machine))?;
+            }
+        }
+        Ok(Some(InjectedFault { kind, seconds: elapsed.as_secs_f64(), machine }))
+    }
+
+    pub fn get_pending_fault(&self) -> Option<Fault> {
+        self.pending.front().copied()
+    }
+
+    fn choose_machine(
+        &mut self,
+        cluster: &LocalCluster,
+        target: Target,
+        leader_address: Option<&str>,
+    ) -> Option<usize> {
+        let mut running = list_machines(cluster, |state| state == MachineState::Running);
+        match target {
+            Target::Seeded => {
+                // A later fault that names a machine must still find it.
+                let is_named =
+                    |machine| self.pending.iter().any(|f| f.target == Target::Machine(machine));
+                if !running.iter().all(|machine| is_named(*machine)) {
+                    running.retain(|machine| !is_named(*machine));
+                }
+                self.rng.choice(running)
+            }
+            Target::Leader => cluster.find_machine(leader_address?).filter(|m| running.contains(m)),
+            Target::Machine(machine) => running.contains(&machine).then_some(machine),
+        }
+    }
+}
+
+pub fn validate_faults(faults: &[Fault], machine_count: usize, duration: Duration) -> Result<()> {
+    let mut remaining_count = machine_count;
+    let mut killed_machines = BTreeSet::new();
+    for fault in sort_by_time(faults) {
+        ensure!(
+            fault.time < duration,
+            "--fault {fault} is not before the end of --duration {}",
+            duration.as_secs_f64()
+        );
+        ensure!(
+            remaining_count >= MIN_MACHINES_FOR_LOSS
+                || matches!(fault.kind, FaultKind::Pause | FaultKind::RestartAll),
+            "--fault {fault} needs {MIN_MACHINES_FOR_LOSS} machines, and the cluster has \
+             {remaining_count} at that time"
+        );
+        if let Target::Machine(machine) = fault.target {
+            ensure!(
+                machine < machine_count,
+                "--fault {fault} names machine {machine}, and the machines are 0..={}",
+                machine_count - 1
+            );
+            ensure!(
+                !killed_machines.contains(&machine),
+                "--fault {fault} names machine {machine}, which an earlier fault kills"
+            );
+            killed_machines.extend((fault.kind == FaultKind::Kill).then_some(machine));
+        }
+        remaining_count -= usize::from(fault.kind == FaultKind::Kill);
+    }
+    Ok(())
+}
+
+impl FromStr for Fault {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let (kind, rest) = text.split_once('@').ok_or("expected KIND@SECONDS, such as kill@8")?;
+        let kind = FaultKind::from_str(kind, true)
+            .map_err(|_| format!("the kind {kind:?} is not kill, pause, wipe or restart-all"))?;
+        let (time, target) = match rest.split_once(':') {
+            None => (rest, Target::Seeded),
+            Some(_) if kind == FaultKind::RestartAll => {
+                return Err("restart-all takes no machine".into());
+            }
+            Some((time, machine)) if machine.eq_ignore_ascii_case("leader") => {
+                (time, Target::Leader)
+            }
+            Some((time, machine)) => match machine.parse() {
+                Ok(machine) => (time, Target::Machine(machine)),
+                Err(_) => return Err(format!("the machine {machine:?} is not a number or leader")),
+            },
+        };
+        Ok(Self { kind, time: parse_seconds(time)?, target })
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = self.kind.to_possible_value().expect("no kind is skipped");
+        write!(formatter, "{}@{}", kind.get_name(), self.time.as_secs_f64())?;
+        match self.target {
+            Target::Seeded => Ok(()),
+            Target::Leader => write!(formatter, ":leader"),
+            Target::Machine(machine) => write!(formatter, ":{machine}"),
+        }
+    }
+}
+
+impl fmt::Display for InjectedFault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let machine = self.machine.unwrap_or_default();
+        match self.kind {
+            FaultKind::Kill => write!(formatter, "killed machine {machine}"),
+            FaultKind::Pause => {
+                write!(formatter, "paused machine {machine} for {PAUSE_DURATION:?}")
+            }
+            FaultKind::Wipe => write!(formatter, "restarted machine {machine} with an empty disk"),
+            FaultKind::RestartAll => write!(formatter, "killed and restarted every machine"),
+        }
+    }
+}
+
+const PAUSE_DURATION: Duration = Duration::from_secs(4);
+/// Two machines must remain, for two copies and for a majority of the controller.
+const MIN_MACHINES_FOR_LOSS: usize = 3;
+
+fn sort_by_time(faults: &[Fault]) -> Vec<Fault> {
+    let mut faults = faults.to_vec();
+    faults.sort_by_key(|fault| fault.time);
+    faults
+}
+
+fn list_machines(cluster: &LocalCluster, filter: impl Fn(MachineState) -> bool) -> Vec<usize> {
+    let machines = 0..cluster.get_machine_count();
+    machines.filter(|machine| filter(cluster.get_machine_state(*machine))).collect()
+}

@@ -1,0 +1,147 @@
+//! Polls the nodes during a run. A poll that fails is skipped: a node's counters are cumulative, and
+//! its latency samples wait for the next one.
+
+use std::collections::{BTreeMap, HashSet};
+use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Mutex, MutexGuard};
+use std::time::Duration;
+
+use seqmail::{Client, ClusterStatus, ShardHealth};
+
+use super::redundancy::RedundancyTimer;
+use super::usage::UsageMeter;
+use crate::mesh::latency::{Histogram, SampleKey};
+use crate::mesh::workload::read_clock;
+
+#[derive(Default)]
+pub struct Monitor {
+    metrics: Mutex<Metrics>,
+    should_stop: AtomicBool,
+}
+
+#[derive(Default)]
+pub struct Metrics {
+    pub usage: UsageMeter,
+    pub redundancy: RedundancyTimer,
+    pub latency: Histogram,
+    /// By the second of the measured window in which the votes were due.
+    pub latency_by_second: BTreeMap<u32, Histogram>,
+    pub cluster: ClusterSummary,
+    pub poll_count: u64,
+}
+
+/// The result of the latest status poll.
+#[derive(Clone, Debug, Default)]
+pub struct ClusterSummary {
+    pub node_count: usize,
+    pub reachable_count: usize,
+    pub leader_address: Option<String>,
+    /// Every shard has all its copies, on nodes that answer.
+    pub is_redundant: bool,
+    /// Every shard has a running primary, and none has a message in flight.
+    pub is_idle: bool,
+    pub actor_faults: Vec<String>,
+}
+
+impl Monitor {
+    pub fn lock_metrics(&self) -> MutexGuard<'_, Metrics> {
+        self.metrics.lock().expect("no thread panics while it holds the metrics")
+    }
+
+    /// Polls status and usage until `stop`.
+    pub fn watch_status(&self, client: &Client, window: &Range<u64>) {
+        while !self.should_stop.load(Ordering::Relaxed) {
+            self.poll_status(client, window);
+            let node_count = self.lock_metrics().cluster.node_count;
+            let interval = if node_count <= SMALL_CLUSTER_NODES { 100_000 } else { 1_000_000 };
+            // The ends of the window then fall on a poll, so usage needs no interpolation.
+            sleep_until_multiple(window.start, interval);
+        }
+    }
+
+    /// Collects latency samples until `stop`, and calls `on_collection` with each second's.
+    pub fn watch_latency(
+        &self,
+        client: &Client,
+        window: &Range<u64>,
+        mut on_collection: impl FnMut(&Histogram),
+    ) {
+        while !self.should_stop.load(Ordering::Relaxed) {
+            on_collection(&self.collect_latency(client));
+            sleep_until_multiple(window.start, 1_000_000);
+        }
+        self.collect_latency(client);
+    }
+
+    pub fn stop(&self) {
+        self.should_stop.store(true, Ordering::Relaxed);
+    }
+
+    fn poll_status(&self, client: &Client, window: &Range<u64>) {
+        let request_time = read_clock();
+        let status = client.get_status().ok();
+        let summary = status.as_ref().map(summarize_status).unwrap_or_default();
+        let mut metrics = self.lock_metrics();
+        for node in status.iter().flat_map(|status| &status.nodes) {
+            if let Some(usage) = node.usage {
+                metrics.usage.add_sample(&node.address, request_time, usage, window);
+            }
+        }
+        metrics.redundancy.record_poll(request_time, read_clock(), summary.is_redundant);
+        metrics.cluster = summary;
+        metrics.poll_count += 1;
+    }
+
+    fn collect_latency(&self, client: &Client) -> Histogram {
+        let answers = client.query_nodes(&[]).unwrap_or_default();
+        let mut collected = Histogram::default();
+        for (_, answer) in answers {
+            let samples: Vec<(SampleKey, u64)> = postcard::from_bytes(&answer).unwrap_or_default();
+            let mut metrics = self.lock_metrics();
+            for (SampleKey { second, bucket }, count) in samples {
+                collected.add(bucket, count);
+                metrics.latency.add(bucket, count);
+                metrics.latency_by_second.entry(second).or_default().add(bucket, count);
+            }
+        }
+        collected
+    }
+}
+
+/// A larger cluster is polled less often, because each poll is a request to every node.
+const SMALL_CLUSTER_NODES: usize = 32;
+
+/// Sleeps until the next time that differs from `origin` by a multiple of `interval`.
+fn sleep_until_multiple(origin: u64, interval: u64) {
+    let phase = (read_clock() + interval - origin % interval) % interval;
+    std::thread::sleep(Duration::from_micros(interval - phase));
+}
+
+fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
+    let reachable: Vec<_> = (status.nodes.iter())
+        .filter_map(|node| Some((&node.address, node.status.as_ref()?)))
+        .collect();
+    let joined: HashSet<_> =
+        reachable.iter().filter(|(_, node)| node.is_joined).map(|(_, node)| node.node_id).collect();
+    let shards = || reachable.iter().flat_map(|(_, node)| &node.shards);
+    let leaders = reachable.iter().filter(|(_, node)| node.is_controller_leader);
+    // A table can look healthy only because the controller has not noticed a failure yet.
+    let is_redundant = status.table.as_ref().is_some_and(|table| {
+        table.assignments.iter().all(|assignment| {
+            assignment.get_health() == ShardHealth::Redundant
+                && assignment.iter_replicas().all(|node_id| joined.contains(&node_id))
+        })
+    });
+    let shard_count = status.table.as_ref().map(|table| table.assignments.len());
+    ClusterSummary {
+        node_count: status.nodes.len(),
+        reachable_count: reachable.len(),
+        leader_address: (leaders.max_by_key(|(_, node)| node.table_version))
+            .map(|(address, _)| (*address).clone()),
+        is_redundant,
+        is_idle: shard_count == Some(shards().count())
+            && shards().all(|shard| shard.mailbox_count == 0 && shard.outbox_bytes == 0),
+        actor_faults: shards().flat_map(|shard| &shard.faults).map(|f| format!("{f:?}")).collect(),
+    }
+}

@@ -1,0 +1,177 @@
+//! The command line of `bench` and `demo`, and its validation.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::{Parser, value_parser};
+
+use super::faults::{Fault, validate_faults};
+use crate::mesh::vote::MIN_VOTE_BYTES;
+use crate::mesh::workload::{MAX_PAYLOAD_FACTOR, MAX_VOTES_PER_NEIGHBOR, Profile, Workload};
+
+#[derive(Clone, Debug, Parser)]
+pub struct BenchOptions {
+    /// The graph and the payloads
+    #[arg(long, value_enum, default_value_t)]
+    pub profile: Profile,
+    /// Local node processes to start
+    #[arg(long, default_value_t = 8, value_parser = value_parser!(u32).range(2..=4096))]
+    pub nodes: u32,
+    /// Actors in the mesh [default: 1,500 for each node]
+    #[arg(long, value_parser = value_parser!(u32).range(2..=100_000_000))]
+    pub actors: Option<u32>,
+    /// Length of the measured window
+    #[arg(long, value_name = "SECONDS", default_value = "20", value_parser = parse_seconds)]
+    pub duration: Duration,
+    /// Chooses the graph and the machines that fail
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// Ticks a second
+    #[arg(long, default_value_t = 10.0)]
+    pub rate: f64,
+    /// Model state of each actor, rounded up to a multiple of 8
+    #[arg(long, default_value_t = 256, value_parser = value_parser!(u32).range(..=MAX_STATE_BYTES))]
+    pub state_bytes: u32,
+    /// Size of a vote; for `skewed`, the mean size
+    #[arg(long, default_value_t = 200,
+          value_parser = value_parser!(u32).range(MIN_VOTE_BYTES as i64..=MAX_PAYLOAD_BYTES))]
+    pub payload_bytes: u32,
+    /// Neighbors that each actor sends to
+    #[arg(long, default_value_t = 25, value_parser = value_parser!(u32).range(1..=10_000))]
+    pub fan_out: u32,
+    /// Local nodes that share a machine label, and fail together
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
+    pub nodes_per_machine: u32,
+    /// Actors that block for 20 ms on each vote
+    #[arg(long, default_value_t = 0)]
+    pub slow_actors: u32,
+    /// A fault, SECONDS into the measured window. KIND is kill, pause, wipe or restart-all. MACHINE
+    /// is a number or `leader`; by default the seed chooses it. Repeatable
+    #[arg(long = "fault", value_name = "KIND@SECONDS[:MACHINE]")]
+    pub faults: Vec<Fault>,
+    /// Where to create the nodes' temporary directory [default: the first of $TMPDIR, /var/tmp and
+    /// the working directory that is on a disk]
+    #[arg(long, value_name = "DIR")]
+    pub data_dir: Option<PathBuf>,
+    /// Keep the local nodes' logs in this directory
+    #[arg(long, value_name = "DIR")]
+    pub log_dir: Option<PathBuf>,
+    /// Use a running cluster of `seqmail node` processes
+    #[arg(long, value_name = "CLUSTER_FILE",
+          conflicts_with_all = ["nodes", "nodes_per_machine", "faults", "data_dir", "log_dir"])]
+    pub connect: Option<PathBuf>,
+    /// Verified but unmeasured load before the window [default: 2; 0 if --duration is under 5]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub warmup: Option<Duration>,
+    /// Fail after this long without progress in set-up or drain [default: 60; 600 with --connect]
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    pub timeout: Option<Duration>,
+    /// Print a line for each second and each fault on standard error
+    #[arg(long)]
+    pub progress: bool,
+    /// Print the report as one JSON object
+    #[arg(long)]
+    pub json: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct DemoOptions {
+    /// Where to create the nodes' temporary directory
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+}
+
+impl DemoOptions {
+    pub fn into_bench_options(self) -> BenchOptions {
+        let arguments = "bench --nodes 4 --actors 1000 --duration 8 --warmup 1 --fault kill@3";
+        let options = BenchOptions::parse_from(arguments.split(' '));
+        BenchOptions { data_dir: self.data_dir, progress: true, ..options }
+    }
+}
+
+impl BenchOptions {
+    /// Checks what can be checked before a node is started or contacted.
+    pub fn validate(&self) -> Result<()> {
+        ensure!(!self.get_timeout().is_zero(), "--timeout must be more than 0");
+        if self.connect.is_some() {
+            return Ok(());
+        }
+        let (nodes, nodes_per_machine) = (self.nodes, self.nodes_per_machine);
+        let machine_count = nodes.div_ceil(nodes_per_machine) as usize;
+        ensure!(
+            machine_count >= 2,
+            "--nodes {nodes} with --nodes-per-machine {nodes_per_machine} is 1 machine, and a \
+             cluster needs at least 2"
+        );
+        self.build_workload(nodes as usize)?;
+        validate_faults(&self.faults, machine_count, self.duration)
+    }
+
+    /// The caller sets `first_key` and `start_time`.
+    pub fn build_workload(&self, node_count: usize) -> Result<Workload> {
+        let Self { rate, fan_out, slow_actors, payload_bytes, duration, .. } = *self;
+        let actor_count = self.actors.unwrap_or(ACTORS_PER_NODE * node_count as u32);
+        ensure!((0.01..=10_000.0).contains(&rate), "--rate {rate} is not in 0.01..=10000");
+        ensure!(
+            fan_out < actor_count,
+            "--fan-out {fan_out} must be less than --actors {actor_count}"
+        );
+        ensure!(
+            slow_actors < actor_count,
+            "--slow-actors {slow_actors} must be less than --actors {actor_count}"
+        );
+        ensure!(
+            self.profile != Profile::Skewed
+                || i64::from(payload_bytes * MAX_PAYLOAD_FACTOR) <= MAX_PAYLOAD_BYTES,
+            "--payload-bytes {payload_bytes} is too large for --profile skewed, whose largest \
+             votes are {MAX_PAYLOAD_FACTOR} times that; the limit is {MAX_PAYLOAD_BYTES}"
+        );
+        let tick_period = (1e6 / rate).round() as u64;
+        let count_ticks = |duration: Duration| (duration.as_micros() as u64).div_ceil(tick_period);
+        let default_warmup = if duration < SHORT_RUN { Duration::ZERO } else { DEFAULT_WARMUP };
+        let warmup_tick_count = count_ticks(self.warmup.unwrap_or(default_warmup));
+        let tick_count = warmup_tick_count + count_ticks(duration);
+        ensure!(tick_count > warmup_tick_count, "--duration must be more than 0");
+        ensure!(
+            tick_count <= MAX_TICK_COUNT,
+            "--duration {duration:?} at --rate {rate} is {tick_count} ticks; the limit is \
+             {MAX_TICK_COUNT}"
+        );
+        Ok(Workload {
+            seed: self.seed,
+            tick_period,
+            profile: self.profile,
+            actor_count,
+            slow_actor_count: slow_actors,
+            fan_out,
+            payload_bytes,
+            state_bytes: self.state_bytes,
+            warmup_tick_count: warmup_tick_count as u32,
+            tick_count: tick_count as u32,
+            ..Workload::default()
+        })
+    }
+
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout.unwrap_or(Duration::from_secs(if self.connect.is_some() { 600 } else { 60 }))
+    }
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+    let seconds = text.parse().ok().filter(|seconds| (0.0..=MAX_SECONDS).contains(seconds));
+    (seconds.map(Duration::from_secs_f64))
+        .ok_or_else(|| format!("{text:?} is not a number of seconds in 0..={MAX_SECONDS}"))
+}
+
+/// Lab density.
+const ACTORS_PER_NODE: u32 = 1500;
+const DEFAULT_WARMUP: Duration = Duration::from_secs(2);
+const SHORT_RUN: Duration = Duration::from_secs(5);
+const MAX_SECONDS: f64 = 1e7;
+/// A pair's count has 32 bits.
+const MAX_TICK_COUNT: u64 = (u32::MAX / MAX_VOTES_PER_NEIGHBOR) as u64;
+/// The runtime's limit for a message.
+const MAX_PAYLOAD_BYTES: i64 = 16 << 20;
+/// Half of the runtime's limit for a state, which also holds the ledgers.
+const MAX_STATE_BYTES: i64 = 64 << 20;

@@ -1,0 +1,160 @@
+//! The result of a run, as JSON and as text.
+
+use std::fmt;
+
+use serde::Serialize;
+
+use super::driver::Outcome;
+use super::faults::InjectedFault;
+use super::monitor::Metrics;
+use crate::mesh::workload::Profile;
+
+/// The field names are the JSON keys, which outside scripts rely on. A figure without samples is
+/// `None`.
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub verified: bool,
+    sent: u64,
+    handled: u64,
+    refused: u64,
+    votes_per_second: f64,
+    votes_per_cpu_second: Option<f64>,
+    latency_ms: Latency,
+    max_stall_ms: f64,
+    redundancy_recovery_ms: Option<f64>,
+    network_bytes_per_vote: Option<f64>,
+    disk_bytes_per_vote: Option<f64>,
+    peak_rss_bytes: u64,
+    cpu_seconds: f64,
+    profile: Profile,
+    nodes: usize,
+    actors: u32,
+    duration_seconds: f64,
+    seed: u64,
+    faults: Vec<InjectedFault>,
+    is_redundant: bool,
+    probe_replies: u64,
+    violation_count: u64,
+    errors: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+struct Latency {
+    p50: Option<f64>,
+    p99: Option<f64>,
+    p9999: Option<f64>,
+    worst_second_p99: Option<f64>,
+    max: Option<f64>,
+    sample_count: u64,
+}
+
+impl Report {
+    pub fn new(outcome: Outcome, metrics: &Metrics, faults: Vec<InjectedFault>) -> Self {
+        let Outcome { workload, node_count, totals, violations, probe_reply_count } = outcome;
+        let window = workload.get_measured_window();
+        let duration_seconds = (window.end - window.start) as f64 / 1e6;
+        let (usage, measured_votes) = (metrics.usage.totals, totals.measured as f64);
+        let second_p99s =
+            metrics.latency_by_second.values().filter_map(|each| each.get_quantile_millis(0.99));
+        let mut errors: Vec<_> = violations.examples.iter().map(ToString::to_string).collect();
+        errors.extend(metrics.cluster.actor_faults.iter().take(MAX_LISTED_FAULTS).cloned());
+        Self {
+            verified: errors.is_empty(),
+            sent: totals.sent,
+            handled: totals.handled,
+            refused: totals.refused,
+            votes_per_second: measured_votes / duration_seconds,
+            votes_per_cpu_second: compute_ratio(measured_votes, usage.cpu_seconds),
+            latency_ms: Latency {
+                p50: metrics.latency.get_quantile_millis(0.5),
+                p99: metrics.latency.get_quantile_millis(0.99),
+                p9999: metrics.latency.get_quantile_millis(0.9999),
+                worst_second_p99: second_p99s.reduce(f64::max),
+                max: metrics.latency.get_quantile_millis(1.0),
+                sample_count: metrics.latency.count_samples(),
+            },
+            max_stall_ms: totals.max_vote_gap as f64 / 1000.0,
+            redundancy_recovery_ms: (metrics.redundancy.get_longest_outage())
+                .map(|micros| micros as f64 / 1000.0),
+            network_bytes_per_vote: compute_ratio(usage.network_bytes, measured_votes),
+            disk_bytes_per_vote: compute_ratio(usage.disk_bytes, measured_votes),
+            peak_rss_bytes: usage.peak_rss_bytes,
+            cpu_seconds: usage.cpu_seconds,
+            profile: workload.profile,
+            nodes: node_count,
+            actors: workload.actor_count,
+            duration_seconds,
+            seed: workload.seed,
+            faults,
+            is_redundant: metrics.redundancy.is_redundant(),
+            probe_replies: probe_reply_count,
+            violation_count: violations.count,
+            errors,
+        }
+    }
+
+    fn list_rows(&self) -> Vec<(&'static str, String)> {
+        let Latency { p50, p99, p9999, worst_second_p99, .. } = self.latency_ms;
+        let [p50, p99, p9999, worst_p99] = [p50, p99, p9999, worst_second_p99].map(format_figure);
+        let [sent, handled, refused] = [self.sent, self.handled, self.refused].map(format_count);
+        let [network, disk] =
+            [self.network_bytes_per_vote, self.disk_bytes_per_vote].map(format_figure);
+        let [rate, cpu_rate] =
+            [Some(self.votes_per_second), self.votes_per_cpu_second].map(format_figure);
+        let (actors, nodes) = (format_count(self.actors.into()), self.nodes);
+        let profile = format!("{:?}", self.profile).to_lowercase();
+        let seconds = self.duration_seconds;
+        let mut rows = vec![
+            ("Workload", format!("{profile}, {actors} actors on {nodes} nodes, {seconds} s")),
+            ("Votes", format!("{sent} sent, {handled} handled, {refused} refused")),
+            ("Throughput", format!("{rate} votes/s, {cpu_rate} votes per CPU-second")),
+            ("Latency (ms)", format!("p50 {p50}, p99 {p99}, p99.99 {p9999}")),
+            ("", format!("p99 of the worst second {worst_p99}")),
+            ("Longest stall", format!("{:.0} ms (never below one tick)", self.max_stall_ms)),
+            ("Bytes per vote", format!("{network} on the network, {disk} on disk")),
+            ("Peak memory", format!("{} MiB on the largest node", self.peak_rss_bytes >> 20)),
+        ];
+        rows.extend(self.faults.iter().map(|f| ("Fault", format!("{f} at {:.1} s", f.seconds))));
+        match self.redundancy_recovery_ms {
+            Some(millis) => rows.push(("Redundancy", format!("regained after {millis:.0} ms"))),
+            None if !self.is_redundant => rows.push(("Redundancy", "not regained".into())),
+            None => {}
+        }
+        rows
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (label, text) in self.list_rows() {
+            writeln!(formatter, "{label:<16}{text}")?;
+        }
+        if self.verified {
+            return write!(formatter, "\nVERIFIED: every accepted vote was handled once, in order");
+        }
+        write!(formatter, "\nFAILED with {} violations:", format_count(self.violation_count))?;
+        self.errors.iter().try_for_each(|error| write!(formatter, "\n  {error}"))
+    }
+}
+
+/// Separates thousands with commas.
+pub fn format_count(count: u64) -> String {
+    match count {
+        0..1000 => count.to_string(),
+        _ => format!("{},{:03}", format_count(count / 1000), count % 1000),
+    }
+}
+
+pub fn format_figure(figure: Option<f64>) -> String {
+    match figure {
+        None => "-".into(),
+        Some(figure @ ..100.0) => format!("{figure:.1}"),
+        Some(figure) => format_count(figure.round() as u64),
+    }
+}
+
+const MAX_LISTED_FAULTS: usize = 20;
+
+fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {
+    (denominator > 0.0).then(|| numerator / denominator)
+}

@@ -1,0 +1,103 @@
+//! Checks every actor, and compares both ends of every pair.
+
+use super::{Violation, Violations};
+use crate::mesh::ledger::{PeerMap, Tally};
+use crate::mesh::model::compute_model_checksum;
+use crate::mesh::voter::Voter;
+use crate::mesh::workload::Workload;
+
+/// One reading of all actors. It keeps their ledgers only, 12 bytes for each end of a pair.
+pub struct LedgerAudit {
+    workload: Workload,
+    /// In key order.
+    ledgers: Vec<ActorLedgers>,
+    totals: Totals,
+    violations: Violations,
+}
+
+/// Sums over all actors.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Totals {
+    pub sent: u64,
+    pub handled: u64,
+    pub refused: u64,
+    /// Votes that were handled during the measured window.
+    pub measured: u64,
+    /// Not a sum: the largest `Header::max_vote_gap`.
+    pub max_vote_gap: u64,
+}
+
+impl LedgerAudit {
+    pub fn new(workload: Workload) -> Self {
+        let ledgers = Vec::with_capacity(workload.actor_count as usize);
+        Self { workload, ledgers, totals: Totals::default(), violations: Violations::default() }
+    }
+
+    /// Adds the state that was read for the next key.
+    pub fn add_actor(&mut self, voter: Option<Voter>) {
+        let actor = self.workload.first_key + self.ledgers.len() as u32;
+        let voter = voter.unwrap_or_else(|| Voter::new(actor));
+        self.check_actor(actor, &voter);
+        self.totals.sent += voter.sent.count_votes();
+        self.totals.handled += voter.received.count_votes();
+        self.totals.refused += voter.header.refused_count;
+        self.totals.measured += voter.header.measured_count;
+        self.totals.max_vote_gap = self.totals.max_vote_gap.max(voter.header.max_vote_gap);
+        self.ledgers.push(ActorLedgers { sent: voter.sent, received: voter.received });
+    }
+
+    /// A reading that was taken before the mesh had drained has violations too.
+    pub fn finish(mut self) -> (Totals, Violations) {
+        assert_eq!(self.ledgers.len(), self.workload.actor_count as usize, "an actor was not read");
+        let get_ledgers =
+            |key: u32| self.ledgers.get(key.checked_sub(self.workload.first_key)? as usize);
+        for (key, ledgers) in self.workload.get_keys().zip(&self.ledgers) {
+            for (recipient, sent) in ledgers.sent.iter() {
+                let handled = get_ledgers(recipient).and_then(|other| other.received.get(key));
+                let (sender, handled) = (key, handled.unwrap_or_default());
+                if sent.count != handled.count {
+                    let (sent, handled) = (sent.count, handled.count);
+                    self.violations.push(Violation::PairCount { sender, recipient, sent, handled });
+                } else if sent.digest != handled.digest {
+                    self.violations.push(Violation::PairDigest { sender, recipient });
+                }
+            }
+            for &sender in &ledgers.received.keys {
+                if get_ledgers(sender).and_then(|other| other.sent.get(key)).is_none() {
+                    self.violations.push(Violation::UnexpectedSender { sender, recipient: key });
+                }
+            }
+        }
+        (self.totals, self.violations)
+    }
+
+    fn check_actor(&mut self, actor: u32, voter: &Voter) {
+        let header = &voter.header;
+        if !header.workload.is_started() {
+            return self.violations.push(Violation::NotStarted { actor });
+        }
+        if header.key != actor || header.workload != self.workload {
+            return self.violations.push(Violation::WrongState { actor });
+        }
+        if header.corrupt_count > 0 {
+            self.violations.push(Violation::CorruptMessages { actor, count: header.corrupt_count });
+        }
+        if compute_model_checksum(&voter.model) != header.model_checksum {
+            self.violations.push(Violation::CorruptModel { actor });
+        }
+        let (actual, expected) = (header.tick_count, self.workload.tick_count);
+        if actual != expected {
+            return self.violations.push(Violation::TickCount { actor, actual, expected });
+        }
+        let actual = voter.sent.count_votes() + header.refused_count;
+        let expected = self.workload.count_offered_votes(actor);
+        if actual != expected {
+            self.violations.push(Violation::OfferedCount { actor, actual, expected });
+        }
+    }
+}
+
+struct ActorLedgers {
+    sent: PeerMap<Tally>,
+    received: PeerMap<Tally>,
+}

@@ -1,0 +1,229 @@
+//! A cluster of node processes on loopback, labelled as separate machines, with fault injection.
+
+mod directory;
+mod ports;
+mod process;
+
+use std::fs::{self, File};
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use seqmail::ClusterFile;
+
+use directory::RunDirectory;
+use ports::PortReservation;
+use process::NodeProcess;
+
+#[derive(Clone, Debug)]
+pub struct LocalClusterOptions {
+    /// A program that has the `node` subcommand.
+    pub program: PathBuf,
+    pub node_count: usize,
+    /// The last machine has fewer nodes if this does not divide `node_count`.
+    pub nodes_per_machine: usize,
+    /// The directory in which the cluster creates, and later removes, one subdirectory. The
+    /// default is the first of `$TMPDIR`, `/var/tmp` and the working directory that is on a disk.
+    pub parent_directory: Option<PathBuf>,
+    /// A directory that keeps the nodes' logs. By default they are removed with the data.
+    pub log_directory: Option<PathBuf>,
+}
+
+/// Running nodes, not yet created as a cluster: see `Client::create_cluster`.
+///
+/// Dropping it kills every node and removes its files. The nodes also end if this process is
+/// killed. They do not receive the terminal's signals.
+pub struct LocalCluster {
+    // Declared first, so that the processes end before their directory is removed.
+    nodes: Vec<LocalNode>,
+    options: LocalClusterOptions,
+    cluster_file: ClusterFile,
+    directory: RunDirectory,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MachineState {
+    Running,
+    Paused,
+    Killed,
+}
+
+impl LocalCluster {
+    /// Starts every node, and returns without waiting for them to listen.
+    pub fn start(options: LocalClusterOptions) -> Result<Self> {
+        ensure!(options.nodes_per_machine > 0, "nodes_per_machine must be at least 1");
+        let ports = ports::reserve_ports(options.node_count)?;
+        let directory = RunDirectory::create(options.parent_directory.as_deref())?;
+        let log_directory = options.log_directory.as_deref().unwrap_or(directory.get_path());
+        fs::create_dir_all(log_directory)
+            .with_context(|| format!("cannot create {}", log_directory.display()))?;
+        let nodes: Vec<_> = (ports.into_iter().enumerate())
+            .map(|(index, port)| LocalNode {
+                process: None,
+                port,
+                data_directory: directory.get_path().join(format!("node-{index}")),
+                log_path: log_directory.join(format!("node-{index}.log")),
+            })
+            .collect();
+        let cluster_file =
+            ClusterFile::generate(nodes.iter().map(|node| node.port.get_address()).collect())?;
+        let mut cluster = Self { nodes, options, cluster_file, directory };
+        cluster.cluster_file.save_new(&cluster.get_cluster_file_path())?;
+        (0..cluster.get_machine_count()).try_for_each(|machine| cluster.restart(machine))?;
+        Ok(cluster)
+    }
+
+    pub fn get_cluster_file(&self) -> &ClusterFile {
+        &self.cluster_file
+    }
+
+    pub fn get_cluster_file_path(&self) -> PathBuf {
+        self.directory.get_path().join("cluster.toml")
+    }
+
+    /// Whether the data directories are on tmpfs, where `fsync` costs nothing.
+    pub fn is_in_memory(&self) -> bool {
+        directory::is_in_memory(self.directory.get_path())
+    }
+
+    /// Machines are numbered from 0. A method that takes a `machine` panics if it does not exist.
+    pub fn get_machine_count(&self) -> usize {
+        self.nodes.len().div_ceil(self.options.nodes_per_machine)
+    }
+
+    /// Returns the machine of the node that listens on `address`.
+    pub fn find_machine(&self, address: &str) -> Option<usize> {
+        let index = self.nodes.iter().position(|node| node.port.get_address() == address)?;
+        Some(index / self.options.nodes_per_machine)
+    }
+
+    pub fn get_machine_state(&self, machine: usize) -> MachineState {
+        match &self.nodes[self.get_node_range(machine).start].process {
+            None => MachineState::Killed,
+            Some(process) if process.is_paused() => MachineState::Paused,
+            Some(_) => MachineState::Running,
+        }
+    }
+
+    /// Kills the machine's nodes with SIGKILL, and waits until they have ended.
+    pub fn kill(&mut self, machine: usize) {
+        self.kill_nodes(self.get_node_range(machine));
+    }
+
+    /// Kills every node at once, so that none has time to react to the loss of another.
+    pub fn kill_all(&mut self) {
+        self.kill_nodes(0..self.nodes.len());
+    }
+
+    /// Stops the machine's running nodes with SIGSTOP.
+    pub fn pause(&mut self, machine: usize) -> Result<()> {
+        self.set_paused(machine, true)
+    }
+
+    pub fn resume(&mut self, machine: usize) -> Result<()> {
+        self.set_paused(machine, false)
+    }
+
+    /// Kills the machine's nodes and deletes their data directories.
+    pub fn wipe(&mut self, machine: usize) -> Result<()> {
+        self.kill(machine);
+        let nodes = self.nodes[self.get_node_range(machine)].iter();
+        for path in nodes.map(|node| &node.data_directory).filter(|path| path.exists()) {
+            fs::remove_dir_all(path)
+                .with_context(|| format!("cannot remove {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Kills the machine's nodes if they run, and starts them on the same addresses and disks.
+    pub fn restart(&mut self, machine: usize) -> Result<()> {
+        self.kill(machine);
+        for index in self.get_node_range(machine) {
+            let node = &self.nodes[index];
+            let log = (File::options().create(true).append(true).open(&node.log_path))
+                .with_context(|| format!("cannot open {}", node.log_path.display()))?;
+            let mut command = Command::new(&self.options.program);
+            command.args(["node", "--exit-with-stdin"]);
+            command.arg("--cluster").arg(self.get_cluster_file_path());
+            command.arg("--data-dir").arg(&node.data_directory);
+            command.arg("--address").arg(node.port.get_address());
+            command.arg("--machine").arg(format!("machine-{machine}"));
+            let process = NodeProcess::spawn(command, log)
+                .with_context(|| format!("cannot start {}", self.options.program.display()))?;
+            self.nodes[index].process = Some(process);
+        }
+        Ok(())
+    }
+
+    /// Fails, with the end of the node's log, if a node has exited without being killed here.
+    pub fn check_processes(&mut self) -> Result<()> {
+        for (index, node) in self.nodes.iter_mut().enumerate() {
+            if let Some(process) = &mut node.process
+                && let Some(status) = process.poll_exit()?
+            {
+                let log = node.read_log_tail(CRASH_LOG_LINES);
+                bail!("node {index} ended unexpectedly ({status}). Its log ends with:\n{log}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the last `line_count` lines of each node's log, under a heading for each node.
+    pub fn format_logs(&self, line_count: usize) -> String {
+        let format_log = |(index, node): (usize, &LocalNode)| {
+            let (address, log) = (node.port.get_address(), node.read_log_tail(line_count));
+            format!("--- node {index} ({address}) ---\n{log}\n")
+        };
+        self.nodes.iter().enumerate().map(format_log).collect()
+    }
+
+    fn get_node_range(&self, machine: usize) -> Range<usize> {
+        assert!(machine < self.get_machine_count(), "machine {machine} does not exist");
+        let first_index = machine * self.options.nodes_per_machine;
+        first_index..self.nodes.len().min(first_index + self.options.nodes_per_machine)
+    }
+
+    fn set_paused(&mut self, machine: usize, is_paused: bool) -> Result<()> {
+        let range = self.get_node_range(machine);
+        (self.nodes[range].iter_mut().filter_map(|node| node.process.as_mut()))
+            .try_for_each(|process| process.set_paused(is_paused))
+            .with_context(|| format!("cannot signal machine {machine}"))
+    }
+
+    fn kill_nodes(&mut self, range: Range<usize>) {
+        let mut processes: Vec<_> =
+            self.nodes[range].iter_mut().filter_map(|node| node.process.take()).collect();
+        // Every signal is sent before the first drop waits for an exit.
+        processes.iter_mut().for_each(NodeProcess::kill);
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}
+
+/// Enough for a panic message with its backtrace.
+const CRASH_LOG_LINES: usize = 100;
+
+struct LocalNode {
+    process: Option<NodeProcess>,
+    port: PortReservation,
+    data_directory: PathBuf,
+    log_path: PathBuf,
+}
+
+impl LocalNode {
+    fn read_log_tail(&self, line_count: usize) -> String {
+        match fs::read(&self.log_path) {
+            Ok(bytes) => {
+                let text = String::from_utf8_lossy(&bytes);
+                let lines: Vec<_> = text.lines().collect();
+                lines[lines.len().saturating_sub(line_count)..].join("\n")
+            }
+            Err(error) => format!("cannot read {}: {error}", self.log_path.display()),
+        }
+    }
+}

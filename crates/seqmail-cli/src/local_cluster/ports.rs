@@ -1,0 +1,69 @@
+//! Loopback ports that stay free while their node is down.
+
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+
+/// A TCP port outside the ephemeral range, so no outgoing connection takes it.
+///
+/// A UDP socket with the same number is the lock between launchers: it does not conflict with the
+/// node's listener, and the kernel releases it however its owner ends.
+pub struct PortReservation {
+    port: u16,
+    _lock: UdpSocket,
+}
+
+impl PortReservation {
+    pub fn get_address(&self) -> String {
+        format!("{}:{}", Ipv4Addr::LOCALHOST, self.port)
+    }
+
+    fn try_reserve(port: u16) -> Option<Self> {
+        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        Some(Self { port, _lock: lock })
+    }
+}
+
+pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>> {
+    let ephemeral = read_ephemeral_range().unwrap_or(DEFAULT_EPHEMERAL_RANGE);
+    let mut ports: Vec<_> = (FIRST_PORT..=u16::MAX).collect();
+    // A random order avoids the ports of a cluster that has just ended, whose clients still dial.
+    fastrand::shuffle(&mut ports);
+    // Ephemeral ports come last, for a host on which that range covers everything.
+    ports.sort_by_key(|port| ephemeral.contains(port));
+    let reservations: Vec<_> =
+        ports.into_iter().filter_map(PortReservation::try_reserve).take(count).collect();
+    ensure!(
+        reservations.len() == count,
+        "only {} of {count} loopback ports could be reserved: check `ulimit -n`",
+        reservations.len()
+    );
+    Ok(reservations)
+}
+
+/// Most services listen on lower ports.
+const FIRST_PORT: u16 = 12_000;
+const DEFAULT_EPHEMERAL_RANGE: RangeInclusive<u16> = 32_768..=u16::MAX;
+
+fn read_ephemeral_range() -> Option<RangeInclusive<u16>> {
+    let text = std::fs::read_to_string("/proc/sys/net/ipv4/ip_local_port_range").ok()?;
+    let mut bounds = text.split_whitespace().map(str::parse);
+    Some(bounds.next()?.ok()?..=bounds.next()?.ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reserved_port_accepts_a_listener_but_no_second_reservation() {
+        let reservation = reserve_ports(1).unwrap().remove(0);
+        assert!(PortReservation::try_reserve(reservation.port).is_none());
+        let _listener = TcpListener::bind(reservation.get_address()).unwrap();
+        let port = reservation.port;
+        drop(reservation);
+        assert!(PortReservation::try_reserve(port).is_none(), "the listener still has the port");
+    }
+}

@@ -1,0 +1,82 @@
+//! A child process that never outlives its launcher.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Child, Command, ExitStatus, Stdio};
+use std::sync::{LazyLock, mpsc};
+
+use nix::sys::prctl::set_pdeathsig;
+use nix::sys::signal::{SigSet, Signal, kill};
+use nix::unistd::Pid;
+
+/// Dropping it kills the process and waits for its exit.
+pub struct NodeProcess {
+    child: Child,
+    is_paused: bool,
+}
+
+impl NodeProcess {
+    pub fn spawn(mut command: Command, log: File) -> io::Result<Self> {
+        // Its own process group keeps Ctrl-C from reaching the node before the launcher.
+        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        #[allow(unsafe_code)]
+        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        unsafe {
+            command.pre_exec(|| {
+                // The signals that the launcher blocks would stay blocked in the node.
+                SigSet::empty().thread_set_mask()?;
+                // A stopped process does not see its standard input close, but SIGKILL ends it.
+                Ok(set_pdeathsig(Signal::SIGKILL)?)
+            });
+        }
+        let (reply_sender, reply) = mpsc::channel();
+        SPAWNER.send((command, reply_sender)).expect("the spawner thread never exits");
+        let child = reply.recv().expect("the spawner thread answers every request")?;
+        Ok(Self { child, is_paused: false })
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.is_paused
+    }
+
+    pub fn set_paused(&mut self, is_paused: bool) -> io::Result<()> {
+        // The id of a reaped process may belong to another process by now.
+        if self.poll_exit()?.is_none() {
+            let signal = if is_paused { Signal::SIGSTOP } else { Signal::SIGCONT };
+            kill(Pid::from_raw(self.child.id() as i32), signal)?;
+        }
+        self.is_paused = is_paused;
+        Ok(())
+    }
+
+    pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
+        self.child.try_wait()
+    }
+
+    pub fn kill(&mut self) {
+        // Signalling one's own child does not fail, also after it has exited.
+        let _ = self.child.kill();
+    }
+}
+
+impl Drop for NodeProcess {
+    fn drop(&mut self) {
+        self.kill();
+        let _ = self.child.wait();
+    }
+}
+
+type SpawnRequest = (Command, mpsc::Sender<io::Result<Child>>);
+
+/// Linux sends the parent-death signal when the spawning *thread* exits, so every child is spawned
+/// by one thread that lives as long as the process.
+static SPAWNER: LazyLock<mpsc::Sender<SpawnRequest>> = LazyLock::new(|| {
+    let (sender, requests) = mpsc::channel::<SpawnRequest>();
+    std::thread::spawn(move || {
+        for (mut command, reply) in requests {
+            let _ = reply.send(command.spawn());
+        }
+    });
+    sender
+});
