@@ -1,0 +1,148 @@
+//! Starting and stopping a node, and the faults that its driver handles.
+
+mod test_cluster;
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::PathBuf;
+use std::sync::Mutex;
+
+use seqmail::{
+    Actor, ActorId, Address, App, Client, Context, Limits, Node, NodeError, NodeOptions,
+};
+use serde::{Deserialize, Serialize};
+use test_cluster::{TIMEOUT, TestCluster, wait_until};
+
+/// Replies with the number of messages that it has handled.
+#[derive(Serialize, Deserialize)]
+struct Counter(u64);
+
+impl Actor for Counter {
+    const GROUP: u16 = 1;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, (): &()) {
+        self.0 += 1;
+        context.send_to(sender, &self.0).unwrap();
+    }
+}
+
+fn build_app() -> App {
+    App::new("node", 1).register::<Counter>()
+}
+
+/// Sends to actors on every shard, and checks that each has handled `expected` messages.
+fn increment_counters(client: &Client, expected: u64) {
+    for address in (0..100).map(Address::<Counter>::new) {
+        assert_eq!(client.request(address, &()).unwrap().decode::<u64>(), Ok(expected));
+    }
+}
+
+fn list_journals(cluster: &TestCluster, index: usize) -> Vec<PathBuf> {
+    let entries = fs::read_dir(cluster.get_data_directory(index)).unwrap();
+    entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_dir()).collect()
+}
+
+#[test]
+fn invalid_options_leave_no_data_directory() {
+    let cluster = TestCluster::prepare(build_app(), Limits::default());
+    let check = |change: fn(&mut NodeOptions), expected: &str| {
+        let mut options = cluster.build_options(0);
+        change(&mut options);
+        let error = Node::start(&cluster.app, &cluster.file, options).err().unwrap().to_string();
+        assert!(error.contains(expected), "{expected:?} is not in {error:?}");
+        assert!(!cluster.get_data_directory(0).exists());
+    };
+    check(|options| options.address = Some("127.0.0.1".into()), "expected HOST:PORT");
+    check(|options| options.machine = Some(" ".into()), "invalid machine");
+    check(|options| options.limits.part_bytes = 0, "limits.part_bytes 0");
+    check(|options| options.limits.journal_segment_bytes = 5000, "multiple of 4096");
+    check(|options| options.timeouts.failure = Default::default(), "timeouts.failure");
+    let _listener = TcpListener::bind(&cluster.file.get_addresses()[0]).unwrap();
+    check(|_| {}, "the port is already in use");
+}
+
+#[test]
+fn nodes_on_one_host_are_one_machine_by_default() {
+    let cluster = TestCluster::prepare(build_app(), Limits::default());
+    let start_node = |index| {
+        let mut options = NodeOptions { machine: None, ..cluster.build_options(index) };
+        // The first node takes the default address, which is the first listed one.
+        options.address.take_if(|_| index == 0);
+        Node::start(&cluster.app, &cluster.file, options).unwrap()
+    };
+    let _nodes = [0, 1, 2].map(start_node);
+    let error = Client::create_cluster(&cluster.file, TIMEOUT).unwrap_err().to_string();
+    assert!(error.contains("at least 2 machines"), "{error}");
+}
+
+#[test]
+fn a_damaged_journal_is_kept_and_the_node_rejoins_empty() {
+    let mut cluster = TestCluster::start(build_app());
+    let client = cluster.connect("test");
+    increment_counters(&client, 1);
+    cluster.stop_node(0);
+    let segment = list_journals(&cluster, 0)[0].join("segment-000000");
+    let mut bytes = fs::read(&segment).unwrap();
+    bytes[..8192].fill(0x55);
+    fs::write(&segment, &bytes).unwrap();
+
+    cluster.start_node(0);
+    wait_until("a new journal exists", || (list_journals(&cluster, 0).len() == 2).then_some(()));
+    client.wait_until_redundant().unwrap();
+    increment_counters(&client, 2);
+    assert!(fs::read(&segment).unwrap() == bytes, "the damaged segment has changed");
+}
+
+#[test]
+fn a_disk_error_stops_the_node_and_frees_its_port() {
+    let mut cluster = TestCluster::prepare(build_app(), Limits::default());
+    cluster.start_all();
+    // The first write, which the creation causes, cannot create its segment file.
+    fs::remove_dir_all(cluster.get_data_directory(0)).unwrap();
+    fs::write(cluster.get_data_directory(0), "").unwrap();
+    // The result depends on whether the node answers before its write fails.
+    let _ = Client::create_cluster(&cluster.file, std::time::Duration::from_secs(2));
+    let address = &cluster.file.get_addresses()[0];
+    wait_until("the port is free", || TcpListener::bind(address).ok());
+    let result = cluster.nodes[0].take().unwrap().wait();
+    assert!(matches!(result, Err(NodeError::Disk(_))), "{result:?}");
+}
+
+#[test]
+fn a_query_function_that_panics_or_blocks_does_not_affect_the_node() {
+    static GATE: Mutex<()> = Mutex::new(());
+    static ENTERED_COUNT: Mutex<usize> = Mutex::new(0);
+    let cluster = TestCluster::start(build_app().on_query(|request| {
+        assert_ne!(request, b"panic", "planted failure");
+        *ENTERED_COUNT.lock().unwrap() += 1;
+        drop(GATE.lock());
+        request.to_ascii_uppercase()
+    }));
+    let client = cluster.connect("test");
+    let query_nodes = |request: &[u8]| -> Vec<Vec<u8>> {
+        client.query_nodes(request).unwrap().into_iter().map(|(_, answer)| answer).collect()
+    };
+    assert_eq!(query_nodes(b"panic"), [b""; 3]);
+    std::thread::scope(|scope| {
+        let _gate = GATE.lock().unwrap();
+        scope.spawn(|| query_nodes(b"blocked"));
+        wait_until("every node blocks", || (*ENTERED_COUNT.lock().unwrap() == 3).then_some(()));
+        increment_counters(&client, 1);
+    });
+    assert_eq!(query_nodes(b"abc"), [b"ABC"; 3]);
+}
+
+#[test]
+fn usage_is_reported() {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect("test");
+    let get_usage = || client.get_status().unwrap().nodes[0].usage;
+    let usage = wait_until("the node answers", get_usage);
+    assert!(!usage.cpu_time.is_zero() && usage.peak_rss_bytes > 1 << 20, "{usage:?}");
+    assert!(usage.network_bytes_sent > 0 && usage.disk_bytes_written > 0, "{usage:?}");
+}
