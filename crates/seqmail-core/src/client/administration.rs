@@ -52,16 +52,13 @@ impl Administrations {
                 events.push_back(Event::Completed { operation_id, result: Ok(Reply::Done) });
                 return false;
             }
-            if links.now >= change.repeat_time {
+            // Any node forwards the request to all controller members.
+            if links.now >= change.repeat_time
+                && let Some(connection) = links.find_responsive()
+            {
                 change.repeat_time = links.now + change.repeat_delay;
                 change.repeat_delay = (change.repeat_delay * 2).min(MAX_REPEAT_DELAY);
-                let request = Request::Administer(change.administration.clone());
-                // The table does not say which member leads.
-                for address in routing.get_controller_addresses() {
-                    if let Some(connection) = links.connect_shared(address) {
-                        links.send(connection, &request);
-                    }
-                }
+                links.send(connection, &Request::Administer(change.administration.clone()));
             }
             true
         });

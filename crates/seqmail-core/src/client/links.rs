@@ -141,6 +141,14 @@ impl Links {
             .map(|(id, _)| *id)
     }
 
+    /// Returns the connection that answered last, among those whose node has shown a table.
+    pub fn find_responsive(&self) -> Option<ConnectionId> {
+        let has_table = |link: &Link| link.node.as_ref().is_some_and(|node| node.table_version > 0);
+        let links =
+            self.links.iter().filter(|(_, link)| link.probe_time.is_none() && has_table(link));
+        links.max_by_key(|(_, link)| link.progress_time).map(|(id, _)| *id)
+    }
+
     pub fn get_node(&self, connection: ConnectionId) -> Option<&NodeHello> {
         self.links.get(&connection)?.node.as_ref()
     }

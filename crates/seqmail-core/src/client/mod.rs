@@ -13,6 +13,8 @@ mod reads;
 mod routing;
 mod send_queue;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::collections::VecDeque;
 use std::sync::Arc;

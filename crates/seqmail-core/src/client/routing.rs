@@ -72,10 +72,6 @@ impl Routing {
         &self.seed_addresses
     }
 
-    pub fn get_controller_addresses(&self) -> &[String] {
-        &self.controllers.addresses
-    }
-
     pub fn get_shard(&self, actor: ActorId) -> Option<ShardId> {
         Some(self.table.as_ref()?.shard_map.get_shard(actor))
     }

@@ -34,7 +34,7 @@ pub enum GraphError {
 }
 
 impl Client {
-    /// Places the actors of `A` so that neighbors share a node, and waits until the table has the
+    /// Places the actors of `A` so that neighbors share a node, and waits until the nodes have the
     /// map. Sends to the group are refused until then.
     ///
     /// The direction, order and repetition of `edges` do not matter. A self-loop declares a key
@@ -59,7 +59,8 @@ impl Client {
             table = self.wait_for_table(deadline, 1)?;
         }
         if table.shard_map.graphs[&A::GROUP].ends_with(&digest) {
-            Ok(())
+            // A node refuses sends to the group until it has the map.
+            self.wait_until_spread(table.version, self.shared.start_deadline("place_graph"))
         } else {
             Err(GraphError::AlreadyPlaced(type_name::<A>()).into())
         }
@@ -124,4 +125,101 @@ fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Result<Vec<ShardId>, Gra
         shards[key] = ShardId(part as u16);
     }
     Ok(shards)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const NODE_COUNT: usize = 4;
+    const SHARD_COUNT: usize = NODE_COUNT * SHARDS_PER_NODE;
+
+    fn partition(edges: &[(u64, u64)]) -> Vec<ShardId> {
+        build_map(&normalize_edges(edges.iter().copied()).unwrap(), SHARD_COUNT as u16).unwrap()
+    }
+
+    fn get_largest_shard_size(shards: impl IntoIterator<Item = ShardId>) -> usize {
+        let mut sizes = [0; SHARD_COUNT];
+        shards.into_iter().for_each(|shard| sizes[shard.to_index()] += 1);
+        sizes.into_iter().max().unwrap()
+    }
+
+    fn get_cut_fraction(edges: &[(u64, u64)], shards: &[ShardId]) -> f64 {
+        let get_node = |key: u64| shards[key as usize].to_index() / SHARDS_PER_NODE;
+        let cut_edges = edges.iter().filter(|(left, right)| get_node(*left) != get_node(*right));
+        cut_edges.count() as f64 / edges.len() as f64
+    }
+
+    /// A ring with `degree` successors for each vertex, and keys that hide the ring's order.
+    fn build_ring(vertex_count: u64, degree: u64) -> Vec<(u64, u64)> {
+        let get_key = |vertex: u64| vertex * 7919 % vertex_count;
+        let edges = (0..vertex_count).flat_map(|vertex| {
+            (1..=degree).map(move |distance| (get_key(vertex), get_key(vertex + distance)))
+        });
+        edges.collect()
+    }
+
+    #[test]
+    fn neighbors_share_a_node_and_shards_are_balanced() {
+        // The second graph is large enough to be sampled first.
+        for vertex_count in [3_200, 48_000] {
+            let edges = build_ring(vertex_count, 25);
+            let shards = partition(&edges);
+            assert!(get_cut_fraction(&edges, &shards) < 0.03);
+            let mean_size = shards.len() / SHARD_COUNT;
+            assert!(get_largest_shard_size(shards) <= mean_size * 105 / 100);
+        }
+    }
+
+    #[test]
+    fn large_graph_without_locality_is_balanced() {
+        let mut state = 1_u64;
+        let mut draw_key = || {
+            state = state.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (state >> 33) % 48_000
+        };
+        let edges: Vec<_> = (0..1_200_000).map(|index| (index / 25, draw_key())).collect();
+        let shards = partition(&edges);
+        assert!(get_cut_fraction(&edges, &shards) < 0.74, "a hash cuts 0.75");
+        assert!(get_largest_shard_size(shards) <= 1_500 * 105 / 100);
+    }
+
+    #[test]
+    fn order_direction_and_repetition_of_edges_do_not_matter() {
+        let edges = build_ring(1_000, 3);
+        let reversed = edges.iter().rev().map(|&(left, right)| (right, left));
+        let variant: Vec<_> = reversed.chain(edges.iter().copied()).collect();
+        assert_eq!(partition(&edges), partition(&variant));
+        let digest = |edges: &[_]| compute_digest(&normalize_edges(edges.to_vec()).unwrap());
+        assert_eq!(digest(&edges), digest(&variant));
+        assert_ne!(digest(&edges), digest(&edges[1..]));
+    }
+
+    #[test]
+    fn degenerate_graphs_are_balanced() {
+        assert_eq!(partition(&[]), []);
+        for vertex_count in (1..300).chain([5_000]) {
+            let shapes: [fn(u64) -> u64; 4] = [|key| key, |_| 0, |key| key / 2, |key| key & !1];
+            for get_neighbor in shapes {
+                let edges: Vec<_> = (0..vertex_count).map(|key| (key, get_neighbor(key))).collect();
+                let shards = partition(&edges);
+                assert_eq!(shards.len() as u64, vertex_count);
+                let max_size = shards.len().div_ceil(SHARD_COUNT) * 105 / 100 + 1;
+                assert!(get_largest_shard_size(shards) <= max_size, "{vertex_count} vertices");
+            }
+        }
+    }
+
+    #[test]
+    fn undeclared_keys_do_not_count_toward_balance() {
+        let edges: Vec<_> = (0..3_199).map(|index| (index * 32, (index + 1) * 32)).collect();
+        let shards = partition(&edges);
+        assert!(get_largest_shard_size(shards.into_iter().step_by(32)) <= 105);
+    }
+
+    #[test]
+    fn key_beyond_the_dense_map_is_an_error() {
+        assert!(normalize_edges([(MAX_KEY, 0)]).is_ok());
+        assert_eq!(normalize_edges([(u64::MAX, 0)]), Err(GraphError::KeyTooLarge(u64::MAX)));
+    }
 }

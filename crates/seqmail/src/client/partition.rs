@@ -1,19 +1,27 @@
 //! Balanced two-level graph partitioning with METIS.
 
+use std::hash::BuildHasher;
 use std::sync::{Mutex, PoisonError};
 
 use metis::Idx;
 use metis::option::{Seed, UFactor};
+use rustc_hash::FxBuildHasher;
 
 use super::GraphError;
 
 const SEED: Idx = 1;
-/// The excess of a part over the mean that METIS aims for at each level, in thousandths.
-const TARGET_IMBALANCE: Idx = 10;
-/// The excess that is enforced afterward.
+/// The excess of a part over the mean that METIS aims for in each bisection, in thousandths.
+const TARGET_IMBALANCE: Idx = 2;
+/// The excess that is enforced at each level.
 const MAX_IMBALANCE: usize = 20;
 /// With fewer vertices for each part, METIS leaves parts empty and says so on standard output.
 const MIN_VERTICES_PER_PART: usize = 4;
+/// A graph without locality takes METIS 10 to 20 times as long and gains little. Above this size, a
+/// sample of the edges is partitioned first, and that result stands if it shows no locality.
+/// `journal/graph-partitioning.md` has the measurements.
+const MIN_SAMPLED_EDGE_COUNT: usize = 1 << 20;
+/// The mean degree of the sample.
+const SAMPLE_DEGREE: u64 = 5;
 
 /// An undirected graph without self-loops, as compressed sparse rows.
 pub(super) struct Adjacency {
@@ -33,7 +41,22 @@ pub(super) fn partition_graph(
     let _lock = METIS_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
     let _signal_actions = [libc::SIGTERM, libc::SIGABRT].map(SavedSignalAction::new);
 
-    let groups = graph.split(group_count)?;
+    if graph.neighbors.len() / 2 > MIN_SAMPLED_EDGE_COUNT {
+        let sample = graph.sample_edges();
+        let groups = sample.split(group_count)?;
+        if graph.lacks_locality(&groups) {
+            return split_groups(&sample, &groups, group_count, parts_per_group);
+        }
+    }
+    split_groups(graph, &graph.split(group_count)?, group_count, parts_per_group)
+}
+
+fn split_groups(
+    graph: &Adjacency,
+    groups: &[usize],
+    group_count: usize,
+    parts_per_group: usize,
+) -> Result<Vec<usize>, GraphError> {
     let mut members = vec![Vec::new(); group_count];
     let mut local_indexes = Vec::with_capacity(groups.len());
     for (vertex, group) in groups.iter().enumerate() {
@@ -45,8 +68,7 @@ pub(super) fn partition_graph(
         let mut subgraph = Adjacency { offsets: vec![0], neighbors: Vec::new() };
         for vertex in vertices {
             let internal = graph.iter_neighbors(*vertex).filter(|other| groups[*other] == group);
-            subgraph.neighbors.extend(internal.map(|other| local_indexes[other]));
-            subgraph.offsets.push(subgraph.neighbors.len() as Idx);
+            subgraph.push_vertex(internal.map(|other| local_indexes[other]));
         }
         for (vertex, part) in vertices.iter().zip(subgraph.split(parts_per_group)?) {
             parts[*vertex] = group * parts_per_group + part;
@@ -88,6 +110,33 @@ impl Adjacency {
         self.neighbors[range].iter().map(|other| *other as usize)
     }
 
+    /// Returns a pseudorandom subgraph in which vertices of low degree keep all their edges.
+    fn sample_edges(&self) -> Self {
+        let get_degree = |vertex: usize| (self.offsets[vertex + 1] - self.offsets[vertex]) as u64;
+        let mut sample = Self { offsets: vec![0], neighbors: Vec::new() };
+        for vertex in 0..self.get_vertex_count() {
+            let kept = self.iter_neighbors(vertex).filter(|&other| {
+                let hash = FxBuildHasher.hash_one((vertex.min(other), vertex.max(other)));
+                hash % get_degree(vertex).min(get_degree(other)) < SAMPLE_DEGREE
+            });
+            sample.push_vertex(kept.map(|other| other as Idx));
+        }
+        sample
+    }
+
+    fn push_vertex(&mut self, neighbors: impl Iterator<Item = Idx>) {
+        self.neighbors.extend(neighbors);
+        self.offsets.push(self.neighbors.len() as Idx);
+    }
+
+    /// Whether over 40% of the edges are cut. Bisecting a sample of a random graph cuts nearly 50%.
+    fn lacks_locality(&self, parts: &[usize]) -> bool {
+        let cut_counts = parts.iter().enumerate().map(|(vertex, part)| {
+            self.iter_neighbors(vertex).filter(|other| parts[*other] != *part).count()
+        });
+        cut_counts.sum::<usize>() > self.neighbors.len() * 2 / 5
+    }
+
     /// Returns the part of each vertex.
     fn split(&self, part_count: usize) -> Result<Vec<usize>, GraphError> {
         let vertex_count = self.get_vertex_count();
@@ -103,7 +152,7 @@ impl Adjacency {
                 graph
                     .set_option(Seed(SEED))
                     .set_option(UFactor(TARGET_IMBALANCE))
-                    .part_kway(&mut parts)
+                    .part_recursive(&mut parts)
             })
             .map_err(|error| GraphError::Partitioner(error.to_string()))?;
         let mut parts: Vec<_> = parts.into_iter().map(|part| part as usize).collect();

@@ -10,14 +10,14 @@ use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::{decode_value, encode_value};
 
 use super::diagnosis::{describe_missing_table, describe_shards, join_limited};
-use super::driver::{Deadline, Operation};
+use super::driver::{Deadline, Operation, State};
 use super::{Client, ClientError};
 use crate::query::Query;
 use crate::{NodeId, NodeStatus, ShardHealth, Table, Usage};
 
 /// How long `get_status` waits for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
-const REDUNDANCY_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
@@ -66,16 +66,25 @@ impl Client {
     /// failure that the controller has not noticed yet does not pass.
     pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("wait_until_redundant");
-        loop {
-            let (table, answers) = self.ask_nodes(None, NODE_TIMEOUT)?;
-            let Some(cause) = self.find_missing_redundancy(table.as_deref(), &answers) else {
-                return Ok(());
-            };
-            if deadline.get_remaining().is_zero() {
-                return Err(deadline.build_error(cause));
-            }
-            thread::sleep(REDUNDANCY_POLL_INTERVAL.min(deadline.get_remaining()));
-        }
+        self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
+    }
+
+    /// Waits until every reachable node that is up has a table of at least `version`.
+    pub(super) fn wait_until_spread(
+        &self,
+        version: u64,
+        deadline: Deadline,
+    ) -> Result<(), ClientError> {
+        self.poll_nodes(deadline, |table, answers| {
+            let table = table?;
+            let stale = answers.iter().find(|answer| {
+                let status = answer.status.as_ref();
+                status.is_ok_and(|status| {
+                    table.is_up(status.node_id) && status.table_version < version
+                })
+            })?;
+            Some(format!("node {} does not have table version {version}", stale.address))
+        })
     }
 
     /// Returns the newest table of the reachable nodes, waiting for one if none has any.
@@ -89,12 +98,32 @@ impl Client {
         deadline: Deadline,
         min_version: u64,
     ) -> Result<Arc<Table>, ClientError> {
+        let get_table = |state: &mut State| {
+            state.core.get_table().filter(|table| table.version >= min_version).cloned()
+        };
+        if let Some(table) = get_table(&mut self.shared.lock()) {
+            return Ok(table);
+        }
         let _watch = self.shared.start_operation(|core| core.watch_table());
-        self.shared.wait_until(
-            deadline,
-            |state| state.core.get_table().filter(|table| table.version >= min_version).cloned(),
-            |core| describe_missing_table(core, &self.shared.seed_addresses),
-        )
+        self.shared.wait_until(deadline, get_table, |core| {
+            describe_missing_table(core, &self.shared.seed_addresses)
+        })
+    }
+
+    /// Asks the nodes for their status until `find_obstacle` returns none.
+    fn poll_nodes(
+        &self,
+        deadline: Deadline,
+        find_obstacle: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
+    ) -> Result<(), ClientError> {
+        loop {
+            let (table, answers) = self.ask_nodes(None, NODE_TIMEOUT)?;
+            let Some(cause) = find_obstacle(table.as_deref(), &answers) else { return Ok(()) };
+            if deadline.get_remaining().is_zero() {
+                return Err(deadline.build_error(cause));
+            }
+            thread::sleep(POLL_INTERVAL.min(deadline.get_remaining()));
+        }
     }
 
     /// Asks each listed node and each member for its status and, if given, `query`.

@@ -1,0 +1,210 @@
+//! Reads, calls to one node, administration and cluster creation.
+
+use super::*;
+use crate::client::reads::MAX_ACTORS_PER_REQUEST;
+use crate::format::handshake::HandshakeError;
+
+impl Script {
+    /// Checks a read's routing, and answers with the keys of at most `max_count` of its actors.
+    fn answer_read(&mut self, (connection, request): (ConnectionId, Request), max_count: usize) {
+        let Request::Read { request_id, shard, actors, .. } = request else {
+            panic!("unexpected {request:?}")
+        };
+        assert!(actors.len() <= MAX_ACTORS_PER_REQUEST);
+        assert!(actors.iter().all(|actor| self.get_table().shard_map.get_shard(*actor) == shard));
+        assert_eq!(self.connections[&connection], self.get_primary(actors[0]));
+        let values = actors.iter().take(max_count).map(|actor| encode_key(actor.key)).collect();
+        self.respond(connection, Response::Read { request_id, values });
+    }
+
+    fn take_values(&mut self, operation_id: OperationId) -> Vec<Option<Bytes>> {
+        match self.take_result(operation_id) {
+            Some(Ok(Reply::Values(values))) => values,
+            result => panic!("unexpected {result:?}"),
+        }
+    }
+
+    /// Applies the pending `Create` requests, and returns the nodes that got one.
+    fn answer_creations(&mut self) -> Vec<usize> {
+        let requests = self.take_requests().into_iter();
+        let answer = |(connection, request)| {
+            let Request::Create(table) = request else { panic!("unexpected {request:?}") };
+            let index = self.connections[&connection];
+            self.nodes[index].table = Some(*table.clone());
+            self.respond(connection, Response::Table(Some(table)));
+            index
+        };
+        requests.map(answer).collect()
+    }
+}
+
+fn encode_key(key: u64) -> Option<Bytes> {
+    Some(encode_value(&key).into())
+}
+
+#[test]
+fn large_read_is_split_by_shard_and_continued_after_partial_responses() {
+    let mut script = Script::with_cluster(None);
+    let operation_id = script.client.read((0..120_000).map(build_actor).collect(), ReadKind::State);
+    script.advance(0);
+    while let Some(request) = script.requests.pop() {
+        script.answer_read(request, 700);
+    }
+    assert!(script.take_values(operation_id).into_iter().eq((0..120_000).map(encode_key)));
+    assert_eq!(script.client.get_deadline(), Instant::NEVER);
+}
+
+#[test]
+fn empty_read_needs_no_cluster() {
+    let mut script = Script::new(None);
+    let operation_id = script.client.read(Vec::new(), ReadKind::State);
+    assert!(script.take_values(operation_id).is_empty());
+}
+
+#[test]
+fn read_follows_a_redirect_a_reset_and_a_failover() {
+    let mut script = Script::with_cluster(None);
+    let actor = build_actor(5);
+    let operation_id = script.client.read(vec![actor], ReadKind::State);
+    let (connection, Request::Read { request_id, .. }) = script.take_request() else { panic!() };
+    script.respond(connection, Response::NotPrimary { request_id });
+    assert!(script.take_requests().is_empty());
+    script.advance(40);
+    let (connection, _) = script.take_request();
+    script.reset(connection);
+    script.advance(40);
+    let (connection, Request::Read { request_id, .. }) = script.take_request() else { panic!() };
+
+    let primary = script.get_primary(actor);
+    script.nodes[primary].mode = Mode::Silent;
+    script.promote_backup(actor);
+    script.advance(100);
+    script.respond(connection, Response::Read { request_id, values: vec![None] });
+    let request = script.take_request();
+    script.answer_read(request, 1);
+    assert_eq!(script.take_values(operation_id), [encode_key(5)]);
+}
+
+#[test]
+fn read_is_split_again_when_a_graph_is_placed() {
+    let mut script = Script::with_cluster(None);
+    let operation_id = script.client.read((0..4).map(build_actor).collect(), ReadKind::State);
+    assert!(script.take_requests().len() > 1);
+    script.change_table(|table| {
+        table.shard_map.graphs.insert(1, [ShardId(3); 4].into());
+    });
+    script.advance(100);
+    for request in script.take_requests() {
+        script.answer_read(request, 4);
+    }
+    assert_eq!(script.take_values(operation_id), [0, 1, 2, 3].map(encode_key));
+}
+
+#[test]
+fn read_of_a_stopped_shard_waits_until_it_is_cancelled() {
+    let mut script = Script::with_cluster(None);
+    let shard = script.get_table().shard_map.get_shard(build_actor(5));
+    script.change_table(|table| table.assignments[shard.to_index()].primary = None);
+    let operation_id = script.client.read(vec![build_actor(5)], ReadKind::State);
+    script.advance(1000);
+    assert!(script.take_requests().is_empty());
+    assert_eq!(script.client.get_pending_shards(operation_id), [shard]);
+    script.client.cancel(operation_id);
+    assert_eq!(script.client.get_deadline(), Instant::NEVER);
+}
+
+#[test]
+fn node_calls_fail_separately_and_need_no_table() {
+    let mut script = Script::new(None);
+    script.nodes[1].mode = Mode::Dead;
+    script.nodes[2].mode = Mode::Silent;
+    let timeout = Duration::from_millis(300);
+    let [running, dead, silent] = ["node0:1", "node1:1", "node2:1"]
+        .map(|node| script.client.query(node, Bytes::new(), timeout));
+    let (connection, Request::Query { request_id, .. }) = script.take_request() else { panic!() };
+    script.respond(connection, Response::Query { request_id, body: "answer".into() });
+    assert!(
+        matches!(script.take_result(running), Some(Ok(Reply::Query(body))) if body == "answer")
+    );
+    let error = script.take_result(dead).unwrap().unwrap_err();
+    assert_eq!(error.to_string(), "node node1:1: connection refused");
+    assert!(script.take_result(silent).is_none());
+    script.advance(300);
+    let error = script.take_result(silent).unwrap().unwrap_err();
+    assert_eq!(error.to_string(), "node node2:1: no response");
+}
+
+#[test]
+fn mismatch_is_reported_only_if_no_node_accepts_the_client() {
+    for foreign_count in 1..=NODE_COUNT {
+        let mut script = Script::with_cluster(Some(NAME));
+        for node in script.nodes.iter_mut().rev().take(foreign_count) {
+            node.application = "test 2".to_owned();
+        }
+        script.advance(300);
+        let (local, peer) = ("test 1".to_owned(), "test 2".to_owned());
+        let expected = NodeFailure::Handshake(HandshakeError::Application { local, peer });
+        let mismatch = script.client.get_mismatch().map(|(_, failure)| failure);
+        assert_eq!(mismatch, (foreign_count == NODE_COUNT).then_some(&expected));
+    }
+}
+
+#[test]
+fn administration_is_repeated_until_the_table_shows_it() {
+    let mut script = Script::with_cluster(None);
+    let node_id = NodeId(2);
+    let operation_id =
+        script.client.administer(Administration::SetDraining { node_id, is_draining: true });
+    assert!(matches!(script.take_request().1, Request::Administer(_)));
+    script.advance(250);
+    assert!(matches!(script.take_request().1, Request::Administer(_)));
+    assert!(script.take_result(operation_id).is_none());
+    script.change_table(|table| table.members.get_mut(&node_id).unwrap().is_draining = true);
+    script.advance(30);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+}
+
+#[test]
+fn creation_waits_for_every_node() {
+    let mut script = Script::new(None);
+    script.nodes[2].mode = Mode::Dead;
+    let operation_id = script.client.create_cluster();
+    script.advance(1000);
+    assert!(script.take_requests().is_empty());
+    assert_eq!(script.client.get_node_failure("node2:1"), Some(NodeFailure::Refused));
+    script.nodes[2].mode = Mode::Running;
+    while script.requests.is_empty() {
+        script.advance(10);
+    }
+    assert_eq!(script.answer_creations(), [0, 1, 2]);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+    assert_eq!(*script.get_table(), script.build_genesis());
+}
+
+#[test]
+fn interrupted_creation_is_finished_with_the_same_table() {
+    let mut script = Script::new(None);
+    let genesis = script.build_genesis();
+    script.nodes[1].table = Some(genesis.clone());
+    script.nodes[2].hello.incarnation = Incarnation(2);
+    let operation_id = script.client.create_cluster();
+    assert_eq!(script.answer_creations(), [0, 2]);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+    assert!(script.nodes.iter().all(|node| node.table.as_ref() == Some(&genesis)));
+}
+
+#[test]
+fn creation_never_replaces_a_cluster() {
+    for table_version in [1, 9] {
+        let mut script = Script::new(None);
+        script.nodes[0].table = Some(Table { version: table_version, ..script.build_genesis() });
+        // The other disks were wiped.
+        script.nodes[1].hello.node_id = NodeId(11);
+        script.nodes[2].hello.node_id = NodeId(12);
+        let operation_id = script.client.create_cluster();
+        let expected =
+            CreationError::AlreadyExists { address: "node0:1".to_owned(), table_version };
+        assert_eq!(script.take_result(operation_id).unwrap().unwrap_err(), expected.into());
+        assert!(script.take_requests().is_empty());
+    }
+}
