@@ -66,11 +66,9 @@ impl Listener {
         self.accept_time.get_or_insert(now);
     }
 
+    /// Call it once `get_deadline` has passed.
     pub fn accept_socket(&mut self, now: Instant) -> Option<TcpStream> {
         use io::ErrorKind::{ConnectionAborted, Interrupted, WouldBlock};
-        if self.accept_time? > now {
-            return None;
-        }
         match self.socket.accept() {
             Ok((socket, _)) => {
                 self.is_failing = false;

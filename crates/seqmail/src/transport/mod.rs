@@ -164,7 +164,9 @@ impl Transport {
         }
         let mut now = start;
         loop {
-            let socket = self.listener.as_mut().and_then(|listener| listener.accept_socket(now));
+            let is_accept_due = self.get_accept_deadline().is_some_and(|deadline| deadline <= now);
+            let listener = self.listener.as_mut().filter(|_| is_accept_due);
+            let socket = listener.and_then(|listener| listener.accept_socket(now));
             if socket.is_none() && !self.has_queued_work() {
                 break;
             }
@@ -235,9 +237,19 @@ impl Transport {
             return Some(Duration::ZERO);
         }
         let handshake_deadline = self.get_first_deadline().map(|(deadline, _)| deadline);
-        let accept_deadline = self.listener.as_ref().and_then(Listener::get_deadline);
-        let deadline = handshake_deadline.into_iter().chain(accept_deadline).min()?;
+        let deadline = handshake_deadline.into_iter().chain(self.get_accept_deadline()).min()?;
         Some(deadline.saturating_duration_since(Instant::now()))
+    }
+
+    /// At the limit of handshakes, new connections wait in the kernel's backlog until a handshake
+    /// ends or is old enough to evict. So a burst of genuine peers does not evict its own members.
+    fn get_accept_deadline(&self) -> Option<Instant> {
+        let deadline = self.listener.as_ref()?.get_deadline()?;
+        if self.inbound_deadlines.len() < self.limits.max_inbound_handshakes {
+            return Some(deadline);
+        }
+        let oldest_start = self.inbound_deadlines.first()?.0 - self.limits.handshake_timeout;
+        Some(deadline.max(oldest_start + self.limits.min_eviction_age))
     }
 
     fn get_first_deadline(&self) -> Option<(Instant, usize)> {
@@ -443,6 +455,8 @@ struct Limits {
     fallback_timeout: Duration,
     /// Bounds the memory and file descriptors that unauthenticated peers can hold.
     max_inbound_handshakes: usize,
+    /// An inbound handshake younger than this is never evicted.
+    min_eviction_age: Duration,
 }
 
 impl Default for Limits {
@@ -451,6 +465,7 @@ impl Default for Limits {
             handshake_timeout: Duration::from_secs(10),
             fallback_timeout: Duration::from_secs(2),
             max_inbound_handshakes: 1024,
+            min_eviction_age: Duration::from_secs(2),
         }
     }
 }
