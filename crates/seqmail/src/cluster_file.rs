@@ -219,3 +219,94 @@ pub(crate) fn canonicalize_address(address: &str) -> Result<String, &'static str
         Err(_) => Err("expected a host name, an IPv4 address, or an IPv6 address in brackets"),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::PermissionsExt;
+
+    use super::*;
+
+    fn generate_cluster(addresses: &[&str]) -> Result<ClusterFile, ClusterFileError> {
+        ClusterFile::generate(addresses.iter().map(|&address| address.into()).collect())
+    }
+
+    fn generate_valid_cluster() -> ClusterFile {
+        generate_cluster(&["node-1.example:7000", " 127.0.0.1:7000", "[::1]:7000"]).unwrap()
+    }
+
+    fn get_key_line(cluster: &ClusterFile) -> &str {
+        cluster.private_key.lines().nth(1).unwrap()
+    }
+
+    #[test]
+    fn saves_private_file_and_never_overwrites() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("cluster.toml");
+        let cluster = generate_valid_cluster();
+        cluster.save_new(&path).unwrap();
+        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        let error = generate_valid_cluster().save_new(&path).unwrap_err();
+        assert!(matches!(error, ClusterFileError::AlreadyExists { .. }));
+
+        let loaded = ClusterFile::load(&path).unwrap();
+        assert_eq!(loaded.format(), cluster.format());
+        assert_eq!(loaded.get_addresses(), ["node-1.example:7000", "127.0.0.1:7000", "[::1]:7000"]);
+    }
+
+    #[test]
+    fn reads_crlf_and_byte_order_mark() {
+        let cluster = generate_valid_cluster();
+        let text = format!("\u{FEFF}{}", cluster.format().replace('\n', "\r\n"));
+        let parsed = ClusterFile::parse(text.as_bytes()).unwrap();
+        assert_eq!(format!("{parsed:?}"), format!("{cluster:?}"));
+    }
+
+    #[test]
+    fn rejects_invalid_addresses() {
+        for (address, expected) in [
+            ("host", "expected HOST:PORT"),
+            ("", "expected HOST:PORT"),
+            ("host:0", "expected a port"),
+            ("host:65536", "expected a port"),
+            (":7000", "expected a host name"),
+            ("::1:7000", "in brackets"),
+            ("tcp://host:7000", "expected a host name"),
+            ("10.0.0.256:7000", "expected a host name"),
+            ("0.0.0.0:7000", "wildcard"),
+            ("FIRST:07000", "more than once"),
+        ] {
+            let error = generate_cluster(&["first:7000", address]).unwrap_err().to_string();
+            assert!(error.contains(expected) && error.contains(address), "{address}: {error}");
+        }
+        let error = generate_cluster(&["first:7000"]).unwrap_err();
+        assert!(matches!(error, ClusterFileError::TooFewAddresses { count: 1 }));
+    }
+
+    #[test]
+    fn names_cause_of_invalid_file_without_quoting_key() {
+        let (cluster, other) = (generate_valid_cluster(), generate_valid_cluster());
+        let (text, key_line) = (cluster.format(), get_key_line(&cluster));
+        for (text, expected) in [
+            (text.replace("addresses", "adresses"), "line 4: unknown field `adresses`"),
+            (text.replace("version = 1", "version = 2\nnew_key = 1"), "format_version is 2"),
+            (text.replace("cluster_id = \"", "cluster_id = \"0"), "16 hexadecimal digits"),
+            (text.replace("[::1]", "127.0.0.1"), "more than once"),
+            (text.replace(key_line, get_key_line(&other)), "private_key"),
+            (text.replace("BEGIN PRIVATE", "BEGIN"), "private_key is not a PEM"),
+            (text.replace("BEGIN CERTIFICATE", "BEGIN"), "certificate is not a PEM"),
+            (text.replace(key_line, &format!("{key_line}\\?")), "line "),
+            (String::new(), "missing field `format_version`"),
+            ("#".repeat(MAX_FILE_BYTES as usize + 1), "exceeds the limit"),
+        ] {
+            let error = ClusterFile::parse(text.as_bytes()).unwrap_err();
+            assert!(error.contains(expected) && !error.contains(key_line), "{expected}: {error}");
+        }
+    }
+
+    #[test]
+    fn omits_key_from_debug_output() {
+        let cluster = generate_valid_cluster();
+        let output = format!("{cluster:#?}");
+        assert!(output.contains("node-1.example") && !output.contains(get_key_line(&cluster)));
+    }
+}

@@ -6,6 +6,7 @@ use std::mem;
 use bytes::{Buf, Bytes};
 use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
 
+use super::MAX_IDLE_CAPACITY;
 use super::tls::RECORD_BYTES;
 
 const HEADER_BYTES: usize = 4;
@@ -69,6 +70,9 @@ impl FrameQueue {
 
     /// The frame bytes, headers excluded, that were popped since the last call.
     pub fn take_drained_bytes(&mut self) -> usize {
+        if self.pieces.is_empty() {
+            self.pieces.shrink_to(MAX_IDLE_CAPACITY);
+        }
         mem::take(&mut self.drained_bytes)
     }
 
@@ -139,4 +143,73 @@ fn check_frame_length(frame_bytes: usize) -> Result<(), CloseReason> {
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::transport::tests::generate_bytes;
+
+    fn generate_part() -> impl Strategy<Value = Bytes> {
+        let length = prop_oneof![0..9usize, RECORD_BYTES - 9..RECORD_BYTES + 9, 0..70_000usize];
+        (0..1000usize, length).prop_map(|(seed, length)| generate_bytes(seed, length).into())
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), ..Default::default() })]
+
+        #[test]
+        fn decodes_what_was_queued(
+            frames in vec(vec(generate_part(), 0..4), 1..6),
+            max_bytes in RECORD_BYTES..4 * RECORD_BYTES,
+            read_bytes in prop_oneof![1..6usize, 1..50_000usize],
+        ) {
+            let mut queue = FrameQueue::default();
+            frames.iter().for_each(|parts| queue.push_frame(Frame { parts: parts.clone() }));
+            let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
+            while !queue.is_empty() {
+                let consume = |chunk: &[u8]| {
+                    assert!((1..=max_bytes).contains(&chunk.len()));
+                    chunk.chunks(read_bytes).try_for_each(|input| decoder.decode(input, &mut decoded))
+                };
+                queue.pop_chunk(max_bytes, &mut Vec::new(), consume).unwrap();
+            }
+            let expected: Vec<Vec<u8>> = frames.iter().map(|parts| parts.concat()).collect();
+            prop_assert!(decoded == expected);
+            prop_assert_eq!(queue.take_drained_bytes(), expected.concat().len());
+        }
+
+        #[test]
+        fn decodes_only_bytes_of_the_input(input in vec(prop_oneof![8 => Just(0), 1 => any::<u8>()], 0..400)) {
+            let mut frames = Vec::new();
+            let _ = FrameDecoder::default().decode(&input, &mut frames);
+            let encode = |frame: &Bytes| [&(frame.len() as u32).to_le_bytes(), &frame[..]].concat();
+            prop_assert!(input.starts_with(&frames.iter().flat_map(encode).collect::<Vec<_>>()));
+        }
+    }
+
+    #[test]
+    fn allocates_exact_size_of_each_frame() {
+        for length in [1, 50, 600_000, 3 * MAX_RESERVATION_BYTES + 1] {
+            let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+            decoder.decode(&(length as u32).to_le_bytes(), &mut frames).unwrap();
+            for chunk in vec![1; length].chunks(RECORD_BYTES) {
+                decoder.decode(chunk, &mut frames).unwrap();
+            }
+            assert_eq!(Vec::from(frames.remove(0)).capacity(), length);
+        }
+    }
+
+    #[test]
+    fn does_not_reserve_declared_length() {
+        let mut decoder = FrameDecoder::default();
+        decoder.decode(&(MAX_FRAME_BYTES as u32).to_le_bytes(), &mut Vec::new()).unwrap();
+        assert_eq!(decoder.body.capacity(), 0);
+        decoder.decode(&[1; 100], &mut Vec::new()).unwrap();
+        assert_eq!(decoder.body.capacity(), MAX_RESERVATION_BYTES);
+    }
 }

@@ -7,6 +7,7 @@ mod dialer;
 mod framing;
 mod listener;
 mod resolver;
+mod setup;
 mod stream;
 #[cfg(test)]
 mod tests;
@@ -18,24 +19,27 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use mio::net::TcpStream;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Poll, Token, Waker};
 use rustc_hash::FxHashMap;
 use seqmail_core::id::ConnectionId;
 use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
 use slab::Slab;
 
-use self::dialer::{DialProgress, Dialer};
+use self::dialer::Dialer;
 use self::framing::FrameQueue;
 use self::listener::Listener;
 pub use self::listener::bind_listener;
-use self::resolver::{Resolution, Resolver};
-use self::stream::{Scratch, Stream, describe_error};
+use self::resolver::Resolver;
+use self::setup::Limits;
+use self::stream::{Scratch, Stream};
 use self::tls::TlsConfig;
 use crate::cluster_file::ClusterFile;
 
 /// After this long, `poll` and `flush` leave the remaining work to the next `poll`.
 const TIME_SLICE: Duration = Duration::from_millis(1);
+
+/// The capacity, in elements, that a connection's empty queues keep after a burst.
+const MAX_IDLE_CAPACITY: usize = 256;
 
 // Every other token is an index into `Transport::connections`.
 const WAKER_TOKEN: Token = Token(usize::MAX - 1);
@@ -197,37 +201,6 @@ impl Transport {
         }
     }
 
-    fn open_connection(&mut self, id: ConnectionId, address: String) {
-        let state = match address.parse() {
-            Ok(socket_address) => State::Dialing(Dialer::new(vec![socket_address])),
-            Err(_) => {
-                self.resolver.start_lookup(&address);
-                State::Resolving { address }
-            }
-        };
-        let index = self.connections.insert(Connection::new(Some(id), state));
-        assert!(self.indexes.insert(id, index).is_none(), "{id:?} is already open");
-        self.set_deadline(index, Some(Instant::now() + self.limits.handshake_timeout));
-        self.schedule_dial(index);
-    }
-
-    fn start_inbound(&mut self, mut socket: TcpStream, now: Instant) -> Result<(), CloseReason> {
-        // Evicting the oldest keeps stalled peers from locking out new ones.
-        if self.inbound_deadlines.len() >= self.limits.max_inbound_handshakes
-            && let Some(&(_, oldest_index)) = self.inbound_deadlines.first()
-        {
-            self.remove_connection(oldest_index);
-        }
-        let token = Token(self.connections.vacant_key());
-        let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut socket, token, interest).map_err(describe_error)?;
-        let stream = Stream::new(socket, self.tls_config.start_server()?)?;
-        let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
-        self.set_deadline(index, Some(now + self.limits.handshake_timeout));
-        self.schedule_connection(index);
-        Ok(())
-    }
-
     fn has_queued_work(&self) -> bool {
         !self.read_queue.is_empty() || !self.write_queue.is_empty()
     }
@@ -239,26 +212,6 @@ impl Transport {
         let handshake_deadline = self.get_first_deadline().map(|(deadline, _)| deadline);
         let deadline = handshake_deadline.into_iter().chain(self.get_accept_deadline()).min()?;
         Some(deadline.saturating_duration_since(Instant::now()))
-    }
-
-    /// At the limit of handshakes, new connections wait in the kernel's backlog until a handshake
-    /// ends or is old enough to evict. So a burst of genuine peers does not evict its own members.
-    fn get_accept_deadline(&self) -> Option<Instant> {
-        let deadline = self.listener.as_ref()?.get_deadline()?;
-        if self.inbound_deadlines.len() < self.limits.max_inbound_handshakes {
-            return Some(deadline);
-        }
-        let oldest_start = self.inbound_deadlines.first()?.0 - self.limits.handshake_timeout;
-        Some(deadline.max(oldest_start + self.limits.min_eviction_age))
-    }
-
-    fn get_first_deadline(&self) -> Option<(Instant, usize)> {
-        self.inbound_deadlines
-            .first()
-            .into_iter()
-            .chain(self.outbound_deadlines.first())
-            .min()
-            .copied()
     }
 
     /// Only records readiness. No connection closes here, so no event reaches a reused index.
@@ -282,41 +235,6 @@ impl Transport {
         self.readiness_events = readiness_events;
     }
 
-    fn handle_resolution(&mut self, resolution: Resolution, events: &mut Vec<NetworkEvent>) {
-        let waiting_indexes: Vec<usize> = (self.outbound_deadlines.iter().map(|&(_, index)| index))
-            .filter(|&index| {
-                matches!(&self.connections[index].state, State::Resolving { address } if *address == resolution.address)
-            })
-            .collect();
-        for index in waiting_indexes {
-            match resolution.result.clone() {
-                Ok(addresses) => {
-                    self.connections[index].state = State::Dialing(Dialer::new(addresses));
-                    self.schedule_dial(index);
-                }
-                Err(message) => self.fail_connection(index, CloseReason::Failed(message), events),
-            }
-        }
-    }
-
-    fn handle_timeouts(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
-        while let Some((deadline, index)) = self.get_first_deadline()
-            && deadline <= now
-        {
-            let message = match &mut self.connections[index].state {
-                State::Dialing(dialer) => {
-                    dialer.handle_timeout();
-                    self.set_deadline(index, None);
-                    self.schedule_dial(index);
-                    continue;
-                }
-                State::Resolving { address } => format!("cannot resolve {address}: timed out"),
-                State::Connected(_) => "the TLS handshake timed out".to_owned(),
-            };
-            self.fail_connection(index, CloseReason::Failed(message), events);
-        }
-    }
-
     fn read_next(&mut self, events: &mut Vec<NetworkEvent>) {
         let Some(index) = self.read_queue.pop_front() else { return };
         let connection = &mut self.connections[index];
@@ -326,6 +244,7 @@ impl Transport {
         if let Some(id) = connection.id {
             let frames = connection.incoming.drain(..);
             events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
+            connection.incoming.shrink_to(MAX_IDLE_CAPACITY);
         }
         if let Err(reason) = result {
             return self.fail_connection(index, reason, events);
@@ -346,23 +265,6 @@ impl Transport {
             Ok(()) => self.schedule_connection(index),
             Err(reason) => self.fail_connection(index, reason, events),
         }
-    }
-
-    fn advance_dial(&mut self, index: usize) -> Result<(), CloseReason> {
-        let state = &mut self.connections[index].state;
-        let State::Dialing(dialer) = state else { return Ok(()) };
-        let timeout = match dialer.advance(self.poll.registry(), Token(index))? {
-            DialProgress::Waiting => return Ok(()),
-            DialProgress::Started if dialer.has_untried_address() => self.limits.fallback_timeout,
-            DialProgress::Started => self.limits.handshake_timeout,
-            DialProgress::Connected(socket) => {
-                *state =
-                    State::Connected(Stream::new(socket, self.tls_config.start_client()?)?.into());
-                self.limits.handshake_timeout
-            }
-        };
-        self.set_deadline(index, Some(Instant::now() + timeout));
-        Ok(())
     }
 
     fn write_connection(
@@ -400,24 +302,6 @@ impl Transport {
         }
     }
 
-    fn schedule_dial(&mut self, index: usize) {
-        if !std::mem::replace(&mut self.connections[index].is_write_queued, true) {
-            self.write_queue.push_back(index);
-        }
-    }
-
-    fn set_deadline(&mut self, index: usize, deadline: Option<Instant>) {
-        let connection = &mut self.connections[index];
-        let deadlines = match connection.id {
-            Some(_) => &mut self.outbound_deadlines,
-            None => &mut self.inbound_deadlines,
-        };
-        if let Some(old_deadline) = std::mem::replace(&mut connection.deadline, deadline) {
-            deadlines.remove(&(old_deadline, index));
-        }
-        deadlines.extend(deadline.map(|deadline| (deadline, index)));
-    }
-
     fn fail_connection(
         &mut self,
         index: usize,
@@ -444,28 +328,6 @@ impl Transport {
         }
         if connection.is_write_queued {
             self.write_queue.retain(|&other| other != index);
-        }
-    }
-}
-
-struct Limits {
-    /// For each of name resolution, the TCP connect and the TLS handshake.
-    handshake_timeout: Duration,
-    /// For a TCP connect while the host has another address to try.
-    fallback_timeout: Duration,
-    /// Bounds the memory and file descriptors that unauthenticated peers can hold.
-    max_inbound_handshakes: usize,
-    /// An inbound handshake younger than this is never evicted.
-    min_eviction_age: Duration,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            handshake_timeout: Duration::from_secs(10),
-            fallback_timeout: Duration::from_secs(2),
-            max_inbound_handshakes: 1024,
-            min_eviction_age: Duration::from_secs(2),
         }
     }
 }

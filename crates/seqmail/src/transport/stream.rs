@@ -11,7 +11,8 @@ use super::framing::{FrameDecoder, FrameQueue};
 use super::tls::{RECORD_BYTES, Session, get_ciphertext_bound};
 
 /// The most bytes in one read or write, and so one connection's share of a scheduling round.
-const BATCH_BYTES: usize = 256 << 10;
+/// It holds the largest typical frame.
+const BATCH_BYTES: usize = 640 << 10;
 /// The kernel accepts no more bytes while this many are unsent, which bounds a new frame's wait.
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;

@@ -23,7 +23,7 @@ use seqmail_core::io::CloseReason;
 /// The most plaintext in one TLS record.
 pub const RECORD_BYTES: usize = 16 << 10;
 
-const SERVER_NAME: &str = "cluster.seqmail.invalid";
+pub const SERVER_NAME: &str = "cluster.seqmail.invalid";
 
 /// Returns a new certificate and its private key, both in PEM format.
 pub fn generate_credentials() -> Result<(String, String), rcgen::Error> {
@@ -95,6 +95,7 @@ impl TlsConfig {
             .with_single_cert(vec![certificate], private_key)?;
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
+        server.ignore_client_order = true;
         Ok(Self { client: Arc::new(client), server: Arc::new(server) })
     }
 

@@ -1,5 +1,13 @@
 //! Frames arrive intact and in order.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use rustls::crypto::CipherSuiteCommon;
+use rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256;
+use rustls::crypto::tls13::{Hkdf, HkdfExpander, OkmBlock};
+use rustls::{SupportedCipherSuite, Tls13CipherSuite};
+use seqmail_core::io::MAX_FRAME_BYTES;
+
 use super::*;
 
 #[test]
@@ -38,4 +46,144 @@ fn delivers_last_frame_before_close() {
     pair.client.run_step();
     assert!(pair.client.closed.is_empty());
     assert!(pair.client.transport.connections.is_empty());
+}
+
+#[test]
+fn delivers_last_frame_when_write_fails_first() {
+    let mut pair = Pair::new();
+    let (outbound, inbound) = pair.open_connection();
+    pair.server.send_frame(inbound, b"rejected".to_vec());
+    pair.server.transport.execute(NetworkCommand::Close { connection: inbound });
+    // The first write provokes a reset, and a later one fails before anything has been read.
+    for _ in 0..3 {
+        pair.client.send_frame(outbound, b"request".to_vec());
+        pair.client.transport.flush(&mut Vec::new());
+    }
+    assert!(matches!(pair.client.wait_for_close(outbound), CloseReason::Failed(_)));
+    assert_eq!(pair.client.get_frames(), [&b"rejected"[..]]);
+}
+
+#[test]
+fn resumes_partial_writes_when_peer_reads() {
+    let mut pair = Pair::new();
+    let (outbound, _) = pair.open_connection();
+    let expected: Vec<_> = (0..100).map(|seed| generate_bytes(seed, 400_001)).collect();
+    for frame in &expected {
+        let parts = frame.chunks(70_001).map(Bytes::copy_from_slice).collect();
+        pair.client.send_frame(outbound, Frame { parts });
+    }
+    pair.client.run_until(|client| !client.transport.has_queued_work());
+    assert!((1..20_000_000).contains(&pair.client.drained_bytes));
+    assert_eq!(pair.client.transport.get_max_wait(), None, "a full socket must not cause a spin");
+
+    pair.run_until(|_, server| server.received.len() == expected.len());
+    assert!(pair.server.get_frames() == expected);
+    assert_eq!(pair.client.drained_bytes, 40_000_100);
+}
+
+#[test]
+fn delivers_largest_frame_without_starving_another_connection() {
+    let mut pair = Pair::new();
+    let (busy, _) = pair.open_connection();
+    let (quiet, _) = pair.open_connection();
+    let part = Bytes::from(generate_bytes(1, 1 << 20));
+    pair.client.send_frame(busy, Frame { parts: vec![part.clone(); MAX_FRAME_BYTES >> 20] });
+    pair.client.run_step();
+    pair.client.send_frame(quiet, b"small".to_vec());
+
+    pair.run_until(|_, server| server.received.len() == 2);
+    let frames = pair.server.get_frames();
+    assert!(frames[0] == b"small"[..]);
+    assert_eq!(frames[1].len(), MAX_FRAME_BYTES);
+    assert!(frames[1].chunks(part.len()).all(|chunk| chunk == part));
+}
+
+#[test]
+fn closes_connection_for_oversized_outgoing_frame() {
+    let mut pair = Pair::new();
+    let (outbound, _) = pair.open_connection();
+    let parts = vec![Bytes::from(vec![0; 1 << 20]); (MAX_FRAME_BYTES >> 20) + 1];
+    pair.client.send_frame(outbound, Frame { parts });
+    let reason = pair.client.wait_for_close(outbound);
+    assert!(format!("{reason:?}").contains("exceeds the limit"), "{reason:?}");
+}
+
+#[test]
+fn gathers_small_frames_in_one_record() {
+    let mut pair = Pair::new();
+    let (outbound, _) = pair.open_connection();
+    let start = pair.client.transport.get_bytes_sent();
+    (0..100).for_each(|_| pair.client.send_frame(outbound, vec![1; 50]));
+    pair.run_until(|_, server| server.received.len() == 100);
+    let record_overhead = 22;
+    assert_eq!(pair.client.transport.get_bytes_sent() - start, 100 * (4 + 50) + record_overhead);
+}
+
+#[test]
+fn refreshes_traffic_keys_at_record_limit() {
+    // rustls makes the same decision at 2^24 records of the real suite.
+    let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap();
+    let suite = Box::leak(Box::new(Tls13CipherSuite {
+        common: CipherSuiteCommon { confidentiality_limit: 50, ..suite.common },
+        hkdf_provider: Box::leak(Box::new(CountingHkdf(suite.hkdf_provider))),
+        ..*suite
+    }));
+    let (certificate, private_key) = tls::generate_credentials().unwrap();
+    let suites = vec![SupportedCipherSuite::Tls13(suite)];
+    let tls_config = TlsConfig::with_cipher_suites(&certificate, &private_key, suites).unwrap();
+    let mut pair = Pair::new();
+    pair.client.transport.tls_config = tls_config.clone();
+    pair.server.transport.tls_config = tls_config;
+    let (outbound, inbound) = pair.open_connection();
+    let start_count = EXPANSION_COUNT.load(Ordering::Relaxed);
+
+    let frame = generate_bytes(1, 100 * tls::RECORD_BYTES);
+    for round in 1..=30 {
+        pair.client.send_frame(outbound, frame.clone());
+        // The server is silent at first: a refresh must not depend on its answer.
+        if round > 20 {
+            pair.server.send_frame(inbound, frame.clone());
+        }
+        pair.run_until(|client, server| {
+            server.received.len() == round && client.received.len() + 20 >= round
+        });
+    }
+    assert!(
+        pair.server.received.iter().chain(&pair.client.received).all(|(_, bytes)| *bytes == frame)
+    );
+    assert!(EXPANSION_COUNT.load(Ordering::Relaxed) - start_count >= 2 * 30 * 100 / 50);
+}
+
+#[test]
+fn returns_from_poll_when_woken() {
+    let mut transport = Transport::new(&generate_cluster(), None).unwrap();
+    let waker = transport.get_waker();
+    let mut events = Vec::new();
+    let thread = std::thread::spawn(move || transport.poll(None, &mut events).map(|()| events));
+    waker.wake().unwrap();
+    assert!(thread.join().unwrap().unwrap().is_empty());
+}
+
+static EXPANSION_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+/// Counts key derivations from a traffic secret, which after the handshake are key refreshes.
+struct CountingHkdf(&'static dyn Hkdf);
+
+impl Hkdf for CountingHkdf {
+    fn extract_from_zero_ikm(&self, salt: Option<&[u8]>) -> Box<dyn HkdfExpander> {
+        self.0.extract_from_zero_ikm(salt)
+    }
+
+    fn extract_from_secret(&self, salt: Option<&[u8]>, secret: &[u8]) -> Box<dyn HkdfExpander> {
+        self.0.extract_from_secret(salt, secret)
+    }
+
+    fn expander_for_okm(&self, okm: &OkmBlock) -> Box<dyn HkdfExpander> {
+        EXPANSION_COUNT.fetch_add(1, Ordering::Relaxed);
+        self.0.expander_for_okm(okm)
+    }
+
+    fn hmac_sign(&self, key: &OkmBlock, message: &[u8]) -> rustls::crypto::hmac::Tag {
+        self.0.hmac_sign(key, message)
+    }
 }

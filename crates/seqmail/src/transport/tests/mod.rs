@@ -1,6 +1,8 @@
 //! Transports on loopback, driven from the test's thread.
 
+mod authentication;
 mod delivery;
+mod setup;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -124,7 +126,13 @@ fn generate_cluster() -> ClusterFile {
 }
 
 /// Returns `length` bytes that depend on `seed` and have no short period.
-fn generate_bytes(seed: usize, length: usize) -> Vec<u8> {
+pub fn generate_bytes(seed: usize, length: usize) -> Vec<u8> {
     let hash = |index: usize| ((seed << 32) ^ index).wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 56;
     (0..length).map(|index| hash(index) as u8).collect()
+}
+
+/// Discards the pending input of `socket`, and returns whether its peer has closed it.
+fn is_closed(socket: &mut std::net::TcpStream) -> bool {
+    socket.set_nonblocking(true).unwrap();
+    !io::copy(socket, &mut io::sink()).is_err_and(|error| error.kind() == io::ErrorKind::WouldBlock)
 }
