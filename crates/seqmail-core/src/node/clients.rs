@@ -8,6 +8,7 @@ use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, ShardId};
 use crate::image::Slot;
+use crate::turn::Placement;
 
 /// A client that lets more responses than this pile up is disconnected.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 512 << 20;
@@ -50,7 +51,8 @@ impl Node {
                 self.outputs.push_back(Output::Query { connection, request_id, body })
             }
             Request::Read { request_id, shard, actors, kind } => {
-                match self.shards.get_host(shard) {
+                let is_routed = actors.iter().all(|actor| self.find_shard(*actor) == Some(shard));
+                match self.shards.get_host(shard).filter(|_| is_routed) {
                     Some((host, log)) => {
                         host.read_actors(connection, request_id, &actors, kind, log)
                     }
@@ -131,8 +133,14 @@ impl Node {
         self.shards.get_host(shard)?.0.has_session(connection, slot).then_some((shard, slot))
     }
 
+    /// Returns `None` for a graph-placed actor until this node has the map. The map may exist in a
+    /// newer table, so the actor may already have state in another shard than its hashed one.
     fn find_shard(&self, actor: ActorId) -> Option<ShardId> {
-        self.tables.table.as_ref().map(|table| table.shard_map.get_shard(actor))
+        let shard_map = &self.tables.table.as_ref()?.shard_map;
+        let group = self.application.groups.get(&actor.group);
+        let needs_graph = group.is_some_and(|group| group.placement == Placement::Graph);
+        (!needs_graph || shard_map.graphs.contains_key(&actor.group))
+            .then(|| shard_map.get_shard(actor))
     }
 
     fn send_table(&mut self, connection: ConnectionId, known_version: u64) {
