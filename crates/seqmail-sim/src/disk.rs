@@ -49,15 +49,16 @@ struct PendingWrite {
 }
 
 impl DiskImage {
-    pub(crate) fn format(rng: &mut Rng) -> Self {
-        Self { node_id: NodeId(rng.u64(1..)), segments: Vec::new() }
+    /// The id's last byte is `node_index`, which makes traces readable.
+    pub(crate) fn format(node_index: usize, rng: &mut Rng) -> Self {
+        Self { node_id: NodeId(rng.u64(1..1 << 56) << 8 | node_index as u64), segments: Vec::new() }
     }
 }
 
 impl Disk {
-    pub fn new(segment_bytes: usize, max_sync_time: Duration, rng: &mut Rng) -> Self {
+    pub fn new(image: DiskImage, segment_bytes: usize, max_sync_time: Duration) -> Self {
         Self {
-            image: DiskImage::format(rng),
+            image,
             condition: None,
             is_corrupted: false,
             write_count: 0,
@@ -65,6 +66,10 @@ impl Disk {
             max_sync_time,
             pending: None,
         }
+    }
+
+    pub fn get_allocated_bytes(&self) -> usize {
+        self.image.segments.len() * self.segment_bytes
     }
 
     pub fn read_segments(&self) -> Vec<Bytes> {

@@ -332,13 +332,15 @@ impl FaultSchedule<'_> {
         if self.is_repair_pending && self.world.find_missing_redundancy().is_some() {
             return false;
         }
+        // Only a leader knows the voters, so without one a seat must never have moved.
+        let are_voters_known =
+            !self.world.has_moved_controller_seat() || self.world.has_settled_voters();
         let controllers = &self.world.get_table().controllers;
         let survivor_count =
             (controllers.iter().filter_map(|node_id| self.world.find_node(*node_id)))
                 .filter(|node| self.world.get_machine(*node) != machine)
                 .count();
-        // While a seat moves, the table lists one node more than Raft has voters.
-        let is_covered = 2 * survivor_count > controllers.len() && self.list_machines().len() > 2;
+        let is_covered = are_voters_known && 2 * survivor_count > controllers.len();
         self.is_repair_pending |= is_covered;
         is_covered
     }

@@ -65,7 +65,11 @@ impl NodeProcess {
             machine_index,
             host: network.add_host(Some(&address)),
             address,
-            disk: Disk::new(config.limits.journal_segment_bytes, config.process.max_sync_time, rng),
+            disk: Disk::new(
+                DiskImage::format(index, rng),
+                config.limits.journal_segment_bytes,
+                config.process.max_sync_time,
+            ),
             is_paused: false,
             clock_offset: 0,
             has_failed: false,
@@ -161,7 +165,7 @@ impl NodeProcess {
             Ok(node) => node,
             Err(error) if error.is_damage() && is_corrupted => {
                 tracing::info!("discards its disk: {error}");
-                self.disk.image = DiskImage::format(&mut environment.rng);
+                self.disk.image = DiskImage::format(self.index, &mut environment.rng);
                 return self.start(environment);
             }
             Err(error) => return Err(violation!(Recovery, "node {}: {error}", self.index)),

@@ -60,6 +60,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         node_id,
         is_joined: true,
         is_controller_leader: node_id == NodeId(2),
+        controller_voters: Vec::new(),
         table_version: 1,
         journal_bytes: 3 << 20,
         retransmitted_count: 0,

@@ -192,6 +192,11 @@ impl<S: StateMachine> Consensus<S> {
         self.get_log().membership.get_members()
     }
 
+    /// Returns the voters of the applied membership, sorted.
+    pub fn get_voters(&self) -> &[NodeId] {
+        &self.get_log().membership.voters
+    }
+
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
     }
@@ -360,10 +365,6 @@ impl<S: StateMachine> Consensus<S> {
 
     fn get_log(&self) -> &Log<S> {
         self.node.store()
-    }
-
-    fn get_voters(&self) -> &[NodeId] {
-        &self.get_log().membership.voters
     }
 
     fn is_voter(&self) -> bool {

@@ -4,52 +4,81 @@
 
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::journal::BLOCK_BYTES;
-use seqmail_core::placement::Table;
 use seqmail_core::status::NodeStatus;
 
 use super::{Violation, ensure};
 use crate::config::WorldConfig;
-use crate::disk::Disk;
 use crate::workload::MAX_MULTICAST_RECIPIENTS;
 
-/// A generous size for what one pair, timer or table entry adds to a checkpoint.
-const ENTRY_BYTES: usize = 64;
+/// More than what one pair or timer adds to a checkpoint.
+const PAIR_BYTES: usize = 64;
+/// More than what one shard adds to the table and to the controller's log.
+const ASSIGNMENT_BYTES: usize = 1024;
 
-pub(crate) fn check_bounds(
-    status: &NodeStatus,
-    disk: &Disk,
-    config: &WorldConfig,
-) -> Result<(), Violation> {
-    let limits = &config.limits;
-    let message_bytes = config.workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES;
-    for shard in &status.shards {
-        // Each turn in progress was admitted against the same room.
-        let turn_count = shard.actor_count as usize + 1;
-        let turn_bytes = limits.shard_outbox_bytes + MAX_MULTICAST_RECIPIENTS * message_bytes;
-        let is_bounded = shard.outbox_bytes as usize <= turn_count * turn_bytes
-            && shard.parked_bytes as usize <= limits.shard_inbox_bytes + message_bytes;
-        ensure!(is_bounded, Bounded, "{shard:?} exceeds {limits:?}");
-    }
-    let _ = disk;
-    Ok(())
+pub(crate) struct Bounds<'a> {
+    pub config: &'a WorldConfig,
+    pub node_count: usize,
+    pub shard_count: usize,
+    /// Clients included.
+    pub actor_count: usize,
+    /// The cost of all deliveries so far.
+    pub sent_bytes: usize,
 }
 
-/// Checks the journal of a node in a drained cluster, where only states and pairs are live.
-pub(crate) fn check_idle_journal(
-    status: &NodeStatus,
-    table: &Table,
-    config: &WorldConfig,
-) -> Result<(), Violation> {
-    let actor_count = config.workload.actor_count as usize + config.client_count;
-    let actor_bytes = config.workload.max_state_bytes + actor_count * ENTRY_BYTES;
-    let owner_count = table.assignments.len() + 2;
-    let live_bytes = actor_count * actor_bytes + owner_count * (BLOCK_BYTES + 4 * ENTRY_BYTES);
-    let max_bytes = config.limits.journal_target_bytes.max(3 * live_bytes);
-    let journal_bytes = status.journal_bytes as usize;
-    ensure!(
-        journal_bytes <= max_bytes,
-        Bounded,
-        "an idle journal has {journal_bytes} bytes, over {max_bytes}"
-    );
-    Ok(())
+impl Bounds<'_> {
+    pub fn check_node(&self, status: &NodeStatus, disk_bytes: usize) -> Result<(), Violation> {
+        let limits = &self.config.limits;
+        let message_bytes = self.config.workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES;
+        // Each turn in progress was admitted against the same room.
+        let turn_bytes = limits.shard_outbox_bytes + MAX_MULTICAST_RECIPIENTS * message_bytes;
+        // A mailbox is parked whole, and it can hold the window of each node's lane.
+        let mailbox_bytes = self.node_count * (limits.receive_window_bytes / 16 + message_bytes);
+        // A client with no parked messages may park beyond the limit.
+        let max_parked_bytes =
+            limits.shard_inbox_bytes + (1 + self.config.client_count) * mailbox_bytes;
+        for shard in &status.shards {
+            let max_outbox_bytes = shard.actor_count as usize * turn_bytes;
+            ensure!(
+                shard.outbox_bytes as usize <= max_outbox_bytes,
+                Bounded,
+                "the outbox of {shard:?} is over {max_outbox_bytes} bytes"
+            );
+            ensure!(
+                shard.parked_bytes as usize <= max_parked_bytes,
+                Bounded,
+                "the inbox of {shard:?} is over {max_parked_bytes} bytes"
+            );
+        }
+        // A journal grows while its checkpoints are written, and its ends occupy whole files.
+        let max_bytes = 2 * self.get_journal_target() + 3 * limits.journal_segment_bytes;
+        ensure!(
+            disk_bytes <= max_bytes,
+            Bounded,
+            "a disk holds {disk_bytes} bytes, over {max_bytes}"
+        );
+        Ok(())
+    }
+
+    /// Checks a journal whose truncation has caught up.
+    pub fn check_idle_journal(&self, status: &NodeStatus) -> Result<(), Violation> {
+        let (byte_count, max_bytes) = (status.journal_bytes as usize, self.get_journal_target());
+        ensure!(
+            byte_count <= max_bytes,
+            Bounded,
+            "an idle journal has {byte_count} bytes, over {max_bytes}"
+        );
+        Ok(())
+    }
+
+    /// Returns the size that `Limits::journal_target_bytes` promises. Each part of a checkpoint
+    /// can occupy a block of its own, and a checkpoint can hold any message twice: outbox and inbox.
+    fn get_journal_target(&self) -> usize {
+        let WorldConfig { limits, workload, .. } = self.config;
+        let actor_bytes = workload.max_state_bytes + self.actor_count * PAIR_BYTES;
+        let data_bytes = self.actor_count * actor_bytes
+            + self.shard_count * ASSIGNMENT_BYTES
+            + 2 * self.sent_bytes;
+        let part_count = self.shard_count + 2 + data_bytes / limits.part_bytes;
+        limits.journal_target_bytes.max(3 * (data_bytes + part_count * BLOCK_BYTES))
+    }
 }

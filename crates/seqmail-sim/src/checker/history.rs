@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use seqmail_core::format::client::PairCounts;
+use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::id::ActorId;
 use seqmail_core::placement::ShardMap;
 use seqmail_core::time::Instant;
@@ -41,6 +42,7 @@ pub(crate) struct History {
     pairs: BTreeMap<(ActorId, ActorId), Pair>,
     /// The messages that each client name has received, by number.
     streams: BTreeMap<ActorId, Vec<MessageId>>,
+    sent_bytes: usize,
 }
 
 struct TurnRecord {
@@ -113,6 +115,7 @@ impl History {
         length: usize,
     ) -> (MessageId, Vec<u8>) {
         let id = MessageId(self.messages.len() as u32);
+        self.sent_bytes += recipients.len() * (length + DELIVERY_OVERHEAD_BYTES);
         if let Some(turn) = source {
             self.turns[turn.0 as usize].outputs.push(id);
         } else {
@@ -237,6 +240,11 @@ impl History {
     pub fn get_handled_send_count(&self, client: ActorId) -> u64 {
         let is_counted = |message: &&MessageRecord| message.sender == client && message.is_handled;
         self.messages.iter().filter(is_counted).count() as u64
+    }
+
+    /// Returns the cost of all deliveries so far, committed or not.
+    pub fn get_sent_bytes(&self) -> usize {
+        self.sent_bytes
     }
 
     pub fn get_outcome(&self, id: MessageId) -> SendOutcome {

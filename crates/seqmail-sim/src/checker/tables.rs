@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use seqmail_core::id::NodeId;
-use seqmail_core::placement::Table;
+use seqmail_core::placement::{Assignment, Table};
 
 use super::{Violation, ensure};
 
@@ -18,6 +18,11 @@ impl TableChecker {
     /// Returns the newest table that any node has held.
     pub fn get_newest(&self) -> Option<&Table> {
         self.tables.values().next_back()
+    }
+
+    pub fn has_moved_controller_seat(&self) -> bool {
+        let newest = self.get_newest().map(|table| &table.controllers);
+        self.tables.values().any(|table| Some(&table.controllers) != newest)
     }
 
     pub fn check_table(&mut self, table: &Table) -> Result<(), Violation> {
@@ -37,19 +42,36 @@ impl TableChecker {
         Ok(())
     }
 
+    /// Checks a table that no longer changes. While a replica moves between two nodes of one
+    /// machine, the standby shares that machine.
+    pub fn check_standbys(&self, table: &Table) -> Result<(), Violation> {
+        for (shard, entry) in table.iter_assignments() {
+            let is_valid =
+                [entry.primary, entry.backup].iter().all(|id| self.is_apart(*id, entry.standby));
+            ensure!(is_valid, Placement, "shard {shard} stays {}", describe_assignment(entry));
+        }
+        Ok(())
+    }
+
+    fn is_apart(&self, left: Option<NodeId>, right: Option<NodeId>) -> bool {
+        left.zip(right)
+            .is_none_or(|(left, right)| self.machines.get(&left) != self.machines.get(&right))
+    }
+
     fn check_assignments(&self, table: &Table) -> Result<(), Violation> {
-        let is_apart = |left: Option<NodeId>, right: Option<NodeId>| {
-            left.zip(right).is_none_or(|(a, b)| self.machines.get(&a) != self.machines.get(&b))
-        };
         for (shard, entry) in table.iter_assignments() {
             let [first, second] = entry.complete.map(Some);
-            let is_valid = is_apart(first, second)
-                && is_apart(entry.primary, entry.backup)
-                && is_apart(entry.primary, entry.standby)
-                && is_apart(entry.backup, entry.standby)
+            let is_valid = self.is_apart(first, second)
+                && self.is_apart(entry.primary, entry.backup)
                 && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch;
-            ensure!(is_valid, Placement, "version {}, shard {shard}: {entry:?}", table.version);
+            ensure!(
+                is_valid,
+                Placement,
+                "version {}, shard {shard}: {}",
+                table.version,
+                describe_assignment(entry)
+            );
         }
         Ok(())
     }
@@ -73,9 +95,42 @@ fn check_succession(older: &Table, newer: &Table) -> Result<(), Violation> {
             && old.floor <= new.floor
             && (has_same_primary || old.epoch < new.primary_epoch)
             && (has_same_backup || old.epoch < new.epoch);
-        ensure!(is_valid, Placement, "versions {versions:?}, shard {shard}: {old:?}, then {new:?}");
+        ensure!(
+            is_valid,
+            Placement,
+            "versions {versions:?}, shard {shard}: {}, then {}",
+            describe_assignment(old),
+            describe_assignment(new)
+        );
     }
     Ok(())
+}
+
+/// Names a disk by its node's index and its id's first byte.
+pub(crate) fn describe_node(node_id: NodeId) -> String {
+    let bytes = node_id.0.to_le_bytes();
+    format!("n{}.{:02x}", bytes[0], bytes[7])
+}
+
+pub(crate) fn describe_nodes(node_ids: &[NodeId]) -> String {
+    node_ids.iter().copied().map(describe_node).collect::<Vec<_>>().join(",")
+}
+
+pub(crate) fn describe_assignment(entry: &Assignment) -> String {
+    let [primary, backup, standby] = [entry.primary, entry.backup, entry.standby]
+        .map(|id| id.map_or("none".into(), describe_node));
+    let Assignment { epoch, primary_epoch, complete_epoch, floor, .. } = entry;
+    format!(
+        "{:?} in epoch {}, primary {primary} since {}, backup {backup}, standby {standby}, \
+         complete {} since {}, floor {}.{}",
+        entry.get_health(),
+        epoch.0,
+        primary_epoch.0,
+        describe_nodes(&entry.complete),
+        complete_epoch.0,
+        floor.epoch.0,
+        floor.index
+    )
 }
 
 fn trace_changes(older: Option<&Table>, table: &Table) {
@@ -83,15 +138,17 @@ fn trace_changes(older: Option<&Table>, table: &Table) {
         return;
     }
     let version = table.version;
-    tracing::info!("table {version}: controllers {:x?}", table.controllers);
+    if older.is_none_or(|older| older.controllers != table.controllers) {
+        tracing::info!("table {version}: controllers {}", describe_nodes(&table.controllers));
+    }
     for (node_id, member) in &table.members {
         if older.is_none_or(|older| older.members.get(node_id) != Some(member)) {
-            tracing::info!("table {version}: member {node_id}: {member:?}");
+            tracing::info!("table {version}: member {}: {member:?}", describe_node(*node_id));
         }
     }
     for (shard, entry) in table.iter_assignments() {
         if older.is_none_or(|older| older.get_assignment(shard) != Some(entry)) {
-            tracing::info!("table {version}: shard {shard}: {entry:x?}");
+            tracing::info!("table {version}: shard {shard}: {}", describe_assignment(entry));
         }
     }
 }

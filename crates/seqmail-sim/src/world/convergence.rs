@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seqmail_core::id::NodeId;
 use seqmail_core::placement::ShardHealth;
 
 use super::{WAIT_TIMEOUT, World};
-use crate::checker::bounds::check_idle_journal;
+use crate::checker::tables::{describe_assignment, describe_node, describe_nodes};
 use crate::checker::{Violation, ensure, violation};
 use crate::random::millis;
 
@@ -20,6 +21,7 @@ impl World {
     pub fn check_convergence(&mut self) -> Result<(), Violation> {
         self.set_load(false);
         self.lift_all()?;
+        self.place_graph();
         self.wait_until_drained()?;
         let actors = self.environment.workload.lock().actors.clone();
         self.administrator.read_pair_counts(actors, &mut self.environment);
@@ -58,8 +60,15 @@ impl World {
                 || assignment.iter_replicas().any(|node_id| self.find_node(node_id).is_none())
                 || (assignment.standby.is_none() && eligible_machines.len() > 2)
             {
-                return Some(format!("shard {shard} is not redundant: {assignment:x?}"));
+                return Some(format!(
+                    "shard {shard} is not redundant: {}",
+                    describe_assignment(assignment)
+                ));
             }
+        }
+        if !self.has_settled_voters() {
+            let expected = describe_nodes(&table.controllers);
+            return Some(format!("no controller leader has the voters {expected}"));
         }
         let is_replaceable = eligible_machines.len() >= table.controllers.len();
         let mut members = table.members.iter();
@@ -67,7 +76,23 @@ impl World {
             self.find_node(**id).is_none()
                 && (member.is_up || (is_replaceable && table.controllers.contains(id)))
         });
-        lost.map(|(node_id, _)| format!("the lost disk {node_id} is up or has a controller seat"))
+        lost.map(|(node_id, _)| {
+            format!("lost disk {} is up or has a seat", describe_node(*node_id))
+        })
+    }
+
+    /// Whether a leader has the table's controllers as its voters. One lost disk need not replace
+    /// another.
+    pub(crate) fn has_settled_voters(&self) -> bool {
+        let list_seats = |node_ids: &[NodeId]| {
+            let mut seats: Vec<_> = node_ids.iter().map(|id| self.find_node(*id)).collect();
+            seats.sort();
+            seats
+        };
+        let status = self.find_leader().and_then(|index| self.get_status(index));
+        status.is_some_and(|status| {
+            list_seats(&status.controller_voters) == list_seats(&self.get_table().controllers)
+        })
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
@@ -146,12 +171,13 @@ impl World {
         }
         let obstacle = self.find_missing_redundancy().or_else(|| self.find_backlog());
         obstacle.map_or(Ok(()), |obstacle| Err(violation!(Liveness, "quiet, but {obstacle}")))?;
+        self.environment.tables.check_standbys(self.get_table())?;
         for node in &self.nodes {
             let rate = node.poll_count as f64 / period.as_secs_f64();
             let is_idle = rate < MAX_IDLE_POLLS_PER_SECOND;
             ensure!(is_idle, Liveness, "idle node {} polls {rate:.0} times a second", node.index);
             if let Some(status) = self.get_status(node.index) {
-                check_idle_journal(&status, self.get_table(), &self.environment.config)?;
+                self.get_bounds().check_idle_journal(&status)?;
             }
         }
         Ok(())

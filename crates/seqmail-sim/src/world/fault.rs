@@ -96,7 +96,8 @@ impl World {
     /// Gives a node that is down an empty disk, and so a new `NodeId`.
     pub fn wipe_disk(&mut self, node_index: usize) {
         self.record_fault(format_args!("empty disk in node {node_index}"));
-        self.get_idle_disk(node_index).image = DiskImage::format(&mut self.environment.rng);
+        self.get_idle_disk(node_index).image =
+            DiskImage::format(node_index, &mut self.environment.rng);
     }
 
     /// Flips a random bit in the journal of a node that is down.

@@ -20,7 +20,7 @@ use seqmail_core::time::Instant;
 use seqmail_core::turn::Application;
 
 pub use self::fault::Fault;
-use crate::checker::bounds::check_bounds;
+use crate::checker::bounds::Bounds;
 use crate::checker::history::SendOutcome;
 use crate::checker::tables::TableChecker;
 use crate::checker::{Violation, ensure, violation};
@@ -124,7 +124,8 @@ impl World {
         })
     }
 
-    /// Starts to declare a random map for the graph-placed actors. Until then they refuse sends.
+    /// Starts to declare a random map for the graph-placed actors. Until then, sends to them are
+    /// refused and reads of them wait.
     pub fn place_graph(&mut self) {
         let shard_count = self.get_table().shard_map.shard_count;
         let Environment { config, rng, .. } = &mut self.environment;
@@ -298,6 +299,10 @@ impl World {
         }
     }
 
+    pub(crate) fn has_moved_controller_seat(&self) -> bool {
+        self.environment.tables.has_moved_controller_seat()
+    }
+
     pub(crate) fn draw_actor(&mut self) -> ActorId {
         self.environment.workload.lock().draw_actor()
     }
@@ -326,7 +331,7 @@ impl World {
         self.next_inspection_time = self.get_time() + INSPECTION_INTERVAL;
         for index in 0..self.nodes.len() {
             let Some(status) = self.get_status(index) else { continue };
-            check_bounds(&status, &self.nodes[index].disk, &self.environment.config)?;
+            self.get_bounds().check_node(&status, self.nodes[index].disk.get_allocated_bytes())?;
             for fault in status.shards.into_iter().flat_map(|shard| shard.faults) {
                 let ActorFault::Suspended { actor, .. } = fault else {
                     return Err(violation!(ExactlyOnce, "node {index} reports {fault:?}"));
@@ -336,6 +341,17 @@ impl World {
         }
         self.update_drains();
         Ok(())
+    }
+
+    fn get_bounds(&self) -> Bounds<'_> {
+        let workload = self.environment.workload.lock();
+        Bounds {
+            config: &self.environment.config,
+            node_count: self.nodes.len(),
+            shard_count: workload.shard_map.shard_count.into(),
+            actor_count: workload.actors.len() + workload.clients.len(),
+            sent_bytes: workload.history.get_sent_bytes(),
+        }
     }
 
     fn resume_actor(&mut self, actor: ActorId) {
