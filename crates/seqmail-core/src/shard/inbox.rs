@@ -29,6 +29,7 @@ pub(super) struct Inbox {
     /// Sections whose last reference has just gone.
     finished: Vec<SectionKey>,
     lanes: BTreeMap<NodeId, InboundLane>,
+    opening_count: u64,
     /// Peers whose lane has news.
     ack_due: BTreeSet<NodeId>,
     /// The number of lanes that have used half of their window.
@@ -53,12 +54,14 @@ pub(super) enum Origin {
 #[derive(Clone, Copy)]
 pub(super) struct LaneSection {
     peer: NodeId,
-    lane_id: LaneId,
+    opening: u64,
     number: u64,
 }
 
 struct InboundLane {
     id: LaneId,
+    /// Unique in this inbox. `id` is not: a sender that restarts counts from 1 again.
+    opening: u64,
     acked_count: u64,
     /// The cost of each unacknowledged section, and whether it is committed.
     unacked: VecDeque<(usize, bool)>,
@@ -88,7 +91,7 @@ impl Inbox {
 
     pub fn mark_committed(&mut self, section: LaneSection) {
         if let Some(lane) =
-            self.lanes.get_mut(&section.peer).filter(|lane| lane.id == section.lane_id)
+            self.lanes.get_mut(&section.peer).filter(|lane| lane.opening == section.opening)
         {
             lane.unacked[(section.number - lane.acked_count) as usize].1 = true;
             self.ack_due.insert(section.peer);
@@ -187,8 +190,10 @@ impl ShardHost {
         links: &mut Links,
     ) {
         self.close_lane(peer);
+        self.inbox.opening_count += 1;
         let lane = InboundLane {
             id,
+            opening: self.inbox.opening_count,
             acked_count: 0,
             unacked: VecDeque::new(),
             unacked_bytes: 0,
@@ -231,7 +236,7 @@ impl ShardHost {
         let delivery_count = reader.read_u32()?;
         let Some(lane) = self.inbox.lanes.get(&peer) else { return Ok(()) };
         let number = lane.acked_count + lane.unacked.len() as u64;
-        let origin = Origin::Lane(LaneSection { peer, lane_id: lane.id, number });
+        let origin = Origin::Lane(LaneSection { peer, opening: lane.opening, number });
         let key = self.inbox.sections.vacant_key() as SectionKey;
         let (mut cost, mut reference_count) = (0, 0);
         let result = (0..delivery_count).try_for_each(|_| {
