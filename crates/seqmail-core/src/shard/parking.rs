@@ -47,7 +47,9 @@ impl ShardHost {
             let cell = &self.cells[slot as usize];
             let Some(envelope) = cell.mailbox.get_first_unparked() else { continue };
             let age = now - self.inbox.sections[envelope.section as usize].received_at;
-            if age >= if cell.schedule.is_slow() { slow_delay } else { park_delay } {
+            let delay = if cell.schedule.is_slow() { slow_delay } else { park_delay };
+            // `park_client_mailboxes` also streams what it parks, which this would not.
+            if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
                 self.park_mailbox(now, slot, &config.limits, log);
             }
         }
