@@ -99,8 +99,14 @@ impl<S: StateMachine> Consensus<S> {
         now: Instant,
     ) -> Result<Self, DecodeError> {
         let mut consensus = Self::new(node_id, Log::recover(entries)?, seed, now);
-        consensus.recovering_since = Some(now);
+        consensus.start_recovery();
         Ok(consensus)
+    }
+
+    /// Treats this member as one that may have forgotten votes and entries. Call it before any
+    /// other input.
+    pub fn start_recovery(&mut self) {
+        self.recovering_since = Some(self.now);
     }
 
     /// Handles a peer's [`Output::Send`]. A message that causes an error has no effect.

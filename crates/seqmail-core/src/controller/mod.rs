@@ -89,19 +89,20 @@ impl Controller {
         self.consensus.as_ref().map_or(Instant::NEVER, Consensus::get_deadline)
     }
 
-    /// Founds the Raft group if `table` is the first one and names this run of the node.
+    /// Founds the Raft group if `table` is the first one and this member has no state. It may exist
+    /// already, blank, because another founder's message came before the table.
     pub fn handle_table(&mut self, table: &Table, is_joined: bool, environment: &Environment) {
-        let config = &environment.config;
-        if table.version == 1 && is_joined && table.controllers.contains(&config.node_id) {
-            self.consensus.get_or_insert_with(|| {
-                Consensus::found(
-                    config.node_id,
-                    &table.controllers,
-                    table.clone(),
-                    config.incarnation.0,
-                    environment.now,
-                )
-            });
+        let Environment { config, now, .. } = environment;
+        let is_blank = self.consensus.as_ref().is_none_or(|member| member.get_state().is_none());
+        if table.version == 1 && is_blank && table.controllers.contains(&config.node_id) {
+            let seed = config.incarnation.0;
+            let mut consensus =
+                Consensus::found(config.node_id, &table.controllers, table.clone(), seed, *now);
+            // A founder that restarted before its state was durable looks like an old disk.
+            if !is_joined {
+                consensus.start_recovery();
+            }
+            (self.consensus, self.unsynced) = (Some(consensus), VecDeque::new());
         }
         self.is_plan_due = true;
     }
