@@ -98,7 +98,7 @@ pub fn wait_until<T>(description: &str, mut check: impl FnMut() -> Option<T>) ->
 
 /// Each process has its own loopback address, and the ports are below the ephemeral range, so a
 /// stopped node's port stays free.
-fn allocate_address() -> String {
+pub fn allocate_address() -> String {
     static NEXT_PORT: AtomicU16 = AtomicU16::new(9300);
     let host = Ipv4Addr::from_bits(0x7f40_0000 | (std::process::id() & 0x3f_ffff));
     format!("{host}:{}", NEXT_PORT.fetch_add(1, Ordering::Relaxed))
