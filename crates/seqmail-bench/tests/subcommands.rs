@@ -153,7 +153,7 @@ fn bad_arguments_change_nothing() {
         ("create --timeout 0", "positive number of seconds"),
         ("resume", "GROUP/KEY"),
         ("resume 42", "expected GROUP/KEY"),
-        ("journal verify --data-dir data", "data"),
+        ("journal verify --data-dir data", "cannot open data"),
         ("journal verify --data-dir .", "not a data directory"),
     ] {
         shell.expect_error_without_change(arguments, expected);

@@ -1,4 +1,7 @@
 //! Actors with exactly-once, ordered delivery across machine failures.
+//!
+//! Implement [`Actor`], register the type in an [`App`], run a [`Node`] on each machine, and send
+//! to it through a [`Client`]. `docs/actors.md` has a complete program.
 
 mod actor;
 mod address;
