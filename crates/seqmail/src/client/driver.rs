@@ -67,14 +67,12 @@ pub(super) fn start_driver(
     name: Option<&str>,
 ) -> io::Result<(Arc<Shared>, JoinHandle<()>)> {
     let transport = Transport::new(cluster, None)?;
-    let mut instance = [0; 8];
-    aws_lc_rs::rand::fill(&mut instance).map_err(|_| io::Error::other("no random source"))?;
     let seed_addresses = cluster.get_addresses().to_vec();
     let config = ClientConfig {
         cluster_id: cluster.get_cluster_id(),
         application: application.map(str::to_owned),
         name: name.map(str::to_owned),
-        instance: u64::from_le_bytes(instance),
+        instance: getrandom::u64()?,
         seed_addresses: seed_addresses.clone(),
     };
     let state = State {

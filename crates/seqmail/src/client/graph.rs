@@ -1,14 +1,16 @@
 //! Placing a group's actors by a declared graph.
 
 use std::any::type_name;
+use std::sync::Arc;
 
 use aws_lc_rs::digest;
 use seqmail_core::format::client::Administration;
 use seqmail_core::placement::SHARDS_PER_NODE;
 
+use super::driver::Deadline;
 use super::partition::{Adjacency, partition_graph};
 use super::{Client, ClientError};
-use crate::{Actor, Placement, ShardId};
+use crate::{Actor, Placement, ShardId, Table};
 
 /// Every node and client holds a map with an entry for each key up to the largest.
 const MAX_KEY: u64 = (1 << 22) - 1;
@@ -29,13 +31,15 @@ pub enum GraphError {
     TooManyEdges,
     #[error("{0} is already placed by a different graph, and a group's placement never changes")]
     AlreadyPlaced(&'static str),
+    #[error("{0} is placed by a graph, and no reachable node has one: call Client::place_graph")]
+    NotPlaced(&'static str),
     #[error("the graph partitioner failed: {0}")]
     Partitioner(String),
 }
 
 impl Client {
     /// Places the actors of `A` so that neighbors share a node, and waits until the nodes have the
-    /// map. Sends to the group are refused until then.
+    /// map. Sends to the group and reads of it fail until then.
     ///
     /// The direction, order and repetition of `edges` do not matter. A self-loop declares a key
     /// without neighbors. Keys outside the graph are spread over all shards. Declaring the same
@@ -63,6 +67,18 @@ impl Client {
             self.wait_until_spread(table.version, self.shared.start_deadline("place_graph"))
         } else {
             Err(GraphError::AlreadyPlaced(type_name::<A>()).into())
+        }
+    }
+
+    /// Primaries do not answer for a group without its map, so a read would only time out.
+    pub(super) fn check_placed<A: Actor>(&self, deadline: Deadline) -> Result<(), ClientError> {
+        let has_graph = |table: Arc<Table>| table.shard_map.graphs.contains_key(&A::GROUP);
+        if has_graph(self.wait_for_table(deadline, 1)?)
+            || has_graph(self.fetch_newest_table(deadline)?)
+        {
+            Ok(())
+        } else {
+            Err(GraphError::NotPlaced(type_name::<A>()).into())
         }
     }
 }

@@ -26,7 +26,7 @@ pub use self::graph::GraphError;
 pub use self::inbox::Received;
 pub use self::send::PendingSend;
 pub use self::status::{ClusterStatus, NodeReport};
-use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, Placement, Table};
+use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, Placement};
 
 const MAX_NAME_BYTES: usize = 255;
 /// How long dropping a client waits for its unresolved sends and acknowledgements.
@@ -96,13 +96,8 @@ impl Client {
         &self,
         addresses: &[Address<A>],
     ) -> Result<Vec<Option<A>>, ClientError> {
-        let has_graph = |table: &Arc<Table>| table.shard_map.graphs.contains_key(&A::GROUP);
         if A::PLACEMENT == Placement::Graph {
-            let deadline = self.shared.start_deadline("read");
-            if !has_graph(&self.wait_for_table(deadline, 1)?) {
-                // A primary that has not seen the map either would answer for the wrong shard.
-                self.fetch_newest_table(deadline)?;
-            }
+            self.check_placed::<A>(self.shared.start_deadline("read"))?;
         }
         let actors = addresses.iter().map(|address| ActorId::from(*address));
         let values = self.read_values(actors.clone().collect(), ReadKind::State)?;
