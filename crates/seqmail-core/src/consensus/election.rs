@@ -179,7 +179,7 @@ impl<S: StateMachine> Consensus<S> {
         self.election.deadline = self.now + interval;
         if self.is_voter() {
             let poll = Body::Poll { sent_at: self.now.0, report: self.build_report() };
-            for voter in self.get_voters().to_vec() {
+            for voter in self.get_voters().to_vec().into_iter().chain(self.find_third_voter()) {
                 if voter != self.node_id {
                     self.send(voter, poll.clone());
                 }
@@ -218,7 +218,7 @@ impl<S: StateMachine> Consensus<S> {
         report: Report,
     ) {
         self.learn_from_report(&report);
-        if polled_at >= self.election.started_at && self.get_voters().contains(&sender.node_id) {
+        if polled_at >= self.election.started_at && self.get_members().contains(&sender.node_id) {
             let response = Response { incarnation: sender.incarnation, polled_at, report };
             self.election.responses.insert(sender.node_id, response);
             self.campaign_if_supported(false);
@@ -331,6 +331,17 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    /// Two voters overlap a majority of three in only one member. So if they may have promoted a
+    /// third, that one must confirm that nothing has committed since.
+    fn find_third_voter(&self) -> Option<NodeId> {
+        self.get_log().find_pending_promotion().filter(|_| self.get_voters().len() == 2)
+    }
+
+    fn get_response(&self, member: NodeId) -> Option<&Response> {
+        let response = self.election.responses.get(&member);
+        response.filter(|response| self.now - response.polled_at < ELECTION_TIMEOUT)
+    }
+
     /// Applies the rules in the module documentation. Returns whether a campaign has started.
     fn campaign_if_supported(&mut self, allows_bare_majority: bool) -> bool {
         let own_report = self.build_report();
@@ -346,20 +357,15 @@ impl<S: StateMachine> Consensus<S> {
         let mut eligibilities = vec![own_report.eligibility];
         let mut highest_term = own_report.term;
         let mut has_best_log = true;
-        for voter in self.get_voters() {
-            let Some(Response { incarnation, polled_at, report }) =
-                self.election.responses.get(voter)
-            else {
+        for &voter in self.get_voters() {
+            let Some(Response { incarnation, report, .. }) = self.get_response(voter) else {
                 continue;
             };
-            if self.now - *polled_at >= ELECTION_TIMEOUT {
-                continue;
-            }
             highest_term = highest_term.max(report.term);
             if report.last > own_report.last {
                 has_best_log = false;
             } else if report.eligibility != Eligibility::Unavailable {
-                supporters.insert(*voter, *incarnation);
+                supporters.insert(voter, *incarnation);
                 eligibilities.push(report.eligibility);
             }
         }
@@ -370,9 +376,12 @@ impl<S: StateMachine> Consensus<S> {
             |expected| eligibilities.iter().filter(|&&actual| actual == expected).count();
         let current_count = count_supporters(Eligibility::Current);
         let past_grace_count = count_supporters(Eligibility::RecoveringPastGrace);
-        // Two voters that have promoted a third overlap its majorities in only one member.
-        let tolerates_old_disk = eligibilities.len() >= voter_count.min(quorum + 1)
-            && !(voter_count == 2 && self.get_log().has_unapplied_promotion());
+        let mut tolerates_old_disk = eligibilities.len() >= voter_count.min(quorum + 1);
+        if let Some(third_voter) = self.find_third_voter() {
+            let report = self.get_response(third_voter).map(|response| response.report);
+            tolerates_old_disk &= report.is_some_and(|report| report.commit <= own_report.commit);
+            highest_term = highest_term.max(report.map_or(0, |report| report.term));
+        }
         let round_step = if current_count >= quorum || tolerates_old_disk {
             1
         } else if allows_bare_majority && has_best_log && current_count + past_grace_count >= quorum

@@ -125,12 +125,11 @@ impl<S: StateMachine> Log<S> {
         copy.get_version() >= version
     }
 
-    pub fn has_unapplied_promotion(&self) -> bool {
-        self.get_unapplied_entries().iter().any(|entry| {
-            matches!(
-                Payload::decode(&entry.data),
-                Ok(Payload::Membership(MembershipChange::Promote(_)))
-            )
+    /// Returns the learner that an unapplied entry promotes.
+    pub fn find_pending_promotion(&self) -> Option<NodeId> {
+        self.get_unapplied_entries().iter().find_map(|entry| match Payload::decode(&entry.data) {
+            Ok(Payload::Membership(MembershipChange::Promote(learner))) => Some(learner),
+            _ => None,
         })
     }
 

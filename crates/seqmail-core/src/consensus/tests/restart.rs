@@ -201,6 +201,7 @@ fn snapshot_is_retried_after_loss() {
             let progress = cluster.get_process(leader).node.raft.prs().get(follower.0).unwrap();
             progress.state == raft::ProgressState::Snapshot
         });
+        // It arrives during a pause whose socket buffer is never read.
         cluster.get_member_mut(follower).is_paused = true;
         cluster.run_for(to_duration(1));
         cluster.get_member_mut(follower).is_paused = false;
