@@ -167,9 +167,9 @@ fn a_restarted_client_fences_the_old_one_and_resolves_its_sends() {
     assert_eq!(old_client.receive(), Err(fenced));
     assert!(matches!(old_client.send(LOG, &Command::Append(0)), Err(SendFailure::NotSent(_))));
 
-    let remaining = accepted_count..VALUE_COUNT;
-    let last = remaining.map(|value| client.start_send(LOG, &Command::Append(value))).last();
-    last.as_ref().map_or(Ok(()), PendingSend::wait).unwrap();
+    let send_value = |value| client.start_send(LOG, &Command::Append(value));
+    let pending: Vec<_> = (accepted_count..VALUE_COUNT).map(send_value).collect();
+    pending.iter().try_for_each(PendingSend::wait).unwrap();
     assert_log(&client, LOG, VALUE_COUNT);
 }
 

@@ -78,3 +78,40 @@ fn describe_shard(core: &ClientCore, table: &Table, shard: ShardId) -> String {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use seqmail_core::client::ClientConfig;
+    use seqmail_core::format::handshake::NodeHello;
+    use seqmail_core::id::Incarnation;
+    use seqmail_core::placement::build_genesis_table;
+
+    use super::*;
+    use crate::NodeId;
+
+    #[test]
+    fn a_stopped_shard_is_named() {
+        let nodes = [1, 2].map(|index| NodeHello {
+            node_id: NodeId(index),
+            incarnation: Incarnation(1),
+            address: format!("node{index}:1"),
+            machine: index.to_string(),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&nodes).unwrap();
+        table.assignments[3].is_halted = true;
+        table.assignments[4].primary = None;
+        let config = ClientConfig {
+            cluster_id: 1,
+            application: None,
+            name: None,
+            instance: 1,
+            seed_addresses: Vec::new(),
+        };
+        let core = ClientCore::new(config, Default::default());
+        let describe = |shard| describe_shard(&core, &table, ShardId(shard));
+        assert_eq!(describe(2), "shard 2 is recovering at node1:1");
+        assert!(describe(3).starts_with("shard 3 is stopped"));
+        assert!(describe(4).starts_with("shard 4 is stopped"));
+    }
+}
