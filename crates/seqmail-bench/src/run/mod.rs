@@ -10,7 +10,6 @@ pub mod options;
 mod prober;
 mod redundancy;
 mod report;
-mod signals;
 mod usage;
 
 use std::fmt::Display;
@@ -21,7 +20,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use seqmail::ClusterFile;
-use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions};
+use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions, TerminationSignals};
 
 use crate::mesh::workload::read_clock;
 use driver::Mesh;
@@ -29,7 +28,6 @@ use faults::FaultInjector;
 use monitor::Monitor;
 use options::BenchOptions;
 use report::Report;
-use signals::TerminationSignals;
 
 /// Runs the benchmark and prints its report. The exit code is success only if it is verified.
 pub fn run_benchmark(options: BenchOptions) -> Result<ExitCode> {

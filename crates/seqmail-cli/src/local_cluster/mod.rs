@@ -3,10 +3,11 @@
 mod directory;
 mod ports;
 mod process;
+mod signals;
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +15,8 @@ use seqmail::ClusterFile;
 
 use directory::RunDirectory;
 use ports::PortReservation;
-use process::NodeProcess;
+pub use process::ChildProcess;
+pub use signals::TerminationSignals;
 
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
@@ -40,6 +42,7 @@ pub struct LocalCluster {
     options: LocalClusterOptions,
     cluster_file: ClusterFile,
     directory: RunDirectory,
+    command_hook: fn(usize, &mut Command),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,6 +55,14 @@ pub enum MachineState {
 impl LocalCluster {
     /// Starts every node, and returns without waiting for them to listen.
     pub fn start(options: LocalClusterOptions) -> Result<Self> {
+        let mut cluster = Self::prepare(options, 0)?;
+        (0..cluster.get_machine_count()).try_for_each(|machine| cluster.restart(machine))?;
+        Ok(cluster)
+    }
+
+    /// Starts no node. The last `spare_count` nodes are left out of the cluster file, so starting
+    /// one adds it to the cluster.
+    pub fn prepare(options: LocalClusterOptions, spare_count: usize) -> Result<Self> {
         ensure!(options.nodes_per_machine > 0, "nodes_per_machine must be at least 1");
         let ports = ports::reserve_ports(options.node_count)?;
         let directory = RunDirectory::create(options.parent_directory.as_deref())?;
@@ -66,12 +77,22 @@ impl LocalCluster {
                 log_path: log_directory.join(format!("node-{index}.log")),
             })
             .collect();
+        let listed_nodes = nodes.iter().take(nodes.len().saturating_sub(spare_count));
         let cluster_file =
-            ClusterFile::generate(nodes.iter().map(|node| node.port.get_address()).collect())?;
-        let mut cluster = Self { nodes, options, cluster_file, directory };
+            ClusterFile::generate(listed_nodes.map(|node| node.port.get_address()).collect())?;
+        let cluster = Self { nodes, options, cluster_file, directory, command_hook: |_, _| {} };
         cluster.cluster_file.save_new(&cluster.get_cluster_file_path())?;
-        (0..cluster.get_machine_count()).try_for_each(|machine| cluster.restart(machine))?;
         Ok(cluster)
+    }
+
+    /// `hook` gets the machine and the command of each node that starts from now on.
+    pub fn set_command_hook(&mut self, hook: fn(usize, &mut Command)) {
+        self.command_hook = hook;
+    }
+
+    /// Returns the directory that is removed with the cluster.
+    pub fn get_directory(&self) -> &Path {
+        self.directory.get_path()
     }
 
     pub fn get_cluster_file(&self) -> &ClusterFile {
@@ -96,6 +117,16 @@ impl LocalCluster {
     pub fn find_machine(&self, address: &str) -> Option<usize> {
         let index = self.nodes.iter().position(|node| node.port.get_address() == address)?;
         Some(index / self.options.nodes_per_machine)
+    }
+
+    pub fn get_addresses(&self, machine: usize) -> Vec<String> {
+        let nodes = self.nodes[self.get_node_range(machine)].iter();
+        nodes.map(|node| node.port.get_address()).collect()
+    }
+
+    pub fn get_data_directories(&self, machine: usize) -> Vec<PathBuf> {
+        let nodes = self.nodes[self.get_node_range(machine)].iter();
+        nodes.map(|node| node.data_directory.clone()).collect()
     }
 
     pub fn get_machine_state(&self, machine: usize) -> MachineState {
@@ -149,7 +180,8 @@ impl LocalCluster {
             command.arg("--data-dir").arg(&node.data_directory);
             command.arg("--address").arg(node.port.get_address());
             command.arg("--machine").arg(format!("machine-{machine}"));
-            let process = NodeProcess::spawn(command, log)
+            (self.command_hook)(machine, &mut command);
+            let process = ChildProcess::spawn(command, log)
                 .with_context(|| format!("cannot start {}", self.options.program.display()))?;
             self.nodes[index].process = Some(process);
         }
@@ -167,6 +199,17 @@ impl LocalCluster {
             }
         }
         Ok(())
+    }
+
+    /// Whether one of the machine's nodes has exited without being killed here.
+    pub fn has_exited(&mut self, machine: usize) -> Result<bool> {
+        let range = self.get_node_range(machine);
+        for process in self.nodes[range].iter_mut().filter_map(|node| node.process.as_mut()) {
+            if process.poll_exit()?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the last `line_count` lines of each node's log, under a heading for each node.
@@ -195,7 +238,7 @@ impl LocalCluster {
         let mut processes: Vec<_> =
             self.nodes[range].iter_mut().filter_map(|node| node.process.take()).collect();
         // Every signal is sent before the first drop waits for an exit.
-        processes.iter_mut().for_each(NodeProcess::kill);
+        processes.iter_mut().for_each(ChildProcess::kill);
     }
 }
 
@@ -209,7 +252,7 @@ impl Drop for LocalCluster {
 const CRASH_LOG_LINES: usize = 100;
 
 struct LocalNode {
-    process: Option<NodeProcess>,
+    process: Option<ChildProcess>,
     port: PortReservation,
     data_directory: PathBuf,
     log_path: PathBuf,

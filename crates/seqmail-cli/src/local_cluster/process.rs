@@ -11,12 +11,12 @@ use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
 
 /// Dropping it kills the process and waits for its exit.
-pub struct NodeProcess {
+pub struct ChildProcess {
     child: Child,
     is_paused: bool,
 }
 
-impl NodeProcess {
+impl ChildProcess {
     pub fn spawn(mut command: Command, log: File) -> io::Result<Self> {
         // Its own process group keeps Ctrl-C from reaching the node before the launcher.
         command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
@@ -50,6 +50,10 @@ impl NodeProcess {
         Ok(())
     }
 
+    pub fn close_stdin(&mut self) {
+        self.child.stdin = None;
+    }
+
     pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
         self.child.try_wait()
     }
@@ -60,7 +64,7 @@ impl NodeProcess {
     }
 }
 
-impl Drop for NodeProcess {
+impl Drop for ChildProcess {
     fn drop(&mut self) {
         self.kill();
         let _ = self.child.wait();
