@@ -67,6 +67,9 @@ pub struct Election {
     campaigned_at: Instant,
     /// The last term whose leader has resigned. Its delayed messages do not renew the lease.
     resigned_term: u64,
+    /// The holder whose failure was last reported, until its messages in flight have arrived. The
+    /// exclusion expires because the report may be wrong.
+    revoked_lease: Option<Lease>,
 }
 
 /// A commitment to a leader or candidate, during which a member supports no other.
@@ -103,15 +106,17 @@ impl Election {
 }
 
 impl<S: StateMachine> Consensus<S> {
-    /// Drops the lease and schedules the first poll by rank, in which `former_leader` is last.
-    pub(super) fn start_election(&mut self, former_leader: Option<NodeId>) {
+    /// Drops the lease and schedules the first poll by rank, in which `last_voter` is last.
+    pub(super) fn start_election(&mut self, last_voter: Option<NodeId>) {
         self.node.raft.leader_id = INVALID_ID;
-        let delay = self.get_rank_delay(former_leader);
+        let delay = self.get_rank_delay(last_voter);
         self.election.restart(self.now, None, delay);
     }
 
     pub(super) fn release_lease_of(&mut self, peer: NodeId) {
-        if self.election.lease.as_ref().is_some_and(|lease| lease.holder == peer) {
+        if let Some(lease) = self.election.lease.take_if(|lease| lease.holder == peer) {
+            let expires_at = self.now + MAX_POLL_INTERVAL;
+            self.election.revoked_lease = Some(Lease { expires_at, ..lease });
             self.start_election(Some(peer));
         }
     }
@@ -137,12 +142,14 @@ impl<S: StateMachine> Consensus<S> {
             MessageType::MsgRequestVote => raft.vote == sender.node_id.0,
             _ => false,
         };
-        if raft.term == self.election.resigned_term {
+        let is_revoked =
+            self.get_revoked_lease().is_some_and(|lease| lease.incarnation == sender.incarnation);
+        if raft.term == self.election.resigned_term || (is_revoked && !is_new_role) {
             self.node.raft.leader_id = INVALID_ID;
         } else if is_bound_to_sender && term == raft.term {
             self.grant_lease(sender.node_id, sender.incarnation);
         } else if is_new_role {
-            self.start_election(None);
+            self.start_election(Some(sender.node_id));
         }
     }
 
@@ -260,9 +267,18 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    fn get_revoked_lease(&self) -> Option<&Lease> {
+        self.election.revoked_lease.as_ref().filter(|lease| self.now < lease.expires_at)
+    }
+
     fn get_rank_delay(&self, last_voter: Option<NodeId>) -> Duration {
+        let failed_voter = self.get_revoked_lease().map(|lease| lease.holder);
         let get_sort_key = |voter: NodeId| {
-            (Some(voter) == last_voter, !self.desired_voters.contains(&voter), voter)
+            (
+                [last_voter, failed_voter].contains(&Some(voter)),
+                !self.desired_voters.contains(&voter),
+                voter,
+            )
         };
         let own_key = get_sort_key(self.node_id);
         let rank = self.get_voters().iter().filter(|&&voter| get_sort_key(voter) < own_key).count();

@@ -319,6 +319,8 @@ impl<S: StateMachine> Consensus<S> {
         }
         let message = translation::convert_to_raft(sender.node_id, self.node_id, term, message);
         let message_type = message.get_msg_type();
+        let is_rejected_vote =
+            message_type == MessageType::MsgRequestVoteResponse && message.reject;
         let is_follower_response = is_current_term
             && self.is_leader()
             && matches!(
@@ -339,6 +341,12 @@ impl<S: StateMachine> Consensus<S> {
         } else if self.node.raft.state == StateRole::Follower {
             let is_new_role = previous_term < term || previous_role != StateRole::Follower;
             self.update_lease(sender, term, message_type, is_new_role);
+        } else if is_rejected_vote
+            && is_current_term
+            && self.node.raft.state == StateRole::Candidate
+        {
+            // The voter's log has grown since the poll. It may be the only one that can win.
+            self.start_election(Some(self.node_id));
         }
         Ok(())
     }

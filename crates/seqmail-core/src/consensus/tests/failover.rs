@@ -71,6 +71,19 @@ fn reported_leader_failure_skips_the_election_timeout() {
 }
 
 #[test]
+fn message_that_arrives_after_the_failure_report_does_not_renew_the_lease() {
+    run_scenario(&[3, 5], |mut cluster| {
+        let leader = cluster.get_leader();
+        cluster.propose_command();
+        cluster.crash(leader);
+        for follower in cluster.get_followers() {
+            cluster.call(follower, |process, now| process.handle_peer_failure(now, leader));
+        }
+        cluster.wait_for_leader(to_duration(40), None);
+    });
+}
+
+#[test]
 fn restarted_leader_is_replaced_without_a_failure_report() {
     run_scenario(&[2, 3, 5], |mut cluster| {
         cluster.restart(cluster.get_leader());

@@ -34,7 +34,12 @@ fn follower_with_an_old_disk_catches_up_from_the_same_leader() {
         cluster.crash(follower);
         cluster.get_member_mut(follower).disk.truncate(1);
         cluster.restart(follower);
-        assert_no_election(&mut cluster, to_duration(400));
+        // The acknowledgements that the disk has forgotten must stop counting.
+        cluster.wait_until(to_duration(110), |cluster| {
+            let leader = cluster.get_process(cluster.get_leader());
+            leader.node.raft.prs().get(follower.0).unwrap().matched == 0
+        });
+        assert_no_election(&mut cluster, to_duration(300));
         assert!(cluster.is_converged(follower, &cluster.get_ids()));
     });
 }
@@ -81,7 +86,10 @@ fn old_disk_does_not_give_a_deposed_leader_a_majority() {
         cluster.get_member_mut(voter).disk = old_disk;
         cluster.blocked_links.clear();
         cluster.partition(&[successor]);
+        // No message in flight may tell the voter of the new term.
+        cluster.run_for(to_duration(5));
         cluster.restart(voter);
+        // The deposed leader holds an uncommitted proposal from `commit_commands`.
         assert!(cluster.get_process(deposed).is_leader());
         assert_no_election(&mut cluster, to_duration(1400));
         assert_eq!(cluster.get_process(deposed).get_state(), Some(&cluster.history[3]));
