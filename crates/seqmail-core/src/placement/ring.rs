@@ -102,12 +102,39 @@ impl<'a> Ring<'a> {
         }
         let size = current.len().max(if chosen.len() == 4 { 3 } else { chosen.len() });
         chosen.truncate(size);
-        let mut remaining: Vec<_> = current.iter().filter(|id| !chosen.contains(id)).collect();
+        let mut remaining: Vec<_> = current.iter().collect();
+        // A second seat on one machine would let the loss of that machine take the quorum.
+        remaining.retain(|id| !chosen.iter().any(|other| self.is_same_machine(**id, *other)));
         remaining.sort_by_key(|node_id| {
             (!self.table.is_up(**node_id), !self.indexes.contains_key(node_id))
         });
         chosen.extend(remaining.into_iter().take(size - chosen.len()));
         chosen.sort();
         chosen
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::id::Incarnation;
+    use crate::placement::build_genesis_table;
+
+    #[test]
+    fn controller_that_is_down_gives_its_seat_to_the_other_node_of_its_machine() {
+        let hellos = [(1, "a"), (2, "a"), (3, "b"), (4, "c")].map(|(id, machine)| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("node{id}:1"),
+            machine: machine.to_owned(),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&hellos).unwrap();
+        assert_eq!(table.controllers, [1, 3, 4].map(NodeId));
+        for node_id in [1, 4].map(NodeId) {
+            table.members.get_mut(&node_id).unwrap().is_up = false;
+        }
+        assert_eq!(Ring::new(&table).choose_controllers(&table.controllers), [2, 3, 4].map(NodeId));
     }
 }
