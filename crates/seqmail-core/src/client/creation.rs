@@ -12,12 +12,14 @@ use crate::placement::{Table, build_genesis_table};
 use crate::time::Instant;
 
 const REPEAT_DELAY: Duration = Duration::from_millis(250);
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Creation {
     pub operation_id: OperationId,
     /// Chosen once, and then sent to each node until it has a table.
     genesis: Option<Table>,
     repeat_time: Instant,
+    poll_time: Instant,
 }
 
 /// A seed node that has completed its handshake.
@@ -29,7 +31,12 @@ struct Seed<'a> {
 
 impl Creation {
     pub fn new(operation_id: OperationId) -> Self {
-        Self { operation_id, genesis: None, repeat_time: Instant::default() }
+        Self {
+            operation_id,
+            genesis: None,
+            repeat_time: Instant::default(),
+            poll_time: Instant::default(),
+        }
     }
 
     /// Returns the result once there is one.
@@ -57,7 +64,14 @@ impl Creation {
         }
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
-            return Some(Ok(()));
+            // A node shows the first table before it is on disk. A second one has been committed.
+            if seeds.iter().any(|seed| seed.node.table_version > 1) {
+                return Some(Ok(()));
+            }
+            if links.now >= self.poll_time {
+                self.poll_time = links.now + POLL_INTERVAL;
+                links.request_table(seeds.first()?.connection, 1);
+            }
         }
         if links.now >= self.repeat_time {
             self.repeat_time = links.now + REPEAT_DELAY;

@@ -226,7 +226,7 @@ impl ClientCore {
     }
 
     /// Creates a cluster of the seed nodes once all of them answer, or finishes an interrupted
-    /// creation. Completes with `Reply::Done` once each has a table.
+    /// creation. Completes with `Reply::Done` once each has a table and the controller runs.
     ///
     /// # Panics
     /// If another creation is outstanding.

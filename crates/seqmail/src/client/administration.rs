@@ -18,7 +18,9 @@ impl Client {
         let creation = client.shared.start_operation(|core| core.create_cluster());
         creation.wait_with(Deadline::new("create_cluster", timeout), |core| {
             match describe_node_failures(core, cluster.get_addresses()) {
-                failures if failures.is_empty() => "a node has not taken the table".to_owned(),
+                failures if failures.is_empty() => {
+                    "a node has not taken the table, or the controller has not started".to_owned()
+                }
                 failures => format!("these nodes did not answer: {failures}"),
             }
         })?;

@@ -177,8 +177,12 @@ fn creation_waits_for_every_node() {
         script.advance(10);
     }
     assert_eq!(script.answer_creations(), [0, 1, 2]);
-    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
     assert_eq!(*script.get_table(), script.build_genesis());
+    script.advance(100);
+    assert!(script.take_result(operation_id).is_none(), "the first table may not be durable");
+    script.change_table(|_| {});
+    script.advance(20);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
 }
 
 #[test]
@@ -189,8 +193,10 @@ fn interrupted_creation_is_finished_with_the_same_table() {
     script.nodes[2].hello.incarnation = Incarnation(2);
     let operation_id = script.client.create_cluster();
     assert_eq!(script.answer_creations(), [0, 2]);
-    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
     assert!(script.nodes.iter().all(|node| node.table.as_ref() == Some(&genesis)));
+    script.change_table(|_| {});
+    script.advance(20);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
 }
 
 #[test]
