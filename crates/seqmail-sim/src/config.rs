@@ -127,7 +127,7 @@ impl WorldConfig {
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,
-                max_client_interval: rng.draw_duration(millis(250), millis(1000)),
+                max_client_interval: rng.draw_duration(millis(100), millis(1000)),
                 max_payload_bytes: rng.draw_scaled(MIN_PAYLOAD_BYTES, 20_000),
                 max_state_bytes: rng.draw_scaled(1, 20_000),
                 panic_probability: [0.0, 0.002, 0.05][rng.usize(..3)],

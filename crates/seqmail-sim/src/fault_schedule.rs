@@ -40,10 +40,12 @@ enum Kind {
     Destroy,
     OldDisk,
     Corruption,
+    /// One fault that lasts until the cluster has worked around it.
+    Outage,
 }
 
 /// Each kind with its relative frequency.
-const KIND_WEIGHTS: [(Kind, usize); 19] = [
+const KIND_WEIGHTS: [(Kind, usize); 20] = [
     (Kind::Kill, 6),
     (Kind::PowerLoss, 4),
     (Kind::TotalPowerLoss, 2),
@@ -63,6 +65,7 @@ const KIND_WEIGHTS: [(Kind, usize); 19] = [
     (Kind::Destroy, 1),
     (Kind::OldDisk, 1),
     (Kind::Corruption, 1),
+    (Kind::Outage, 2),
 ];
 
 enum Action {
@@ -91,7 +94,11 @@ pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
     let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
     let kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
     world.set_load(true);
-    world.create_cluster()?;
+    world.start_creation()?;
+    if kinds.contains(&Kind::PowerLoss) && rng.bool() {
+        interrupt_creation(world, &mut rng)?;
+    }
+    world.finish_creation()?;
     let mut schedule = FaultSchedule {
         world,
         agenda: BTreeMap::new(),
@@ -109,6 +116,18 @@ pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
     Ok(())
 }
 
+/// Cuts the power of some machines for a moment.
+fn interrupt_creation(world: &mut World, rng: &mut Rng) -> Result<(), Violation> {
+    world.run_for(rng.draw_duration(micros(500), millis(60)))?;
+    for machine in 0..world.get_config().node_counts.len() {
+        if rng.bool() {
+            world.inject(Fault::PowerLoss(machine))?;
+        }
+    }
+    world.run_for(rng.draw_duration(millis(1), millis(2000)))?;
+    world.lift_all()
+}
+
 impl FaultSchedule<'_> {
     fn run(&mut self, kinds: &[Kind]) -> Result<(), Violation> {
         let end = self.world.get_time() + self.rng.draw_duration(millis(4000), millis(12_000));
@@ -119,8 +138,12 @@ impl FaultSchedule<'_> {
             let copy_delay = self.rng.draw_duration(millis(1), millis(2000));
             self.schedule(copy_delay, Action::CopyDisks);
         }
+
         while self.world.get_time() < end {
-            let interval = self.rng.draw_duration(millis(30), max_interval);
+            let interval = self.rng.draw_duration(
+                millis(if self.world.get_totals().fault_count == 0 { 1 } else { 30 }),
+                max_interval,
+            );
             // A fault just after a table change hits the recovery that the change starts.
             let should_stop_at_change = self.rng.draw_bool(0.4);
             self.advance(interval, should_stop_at_change)?;
@@ -166,6 +189,7 @@ impl FaultSchedule<'_> {
     fn inject_kind(&mut self, kind: Kind) -> Result<(), Violation> {
         let node = self.draw_target();
         let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
+        let duration = self.draw_fault_duration();
         let fault = match kind {
             Kind::Kill => Fault::Kill(node),
             Kind::PowerLoss => Fault::PowerLoss(machine),
@@ -187,11 +211,15 @@ impl FaultSchedule<'_> {
                 let turn_time = self.rng.draw_duration(millis(50), millis(5000));
                 Fault::SlowActor(self.world.draw_actor(), turn_time)
             }
-            Kind::Partition => return self.partition(machine),
-            Kind::BadLink => {
-                let peer = self.draw_target();
-                return self.block(vec![host], vec![self.world.get_node_host(peer)]);
+            Kind::Partition => {
+                let probability = [0.0, 0.3][self.rng.usize(..2)];
+                return self.partition(machine, probability, duration);
             }
+            Kind::BadLink => {
+                let peer = self.draw_peer(node);
+                return self.block(vec![host], vec![self.world.get_node_host(peer)], duration);
+            }
+            Kind::Outage => return self.check_availability(node),
             Kind::Reset => {
                 let probability = [0.3, 1.0][self.rng.usize(..2)];
                 let mut peers = self.list_hosts();
@@ -210,7 +238,6 @@ impl FaultSchedule<'_> {
             Kind::Destroy => return self.world.destroy_machine(machine),
             Kind::OldDisk | Kind::Corruption => return self.roll_back_disks(kind, machine),
         };
-        let duration = self.draw_fault_duration();
         self.inject_for(fault, duration)
     }
 
@@ -230,6 +257,15 @@ impl FaultSchedule<'_> {
         };
         let nodes: Vec<_> = self.world.iter_surviving_nodes().collect();
         target.unwrap_or(nodes[self.rng.usize(..nodes.len())])
+    }
+
+    fn draw_peer(&mut self, node: usize) -> usize {
+        loop {
+            let peer = self.draw_target();
+            if peer != node {
+                return peer;
+            }
+        }
     }
 
     fn draw_disk_condition(&mut self) -> DiskCondition {
@@ -271,19 +307,28 @@ impl FaultSchedule<'_> {
         self.world.inject(fault)
     }
 
-    /// Separates the machine, and some other hosts with it, from the rest.
-    fn partition(&mut self, machine: usize) -> Result<(), Violation> {
+    /// Separates the machine, and each other host with `probability`, from the rest.
+    fn partition(
+        &mut self,
+        machine: usize,
+        probability: f64,
+        duration: Duration,
+    ) -> Result<(), Violation> {
         let nodes = self.list_nodes(machine);
         let hosts: Vec<_> = nodes.iter().map(|node| self.world.get_node_host(*node)).collect();
-        let probability = [0.0, 0.3][self.rng.usize(..2)];
+
         let (inside, outside) = (self.list_hosts().into_iter())
             .partition(|host| hosts.contains(host) || self.rng.draw_bool(probability));
-        self.block(inside, outside)
+        self.block(inside, outside, duration)
     }
 
     /// Blocks one direction or both.
-    fn block(&mut self, left: Vec<HostId>, right: Vec<HostId>) -> Result<(), Violation> {
-        let duration = self.draw_fault_duration();
+    fn block(
+        &mut self,
+        left: Vec<HostId>,
+        right: Vec<HostId>,
+        duration: Duration,
+    ) -> Result<(), Violation> {
         let direction = self.rng.u8(..4);
         if direction != 0 {
             let fault = Fault::Block { sources: left.clone(), destinations: right.clone() };
@@ -332,17 +377,55 @@ impl FaultSchedule<'_> {
         if self.is_repair_pending && self.world.find_missing_redundancy().is_some() {
             return false;
         }
-        // Only a leader knows the voters, so without one a seat must never have moved.
-        let are_voters_known =
-            !self.world.has_moved_controller_seat() || self.world.has_settled_voters();
-        let controllers = &self.world.get_table().controllers;
-        let survivor_count =
-            (controllers.iter().filter_map(|node_id| self.world.find_node(*node_id)))
-                .filter(|node| self.world.get_machine(*node) != machine)
-                .count();
-        let is_covered = are_voters_known && 2 * survivor_count > controllers.len();
+        let is_covered = self.can_run_without(machine);
         self.is_repair_pending |= is_covered;
         is_covered
+    }
+
+    /// Whether two machines and a controller quorum remain without `machine`.
+    fn can_run_without(&self, machine: usize) -> bool {
+        // Only a leader knows the voters, unless no seat has ever moved.
+        let founders = (!self.world.has_moved_controller_seat())
+            .then(|| self.world.get_table().controllers.clone());
+        let Some(voters) = founders.or_else(|| self.world.get_settled_voters()) else {
+            return false;
+        };
+        let survivor_count = (voters.iter().filter_map(|node_id| self.world.find_node(*node_id)))
+            .filter(|node| self.world.get_machine(*node) != machine)
+            .count();
+        2 * survivor_count > voters.len() && self.list_machines().len() > 2
+    }
+
+    /// Ends every fault, and runs until the cluster has repaired itself.
+    fn heal(&mut self) -> Result<(), Violation> {
+        self.agenda.retain(|_, action| matches!(action, Action::PlaceGraph | Action::CopyDisks));
+        self.world.lift_all()?;
+        self.world.wait_until_redundant()
+    }
+
+    /// Checks that delivery goes on while one machine, node, disk or link stays faulty.
+    fn check_availability(&mut self, node: usize) -> Result<(), Violation> {
+        self.heal()?;
+        let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
+        let peer = self.draw_peer(node);
+        // Either end of a bad link may be evicted.
+        if ![node, peer].iter().all(|end| self.can_run_without(self.world.get_machine(*end))) {
+            return Ok(());
+        }
+        let duration = Duration::MAX;
+        match self.rng.u8(..8) {
+            0 => self.inject_for(Fault::Kill(node), duration)?,
+            1 => self.inject_for(Fault::PowerLoss(machine), duration)?,
+            2 => self.inject_for(Fault::Pause(node), duration)?,
+            3 => self.inject_for(Fault::Disk(node, DiskCondition::Hung), duration)?,
+            4 | 5 => self.partition(machine, 0.0, duration)?,
+            _ => self.block(vec![host], vec![self.world.get_node_host(peer)], duration)?,
+        }
+        let load_time = self.rng.draw_duration(millis(300), millis(3000));
+        self.world.run_for(load_time)?;
+        self.world.wait_until_delivered()?;
+        self.world.set_load(true);
+        self.world.lift_all()
     }
 
     fn wipe(&mut self, target: usize) -> Result<(), Violation> {
@@ -360,9 +443,7 @@ impl FaultSchedule<'_> {
     /// Restores or corrupts the machine's disks. Such a disk can look like one that is up to date,
     /// so the guarantee needs the other copy to be reachable: no other fault overlaps the repair.
     fn roll_back_disks(&mut self, kind: Kind, machine: usize) -> Result<(), Violation> {
-        self.agenda.retain(|_, action| matches!(action, Action::PlaceGraph | Action::CopyDisks));
-        self.world.lift_all()?;
-        self.world.wait_until_redundant()?;
+        self.heal()?;
         if !self.claim_data_loss(machine) {
             return Ok(());
         }

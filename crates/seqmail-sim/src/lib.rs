@@ -24,5 +24,5 @@ pub use config::{NetworkConfig, ProcessConfig, WorkloadConfig, WorldConfig};
 pub use disk::{DiskCondition, DiskImage};
 pub use network::HostId;
 pub use payload::MessageId;
-pub use runner::{SeedReport, run_scenario, run_seed, run_seeds};
+pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed, run_seeds};
 pub use world::{Fault, Totals, World};

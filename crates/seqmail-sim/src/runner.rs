@@ -11,6 +11,8 @@ use crate::config::WorldConfig;
 use crate::fault_schedule::run_random_faults;
 use crate::world::{Totals, World};
 
+const SCENARIO_SEED_COUNT: u64 = 16;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SeedReport {
     pub seed: u64,
@@ -26,6 +28,20 @@ pub fn run_seed(seed: u64) -> SeedReport {
 /// Runs `seeds` on the current `rayon` pool. Each seed stays on one thread.
 pub fn run_seeds(seeds: Range<u64>) -> impl ParallelIterator<Item = SeedReport> {
     seeds.par_bridge().map(run_seed)
+}
+
+/// Runs `script` for several timings of the cluster that `build_config` makes of a seed.
+///
+/// # Panics
+/// If a run has a violation.
+pub fn assert_scenario(
+    build_config: impl Fn(u64) -> WorldConfig,
+    script: impl Fn(&mut World) -> Result<(), Violation>,
+) {
+    for seed in 0..SCENARIO_SEED_COUNT {
+        let report = run_scenario(build_config(seed), &script);
+        assert!(report.result.is_ok(), "{report}");
+    }
 }
 
 /// Runs `script` on a new world.

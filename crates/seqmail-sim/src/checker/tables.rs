@@ -1,6 +1,6 @@
 //! Checks every placement table that any node holds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seqmail_core::id::NodeId;
 use seqmail_core::placement::{Assignment, Table};
@@ -33,6 +33,13 @@ impl TableChecker {
         }
         self.machines.extend(table.members.iter().map(|(id, entry)| (*id, entry.machine.clone())));
         self.check_assignments(table)?;
+        let seats: BTreeSet<_> = table.controllers.iter().map(|id| self.machines.get(id)).collect();
+        ensure!(
+            seats.len() == table.controllers.len(),
+            Placement,
+            "controllers {} share a machine",
+            describe_nodes(&table.controllers)
+        );
         let older = self.tables.range(..version).next_back().map(|(_, older)| older);
         trace_changes(older, table);
         older.map_or(Ok(()), |older| check_succession(older, table))?;

@@ -9,6 +9,7 @@ use seqmail_core::placement::ShardHealth;
 use super::{WAIT_TIMEOUT, World};
 use crate::checker::tables::{describe_assignment, describe_node, describe_nodes};
 use crate::checker::{Violation, ensure, violation};
+use crate::client_process::ClientProcess;
 use crate::random::millis;
 
 /// The conditions below read every node's status, so they are not tested after each event.
@@ -22,7 +23,10 @@ impl World {
         self.set_load(false);
         self.lift_all()?;
         self.place_graph();
-        self.wait_until_drained()?;
+        self.wait_until_none(|world| {
+            world.find_missing_redundancy().or_else(|| world.find_backlog())
+        })?;
+        self.read_until(Self::check_drained)?;
         let actors = self.environment.workload.lock().actors.clone();
         self.administrator.read_pair_counts(actors, &mut self.environment);
         self.wait_until_none(|world| world.administrator.find_pending_work())?;
@@ -66,7 +70,7 @@ impl World {
                 ));
             }
         }
-        if !self.has_settled_voters() {
+        if self.get_settled_voters().is_none() {
             let expected = describe_nodes(&table.controllers);
             return Some(format!("no controller leader has the voters {expected}"));
         }
@@ -81,18 +85,22 @@ impl World {
         })
     }
 
-    /// Whether a leader has the table's controllers as its voters. One lost disk need not replace
-    /// another.
-    pub(crate) fn has_settled_voters(&self) -> bool {
-        let list_seats = |node_ids: &[NodeId]| {
-            let mut seats: Vec<_> = node_ids.iter().map(|id| self.find_node(*id)).collect();
-            seats.sort();
-            seats
-        };
-        let status = self.find_leader().and_then(|index| self.get_status(index));
-        status.is_some_and(|status| {
-            list_seats(&status.controller_voters) == list_seats(&self.get_table().controllers)
-        })
+    /// Returns the Raft voters once they include every controller of the table whose disk exists.
+    /// A lost disk is never promoted, so the voter that it was to replace stays.
+    pub(crate) fn get_settled_voters(&self) -> Option<Vec<NodeId>> {
+        let voters = self.get_status(self.find_leader()?)?.controller_voters;
+        let controllers = &self.get_table().controllers;
+        let is_seated =
+            |node_id: &NodeId| voters.contains(node_id) || self.find_node(*node_id).is_none();
+        (voters.len() <= controllers.len() && controllers.iter().all(is_seated)).then_some(voters)
+    }
+
+    /// Stops the load, and runs until everything accepted is handled although the faults go on.
+    pub fn wait_until_delivered(&mut self) -> Result<(), Violation> {
+        self.set_load(false);
+        self.place_graph();
+        self.wait_until_none(Self::find_client_work)?;
+        self.read_until(|world| world.environment.workload.lock().history.check_all_handled())
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
@@ -108,29 +116,40 @@ impl World {
         Ok(())
     }
 
-    /// Reads every actor, which confirms all committed turns, until nothing is left to handle.
-    fn wait_until_drained(&mut self) -> Result<(), Violation> {
+    /// Reads every actor, which confirms all committed turns, until `check` passes.
+    fn read_until(
+        &mut self,
+        check: impl Fn(&Self) -> Result<(), Violation>,
+    ) -> Result<(), Violation> {
         let end = self.get_time() + WAIT_TIMEOUT;
         loop {
-            self.wait_until_none(|world| {
-                world.find_missing_redundancy().or_else(|| world.find_backlog())
-            })?;
             let turn_count = self.get_totals().turn_count;
             let actors = self.environment.workload.lock().actors.clone();
             self.administrator.read_states(actors, &mut self.environment);
             self.wait_until_none(|world| world.administrator.find_pending_work())?;
-            let result = match self.administrator.timer_actor_count {
-                _ if turn_count != self.get_totals().turn_count => {
-                    Err(violation!(Liveness, "turns still run"))
-                }
-                0 => self.environment.workload.lock().history.check_all_handled(),
-                count => Err(violation!(Timer, "{count} actors have a timer that never fired")),
+            let has_new_turns = turn_count != self.get_totals().turn_count;
+            let result = if has_new_turns {
+                Err(violation!(Liveness, "turns still run"))
+            } else {
+                check(self)
             };
             if result.is_ok() || self.get_time() >= end {
                 return result;
             }
             self.run_for(5 * SAMPLE_INTERVAL)?;
         }
+    }
+
+    fn check_drained(&self) -> Result<(), Violation> {
+        let obstacle = self.find_missing_redundancy().or_else(|| self.find_backlog());
+        obstacle.map_or(Ok(()), |obstacle| Err(violation!(Liveness, "{obstacle}")))?;
+        let count = self.administrator.timer_actor_count;
+        ensure!(count == 0, Timer, "{count} actors have a timer that never fired");
+        self.environment.workload.lock().history.check_all_handled()
+    }
+
+    fn find_client_work(&self) -> Option<String> {
+        self.clients.iter().chain([&self.administrator]).find_map(ClientProcess::find_pending_work)
     }
 
     fn find_backlog(&self) -> Option<String> {
@@ -146,9 +165,7 @@ impl World {
                 + shard.uncommitted_records
                 > 0
         });
-        let mut clients = self.clients.iter().chain([&self.administrator]);
-        let client_work = clients.find_map(|client| client.find_pending_work());
-        client_work.or(busy.map(|shard| format!("a shard is not drained: {shard:?}")))
+        self.find_client_work().or(busy.map(|shard| format!("a shard is not drained: {shard:?}")))
     }
 
     /// Waits for a period, longer than any timeout, without a table change or a disk write.
@@ -169,8 +186,7 @@ impl World {
             let is_in_time = self.get_time() < end;
             ensure!(is_in_time, Liveness, "(table version, write count) still rises: {activity:?}");
         }
-        let obstacle = self.find_missing_redundancy().or_else(|| self.find_backlog());
-        obstacle.map_or(Ok(()), |obstacle| Err(violation!(Liveness, "quiet, but {obstacle}")))?;
+        self.check_drained()?;
         self.environment.tables.check_standbys(self.get_table())?;
         for node in &self.nodes {
             let rate = node.poll_count as f64 / period.as_secs_f64();

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use seqmail_core::client::ClientCore;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::ActorId;
 
@@ -158,6 +159,9 @@ impl World {
         let Some(table) = self.environment.tables.get_newest() else { return };
         let members: Vec<_> =
             table.members.iter().map(|(id, entry)| (*id, entry.is_draining)).collect();
+        if let Some(watch) = self.table_watch.take() {
+            self.administrator.cancel_operation(watch);
+        }
         for (node_id, was_draining) in members {
             let index = self.find_node(node_id);
             let is_draining = index.is_some_and(|index| self.faults.contains(&Fault::Drain(index)));
@@ -173,6 +177,10 @@ impl World {
                 let operation = administrator
                     .start_operation(&mut self.environment, |core| core.administer(change));
                 self.drain_operations.insert(node_id, (is_draining, operation));
+                // The request completes at once if the administrator's older table shows the change.
+                self.table_watch.get_or_insert_with(|| {
+                    administrator.start_operation(&mut self.environment, ClientCore::watch_table)
+                });
             }
         }
     }

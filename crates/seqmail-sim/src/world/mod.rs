@@ -48,6 +48,7 @@ pub struct World {
     faults: Vec<Fault>,
     destroyed_machines: Vec<usize>,
     drain_operations: BTreeMap<NodeId, (bool, OperationId)>,
+    table_watch: Option<OperationId>,
     resume_operations: BTreeMap<ActorId, OperationId>,
     next_inspection_time: Instant,
     fault_count: usize,
@@ -108,19 +109,30 @@ impl World {
             faults: Vec::new(),
             destroyed_machines: Vec::new(),
             drain_operations: BTreeMap::new(),
+            table_watch: None,
             resume_operations: BTreeMap::new(),
             next_inspection_time: Instant(0),
             fault_count: 0,
         }
     }
 
-    /// Starts every process, and runs until each node has the first table.
+    /// Starts every process, creates the cluster, and runs until it is redundant.
     pub fn create_cluster(&mut self) -> Result<(), Violation> {
+        self.start_creation()?;
+        self.finish_creation()?;
+        self.wait_until_redundant()
+    }
+
+    /// Starts every process and the creation, so that faults can interrupt it.
+    pub fn start_creation(&mut self) -> Result<(), Violation> {
         self.apply_faults()?;
-        let creation =
-            (self.administrator).start_operation(&mut self.environment, ClientCore::create_cluster);
+        self.administrator.start_operation(&mut self.environment, ClientCore::create_cluster);
+        Ok(())
+    }
+
+    pub fn finish_creation(&mut self) -> Result<(), Violation> {
         self.run_until("the cluster is created", |world| {
-            !world.administrator.is_outstanding(creation)
+            world.administrator.find_pending_work().is_none()
         })
     }
 
@@ -150,6 +162,16 @@ impl World {
         self.clients[client_index].read_states(vec![actor], &mut self.environment);
     }
 
+    /// Like `send`, and runs until the client is told that the message is accepted.
+    pub fn send_and_wait(
+        &mut self,
+        client_index: usize,
+        route: &[ActorId],
+    ) -> Result<(), Violation> {
+        let id = self.send(client_index, route);
+        self.run_until("a send is accepted", |world| world.get_outcome(id) == SendOutcome::Accepted)
+    }
+
     /// Returns a new actor that lives in `shard`.
     pub fn add_actor(&mut self, shard: ShardId) -> ActorId {
         let mut workload = self.environment.workload.lock();
@@ -162,8 +184,11 @@ impl World {
     }
 
     /// Starts a node with an empty disk on a new or existing machine, and returns its index.
+    /// Processes that start later have it in their cluster file.
     pub fn add_node(&mut self, machine_index: usize) -> Result<usize, Violation> {
-        self.nodes.push(NodeProcess::new(self.nodes.len(), machine_index, &mut self.environment));
+        let node = NodeProcess::new(self.nodes.len(), machine_index, &mut self.environment);
+        self.environment.seed_addresses.push(node.address.clone());
+        self.nodes.push(node);
         self.apply_faults()?;
         Ok(self.nodes.len() - 1)
     }
@@ -217,6 +242,12 @@ impl World {
         &self.get_table().assignments[shard.to_index()]
     }
 
+    /// Returns the index of the primary of the actor's shard. Panics if there is none.
+    pub fn get_primary(&self, actor: ActorId) -> usize {
+        let shard = self.get_table().shard_map.get_shard(actor);
+        self.get_replicas(shard)[0].expect("the shard has a primary")
+    }
+
     /// Returns the indexes of the shard's primary, backup and standby in the newest table.
     pub fn get_replicas(&self, shard: ShardId) -> [Option<usize>; 3] {
         let Assignment { primary, backup, standby, .. } = self.get_assignment(shard);
@@ -262,6 +293,17 @@ impl World {
 
     pub fn get_client_host(&self, client_index: usize) -> HostId {
         self.clients[client_index].host
+    }
+
+    pub fn get_administrator_host(&self) -> HostId {
+        self.administrator.host
+    }
+
+    /// Returns an actor that has a shard only after `place_graph`.
+    pub fn get_graph_actor(&self) -> ActorId {
+        let workload = self.environment.workload.lock();
+        let actor = workload.actors.iter().find(|actor| actor.group == GRAPH_GROUP);
+        *actor.expect("the workload has at least 4 actors")
     }
 
     pub fn get_client_actor(&self, client_index: usize) -> ActorId {

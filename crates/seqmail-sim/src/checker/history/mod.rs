@@ -403,3 +403,6 @@ impl fmt::Display for TurnRecord {
         write!(formatter, "the turn of {actor} on node {node_index} at {} us", time.0)
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,150 @@
+//! One scenario for each bug in `journal/bugs-found-by-simulation.md` that needs a cluster.
+
+use std::time::Duration;
+
+use seqmail_core::id::ShardId;
+use seqmail_sim::{DiskCondition, Fault, World, WorldConfig, assert_scenario};
+
+const fn seconds(count: u64) -> Duration {
+    Duration::from_secs(count)
+}
+
+const fn millis(count: u64) -> Duration {
+    Duration::from_millis(count)
+}
+
+fn build_config(seed: u64) -> WorldConfig {
+    WorldConfig::new(seed, 3)
+}
+
+fn find_shard_of_node(world: &World, node: usize) -> ShardId {
+    let mut shards = world.get_table().iter_assignments().map(|(shard, _)| shard);
+    shards.find(|shard| world.get_replicas(*shard)[0] == Some(node)).unwrap()
+}
+
+fn has_graph(world: &World) -> bool {
+    !world.get_table().shard_map.graphs.is_empty()
+}
+
+#[test]
+fn receipt_for_an_earlier_process_does_not_acknowledge_the_lane_of_its_successor() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.timeouts.park_delay = seconds(60);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        // The sender's node opens only one lane, so that lane has the same id in both processes.
+        let client_node = world.get_primary(world.get_client_actor(0));
+        let (sender_node, recipient_node) = ((client_node + 1) % 3, (client_node + 2) % 3);
+        let sender = world.add_actor(find_shard_of_node(world, sender_node));
+        let recipient_shard = find_shard_of_node(world, recipient_node);
+        let [first, second] = [(); 2].map(|()| world.add_actor(recipient_shard));
+        world.inject(Fault::SlowActor(first, seconds(10)))?;
+        world.inject(Fault::SlowActor(second, seconds(30)))?;
+        world.send_and_wait(0, &[sender, first])?;
+        world.run_for(millis(100))?;
+        world.inject(Fault::Kill(sender_node))?;
+        world.send_and_wait(0, &[sender, second])?;
+        world.lift(&Fault::Kill(sender_node))?;
+        world.run_for(seconds(15))?;
+        assert_eq!(world.get_primary(sender), sender_node);
+        world.inject(Fault::Kill(recipient_node))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn read_by_a_client_without_the_graph_map_sees_the_committed_state() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.inject(Fault::PauseClient(1))?;
+        world.place_graph();
+        world.run_until("the graph is placed", has_graph)?;
+        world.run_for(millis(100))?;
+        let actor = world.get_graph_actor();
+        world.send_and_wait(0, &[actor, world.get_client_actor(0)])?;
+        world.run_until("the actor replies", |world| world.get_confirmed_turn_count(actor) == 1)?;
+        world.start_read(1, actor);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn client_stream_continues_after_a_full_inbox() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.limits.shard_inbox_bytes = 1;
+        config.timeouts.park_delay = millis(10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let recipient = world.get_client_actor(1);
+        world.inject(Fault::PauseClient(1))?;
+        for _ in 0..2 {
+            world.send_and_wait(0, &[recipient])?;
+            world.run_for(millis(100))?;
+        }
+        // The node then handles the removal of the first message and a tick in one flush.
+        world.inject(Fault::Pause(world.get_primary(recipient)))?;
+        world.lift(&Fault::PauseClient(1))?;
+        world.run_for(millis(400))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn founders_that_hear_from_a_peer_before_the_table_elect_a_leader() {
+    assert_scenario(build_config, |world| {
+        world.start_creation()?;
+        let has_table = |world: &World, node| world.get_status(node).unwrap().table_version > 0;
+        world
+            .run_until("a node has the table", |world| (0..3).any(|node| has_table(world, node)))?;
+        let destinations = (0..3).map(|node| world.get_node_host(node)).collect();
+        let block = Fault::Block { sources: vec![world.get_administrator_host()], destinations };
+        world.inject(block.clone())?;
+        world.run_for(millis(500))?;
+        world.lift(&block)?;
+        world.finish_creation()?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn creation_survives_power_loss_before_the_first_table_is_durable() {
+    for victim_count in [2, 3] {
+        assert_scenario(build_config, |world| {
+            world.start_creation()?;
+            for node in 0..victim_count {
+                world.inject(Fault::Disk(node, DiskCondition::Hung))?;
+            }
+            world.run_for(millis(100))?;
+            for machine in 0..victim_count {
+                world.inject(Fault::PowerLoss(machine))?;
+            }
+            world.lift_all()?;
+            world.finish_creation()?;
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn administration_reaches_the_controller_past_an_isolated_node() {
+    for isolated in 0..3 {
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            let sources = vec![world.get_node_host(isolated)];
+            let destinations: Vec<_> = (0..3).map(|node| world.get_node_host(node)).collect();
+            world.inject(Fault::Block {
+                sources: sources.clone(),
+                destinations: destinations.clone(),
+            })?;
+            world.inject(Fault::Block { sources: destinations, destinations: sources })?;
+            world.place_graph();
+            world.run_until("the graph is placed", has_graph)
+        });
+    }
+}

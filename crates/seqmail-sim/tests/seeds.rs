@@ -1,0 +1,52 @@
+//! Random faults, and exact replay.
+
+use rayon::prelude::*;
+use seqmail_sim::{
+    Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed, run_seeds,
+};
+
+#[test]
+fn a_thousand_seeds_keep_every_promise() {
+    let failures = run_seeds(0..1000).filter(|report| report.result.is_err());
+    let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..12 {
+        assert_eq!(run_seed(seed), run_seed(seed));
+    }
+    assert_ne!(run_seed(0).totals.digest, run_seed(1).totals.digest);
+}
+
+#[test]
+fn a_failing_run_replays_exactly() {
+    let run = || run_scenario(WorldConfig::new(7, 3), roll_back_every_disk);
+    let report = run();
+    assert!(
+        report.result.as_ref().is_err_and(|violation| violation.property != Property::Panic),
+        "{report}"
+    );
+    assert_eq!(run(), report);
+}
+
+#[test]
+fn a_panic_is_reported_with_its_seed() {
+    let report = run_scenario(WorldConfig::new(7, 3), |_| panic!("an invariant is broken"));
+    assert!(report.to_string().starts_with("seed 7 "), "{report}");
+    assert!(report.to_string().ends_with("Panic: an invariant is broken"), "{report}");
+}
+
+/// No protocol survives this, so the checkers must report it.
+fn roll_back_every_disk(world: &mut World) -> Result<(), Violation> {
+    world.create_cluster()?;
+    let copies = [0, 1, 2].map(|node| world.copy_disk(node));
+    world.set_load(true);
+    world.run_for(std::time::Duration::from_secs(2))?;
+    for (node, copy) in copies.into_iter().enumerate() {
+        world.inject(Fault::PowerLoss(node))?;
+        world.restore_disk(node, copy);
+    }
+    world.check_convergence()
+}
