@@ -54,15 +54,11 @@ impl Node {
                 }
             }
             PeerMessage::Lane(message) => self.outbox.handle_message(peer, message),
-            PeerMessage::Replication {
-                shard,
-                epoch,
-                message: ReplicationMessage::Probe { nonce },
-            } => {
-                let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
-                *probe = (epoch, peer, nonce).max(*probe);
-            }
             PeerMessage::Replication { shard, epoch, message } => {
+                if let ReplicationMessage::Probe { nonce } = message {
+                    let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
+                    *probe = (epoch, peer, nonce).max(*probe);
+                }
                 if let Some(local) = self.shards.get_mut(shard) {
                     local.replica.handle_message(peer, epoch, message, body, environment)?;
                 }

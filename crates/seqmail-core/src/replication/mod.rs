@@ -126,10 +126,7 @@ impl Replica {
 
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
-        if let Role::Follower { fetched } = &mut self.role
-            && self.copy.is_primary(peer)
-        {
-            fetched.clear();
+        if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
             let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
             self.copy.send(
                 peer,
@@ -159,6 +156,8 @@ impl Replica {
                 takeover.handle_message(peer, message, body, copy, environment)?
             }
             (Role::Follower { .. }, _) if !copy.is_primary(peer) => {}
+            // On arrival, not with the reply, which can be later than the `Fetch` that follows.
+            (Role::Follower { fetched }, ReplicationMessage::Probe { .. }) => fetched.clear(),
             (Role::Follower { fetched }, ReplicationMessage::Fetch { base }) => {
                 *fetched = [copy.log.build_transfer(base)].into();
             }
