@@ -95,7 +95,8 @@ pub struct Timeouts {
     pub park_delay: Duration,
     /// The interval between a standby's deltas.
     pub standby_interval: Duration,
-    /// After a restart of the whole cluster, how long the controller waits for one more node.
+    /// After a restart of the whole cluster, how long the controller waits for one more node. Also
+    /// how long a restarted replica waits for its partner before it continues alone.
     pub cold_start: Duration,
     /// How long membership must be stable before shards move to restore balance.
     pub rebalance_delay: Duration,

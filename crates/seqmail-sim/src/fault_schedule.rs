@@ -441,7 +441,7 @@ impl FaultSchedule<'_> {
     }
 
     /// Restores or corrupts the machine's disks. Such a disk can look like one that is up to date,
-    /// so the guarantee needs the other copy to be reachable: no other fault overlaps the repair.
+    /// so the guarantee needs the other copy within `cold_start`: only a short fault overlaps.
     fn roll_back_disks(&mut self, kind: Kind, machine: usize) -> Result<(), Violation> {
         self.heal()?;
         if !self.claim_data_loss(machine) {
@@ -468,6 +468,13 @@ impl FaultSchedule<'_> {
             let interval = self.rng.draw_duration(millis(1), max_interval);
             self.world.run_for(interval)?;
         }
-        self.world.wait_until_redundant()
+        if self.rng.bool() {
+            let node = self.draw_target();
+            let fault = if self.rng.bool() { Fault::Kill(node) } else { Fault::Pause(node) };
+            self.world.inject(fault)?;
+            let duration = self.rng.draw_duration(millis(50), millis(1200));
+            self.world.run_for(duration)?;
+        }
+        self.heal()
     }
 }

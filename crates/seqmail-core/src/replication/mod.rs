@@ -50,6 +50,8 @@ pub(crate) struct LocalCopy {
     durable: Position,
     unsynced: VecDeque<(Lsn, Position)>,
     assembler: FragmentAssembler,
+    /// The copy was read from a disk that may be old, and has not been recorded as complete since.
+    may_be_old: bool,
 }
 
 enum Role {
@@ -63,6 +65,7 @@ enum Role {
 
 impl Replica {
     pub fn new(shard: ShardId, image: ShardImage) -> Self {
+        let may_be_old = image.position != Position::default();
         let copy = LocalCopy {
             shard,
             durable: image.position,
@@ -70,6 +73,7 @@ impl Replica {
             assignment: None,
             unsynced: VecDeque::new(),
             assembler: FragmentAssembler::default(),
+            may_be_old,
         };
         Self { copy, role: Role::Follower { fetched: VecDeque::new() } }
     }
@@ -104,6 +108,10 @@ impl Replica {
             self.copy.assembler = FragmentAssembler::default();
         }
         self.copy.assignment = next.cloned();
+        // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
+        self.copy.may_be_old &= !next.is_some_and(|next| {
+            next.is_active() && next.complete.contains(&environment.config.node_id)
+        });
         let own = next.filter(|next| next.primary == Some(environment.config.node_id));
         match (own.zip(table), &mut self.role) {
             (Some((own, _)), Role::Primary(primary))
@@ -116,7 +124,7 @@ impl Replica {
                 if is_new_epoch
                     || !matches!(role, Role::Candidate(takeover) if takeover.has_witnesses(&witnesses))
                 {
-                    *role = Role::Candidate(Takeover::new(&witnesses));
+                    *role = Role::Candidate(Takeover::new(&witnesses, environment.now));
                 }
             }
             (None, role) if is_new_epoch => *role = Role::Follower { fetched: VecDeque::new() },

@@ -1,7 +1,8 @@
 //! No silent regression: a new primary compares positions with every reachable replica first.
 //!
 //! It continues from the highest position, provided that the replica which holds it is known to
-//! have everything committed. Otherwise the shard stops.
+//! have everything committed. Otherwise the shard stops. A recent old disk passes that test, so a
+//! replica that has restarted first gives the other complete replica time to return.
 
 use std::collections::BTreeSet;
 
@@ -13,10 +14,12 @@ use crate::format::DecodeError;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{NodeId, Position};
 use crate::placement::{Assignment, Table};
+use crate::time::Instant;
 
 pub(super) struct Takeover {
     witnesses: Vec<Feed>,
     state: State,
+    started_at: Instant,
 }
 
 enum State {
@@ -36,10 +39,11 @@ pub(super) fn list_witnesses(assignment: &Assignment, table: &Table) -> BTreeSet
 }
 
 impl Takeover {
-    pub fn new(witnesses: &BTreeSet<NodeId>) -> Self {
+    pub fn new(witnesses: &BTreeSet<NodeId>, now: Instant) -> Self {
         Self {
             witnesses: witnesses.iter().copied().map(Feed::new).collect(),
             state: State::Probing,
+            started_at: now,
         }
     }
 
@@ -107,7 +111,13 @@ impl Takeover {
             self.state = State::Stale { floor: position.max(assignment.floor) };
             return false;
         }
-        let Some(source) = source else { return true };
+        let Some(source) = source else {
+            let is_alone =
+                !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
+            let has_waited =
+                environment.now - self.started_at >= environment.config.timeouts.cold_start;
+            return !(copy.may_be_old && is_alone) || has_waited;
+        };
         copy.send(source, ReplicationMessage::Fetch { base: own_position }, environment);
         self.state = State::Fetching(source);
         false
