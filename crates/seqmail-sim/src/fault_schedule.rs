@@ -403,7 +403,8 @@ impl FaultSchedule<'_> {
         self.world.wait_until_redundant()
     }
 
-    /// Checks that delivery goes on while one machine, node, disk or link stays faulty.
+    /// Checks that delivery goes on while one machine, node, disk or link stays faulty, also after
+    /// another machine has restarted meanwhile.
     fn check_availability(&mut self, node: usize) -> Result<(), Violation> {
         self.heal()?;
         let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
@@ -423,6 +424,12 @@ impl FaultSchedule<'_> {
         }
         let load_time = self.rng.draw_duration(millis(300), millis(3000));
         self.world.run_for(load_time)?;
+        if self.rng.bool() {
+            let restarted = Fault::PowerLoss(self.world.get_machine(peer));
+            self.world.inject(restarted.clone())?;
+            self.world.run_for(load_time / 4)?;
+            self.world.lift(&restarted)?;
+        }
         self.world.wait_until_delivered()?;
         self.world.set_load(true);
         self.world.lift_all()

@@ -189,6 +189,13 @@ impl Links {
         }
     }
 
+    /// Sends `peer` heartbeats until one is echoed. Only a send reveals a half-open connection.
+    pub fn request_echo(&mut self, now: Instant, peer: NodeId) {
+        if let Some(link) = self.links.get_mut(&peer) {
+            link.unanswered_since.get_or_insert(now);
+        }
+    }
+
     /// Restarts every timeout, after a time in which this node could not have noticed an answer.
     pub fn restart_timeouts(&mut self, now: Instant) {
         for link in self.links.values_mut() {

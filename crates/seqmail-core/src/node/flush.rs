@@ -70,6 +70,9 @@ impl Node {
         if was_paused || is_disk_stalled {
             environment.links.restart_timeouts(now);
         }
+        for peer in self.outbox.iter_awaited_peers() {
+            environment.links.request_echo(now, peer);
+        }
         environment.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
             self.reporter.contact_seed(environment);

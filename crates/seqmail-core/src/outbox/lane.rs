@@ -40,6 +40,11 @@ impl Lane {
         self.target.map(|(peer, _)| peer)
     }
 
+    /// Whether the lane needs an `Ack` or a `Backlogged` from its peer.
+    pub fn is_waiting(&self) -> bool {
+        !self.sections.is_empty() || !self.backlogged_actors.is_empty()
+    }
+
     pub fn get_unsent_bytes(&self) -> usize {
         self.queued_bytes - self.in_flight_bytes
     }

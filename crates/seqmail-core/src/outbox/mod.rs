@@ -65,6 +65,11 @@ impl Outbox {
         self.lanes.iter().flat_map(|lane| lane.backlogged_actors.iter().copied())
     }
 
+    /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
+    pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
+        self.lanes.iter().filter(|lane| lane.is_waiting()).filter_map(Lane::get_peer)
+    }
+
     pub fn take_chunk_changes(&mut self) -> Vec<ChunkChange> {
         mem::take(&mut self.chunks.changes)
     }
