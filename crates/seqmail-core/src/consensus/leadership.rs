@@ -108,7 +108,8 @@ impl<S: StateMachine> Consensus<S> {
         let raft_log = &self.node.raft.raft_log;
         let is_disk_slow = self.get_write_delay() >= LEADER_WRITE_TIMEOUT
             && raft_log.committed > raft_log.persisted;
-        if is_isolated || is_disk_slow {
+        // A recovering follower counts only after a commit without it, which may need this disk.
+        if is_isolated || is_disk_slow || self.is_disk_stalled() {
             self.resign(None);
         } else {
             self.node.ping();
