@@ -80,9 +80,9 @@ impl Controller {
         self.consensus.as_ref().is_some_and(Consensus::is_leader)
     }
 
-    pub fn get_voters_if_leader(&self) -> Vec<NodeId> {
-        let leader = self.consensus.as_ref().filter(|consensus| consensus.is_leader());
-        leader.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
+    pub fn get_durable_voters(&self) -> Vec<NodeId> {
+        let consensus = self.consensus.as_ref().filter(|_| self.unsynced.is_empty());
+        consensus.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
     }
 
     pub fn get_deadline(&self) -> Instant {

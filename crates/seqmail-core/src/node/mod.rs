@@ -232,7 +232,7 @@ impl Node {
             node_id: self.environment.config.node_id,
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
-            controller_voters: self.controller.get_voters_if_leader(),
+            controller_voters: self.controller.get_durable_voters(),
             table_version: self.tables.get_version(),
             journal_bytes: self.environment.storage.get_retained_bytes(),
             retransmitted_count: self.outbox.retransmitted_count,

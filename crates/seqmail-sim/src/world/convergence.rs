@@ -85,14 +85,19 @@ impl World {
         })
     }
 
-    /// Returns the Raft voters once they include every controller of the table whose disk exists.
-    /// A lost disk is never promoted, so the voter that it was to replace stays.
+    /// Returns the Raft voters once they all agree, and include every controller of the table whose
+    /// disk exists. A lost disk is never promoted, so the voter that it was to replace stays.
     pub(crate) fn get_settled_voters(&self) -> Option<Vec<NodeId>> {
         let voters = self.get_status(self.find_leader()?)?.controller_voters;
         let controllers = &self.get_table().controllers;
+        let mut members = voters.iter().filter_map(|node_id| self.find_node(*node_id));
+        let is_known = members.all(|index| {
+            self.get_status(index).is_some_and(|status| status.controller_voters == voters)
+        });
         let is_seated =
             |node_id: &NodeId| voters.contains(node_id) || self.find_node(*node_id).is_none();
-        (voters.len() <= controllers.len() && controllers.iter().all(is_seated)).then_some(voters)
+        (is_known && voters.len() <= controllers.len() && controllers.iter().all(is_seated))
+            .then_some(voters)
     }
 
     /// Stops the load, and runs until everything accepted is handled although the faults go on.
