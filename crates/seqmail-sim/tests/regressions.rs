@@ -148,3 +148,98 @@ fn administration_reaches_the_controller_past_an_isolated_node() {
         });
     }
 }
+
+#[test]
+fn takeover_finishes_when_a_repeated_probe_and_the_fetch_arrive_together() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.timeouts.failure = seconds(5);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let shard = ShardId(0);
+        let actor = world.add_actor(shard);
+        let [primary, backup, _] = world.get_replicas(shard).map(Option::unwrap);
+        // Only the backup keeps these records, so the primary has to fetch them.
+        world.inject(Fault::Disk(primary, DiskCondition::Hung))?;
+        for _ in 0..2 {
+            world.start_read(0, actor);
+            world.run_for(millis(50))?;
+        }
+        (0..3).try_for_each(|machine| world.inject(Fault::PowerLoss(machine)))?;
+        world.lift_all()?;
+        world.run_until("the takeover starts", |world| !world.get_assignment(shard).is_active())?;
+        // The reply to the first probe is held until the second probe is in the backup's socket.
+        let [sources, destinations] = [backup, primary].map(|node| vec![world.get_node_host(node)]);
+        let block = Fault::Block { sources, destinations };
+        world.inject(block.clone())?;
+        world.run_for(millis(400))?;
+        world.inject(Fault::Pause(backup))?;
+        world.run_for(millis(400))?;
+        world.lift(&block)?;
+        world.run_for(millis(50))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn old_disk_is_not_promoted_while_the_current_replica_is_wrongly_evicted() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 5);
+        // The standby then cannot show that the disk is old.
+        config.timeouts.standby_interval = seconds(20);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        let [primary, backup, _] = world.get_replicas(ShardId(0)).map(Option::unwrap);
+        let copy = world.copy_disk(backup);
+        world.send_and_wait(0, &[actor, world.get_client_actor(0)])?;
+        world.run_until("the actor replies", |world| world.get_confirmed_turn_count(actor) == 1)?;
+        world.inject(Fault::Pause(primary))?;
+        world.inject(Fault::PowerLoss(backup))?;
+        world.restore_disk(backup, copy);
+        world.lift(&Fault::PowerLoss(backup))?;
+        let node_id = world.get_node_id(primary);
+        world.run_until("the primary is evicted", |world| !world.get_table().is_up(node_id))?;
+        world.run_for(seconds(1))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn sender_notices_a_half_open_link_to_a_node_that_is_not_its_partner() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 20),
+        |world| {
+            world.create_cluster()?;
+            // Partners are at most 8 apart in the ring, and machines 1 and 19 are 10 apart in it.
+            let (sender_node, recipient_node) = (1, 19);
+            let [sender, recipient] = [sender_node, recipient_node]
+                .map(|node| world.add_actor(find_shard_of_node(world, node)));
+            world.inject(Fault::SlowActor(recipient, seconds(1)))?;
+            world.send_and_wait(0, &[sender, recipient])?;
+            world.run_for(millis(700))?;
+            let peers = [world.get_node_host(sender_node)];
+            world.reset_connections(world.get_node_host(recipient_node), &peers, true);
+            world.check_convergence()
+        },
+    );
+}
+
+#[test]
+fn leader_with_a_hung_disk_is_replaced_although_a_follower_has_restarted() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        world.inject(Fault::Disk(leader, DiskCondition::Hung))?;
+        let restart = Fault::PowerLoss((leader + 1) % 3);
+        world.inject(restart.clone())?;
+        world.lift(&restart)?;
+        world.set_load(true);
+        world.run_for(seconds(1))?;
+        world.wait_until_delivered()
+    });
+}
