@@ -1,0 +1,391 @@
+//! The fault kinds: how each begins, is lifted, and ends in full recovery.
+
+use std::path::PathBuf;
+use std::{fmt, fs, mem, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::ValueEnum;
+use fastrand::Rng;
+use seqmail::{ClientError, NodeId};
+use seqmail_cli::local_cluster::MachineState;
+
+use super::damage::{clear_directory, copy_directory, flip_bit};
+use super::disks::Disk;
+use super::network::{Action, CLIENTS, FilterId, list_links};
+use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
+use crate::load::draw_duration;
+
+/// `docs/fault-testing.md` describes each kind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
+pub enum FaultKind {
+    Kill,
+    Pause,
+    KillReplicaPair,
+    RestartAll,
+    RollingRestart,
+    LoseMachine,
+    RestartAllLosingMachine,
+    Wipe,
+    OldCopy,
+    BitFlip,
+    LastBatchFlip,
+    RestartAllWithWipe,
+    RestartAllWithOldCopy,
+    RestartAllWithBitFlip,
+    AddMachine,
+    Drain,
+    // These and the rest need privileges.
+    PowerLoss,
+    Isolate,
+    OneWayPartition,
+    Split,
+    CutLink,
+    PacketLoss,
+    LinkReset,
+    DiskFull,
+    DiskHang,
+    DiskError,
+}
+
+use FaultKind::*;
+
+impl FaultKind {
+    /// Whether the fault leaves every disk intact and needs no preparation.
+    pub fn can_be_second(self) -> bool {
+        matches!(self, Kill | Pause | PowerLoss | Isolate | OneWayPartition | CutLink | LinkReset)
+    }
+
+    /// A corrupt last batch looks like a torn write. If the other replica is down as well, nothing
+    /// shows that a commit is missing, which is beyond the guarantee.
+    pub fn allows_second(self) -> bool {
+        self != LastBatchFlip
+    }
+
+    /// Whether another machine is running until the fault is lifted.
+    pub fn allows_overlap(self) -> bool {
+        !self.stops_all() && self != RollingRestart
+    }
+
+    pub fn has_one_target(self) -> bool {
+        !matches!(self, RestartAll | RollingRestart | AddMachine)
+    }
+
+    fn stops_all(self) -> bool {
+        matches!(
+            self,
+            RestartAll
+                | RestartAllLosingMachine
+                | RestartAllWithWipe
+                | RestartAllWithOldCopy
+                | RestartAllWithBitFlip
+        )
+    }
+}
+
+impl fmt::Display for FaultKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.to_possible_value().expect("no kind is skipped").get_name())
+    }
+}
+
+/// Returns `requested`, or every possible kind if it is empty.
+pub fn select_kinds(requested: &[FaultKind], is_privileged: bool) -> Result<Vec<FaultKind>> {
+    let is_possible = |kind: &FaultKind| is_privileged || *kind < PowerLoss;
+    if let Some(kind) = requested.iter().find(|kind| !is_possible(kind)) {
+        bail!("the fault kind {kind} needs network and disk faults, which are off");
+    }
+    let kinds = if requested.is_empty() { FaultKind::value_variants() } else { requested };
+    Ok(kinds.iter().copied().filter(is_possible).collect())
+}
+
+/// Does what must precede the fault, and returns to full redundancy. It may change `machine`.
+pub fn prepare_fault(
+    testbed: &mut Testbed,
+    random: &mut Rng,
+    kind: FaultKind,
+    machine: &mut usize,
+) -> Result<()> {
+    match kind {
+        OldCopy | RestartAllWithOldCopy => {
+            testbed.faulty_machines.insert(*machine);
+            testbed.cluster.pause(*machine)?;
+            for path in testbed.cluster.get_data_directories(*machine) {
+                copy_directory(&path, &path.with_extension("copy"))?;
+            }
+            testbed.cluster.resume(*machine)?;
+            // The guarantee covers a copy that is older than the standbys' lag.
+            testbed.sleep(draw_duration(random, 2500, 5000))?;
+        }
+        // A drained machine's controller seat needs another machine.
+        Drain if testbed.list_running_machines(None).len() <= testbed.table.controllers.len() => {
+            let spare = find_stopped_spare(testbed).context("no spare machine is left")?;
+            testbed.cluster.restart(spare)?;
+        }
+        AddMachine => {
+            let first_spare = testbed.cluster.get_machine_count() - SPARE_MACHINE_COUNT;
+            *machine = find_stopped_spare(testbed).unwrap_or(first_spare);
+            if testbed.cluster.get_machine_state(*machine) == MachineState::Running {
+                testbed.faulty_machines.insert(*machine);
+                wait_for_drain(testbed, *machine)?;
+                wipe_machine(testbed, *machine)?;
+            }
+        }
+        _ => return Ok(()),
+    }
+    testbed.wait_for_recovery()
+}
+
+pub struct ActiveFault {
+    pub kind: FaultKind,
+    pub machine: usize,
+    /// The machines that `lift` starts, in order.
+    stopped_machines: Vec<usize>,
+    filter: Option<FilterId>,
+    is_lifted: bool,
+}
+
+impl ActiveFault {
+    pub fn begin(
+        testbed: &mut Testbed,
+        random: &mut Rng,
+        kind: FaultKind,
+        machine: usize,
+    ) -> Result<Self> {
+        let mut fault =
+            Self { kind, machine, stopped_machines: Vec::new(), filter: None, is_lifted: false };
+        // The number of draws below depends on the cluster's state.
+        let random = &mut random.fork();
+        let mut others = testbed.list_running_machines(Some(machine));
+        random.shuffle(&mut others);
+        testbed.faulty_machines.insert(machine);
+        match kind {
+            _ if kind.stops_all() => {
+                fault.stopped_machines = [vec![machine], others].concat();
+                cut_power(testbed, &fault.stopped_machines)?;
+            }
+            Kill | LoseMachine | Wipe | OldCopy | BitFlip | LastBatchFlip => {
+                testbed.cluster.kill(machine);
+                fault.stopped_machines.push(machine);
+            }
+            PowerLoss => {
+                cut_power(testbed, &[machine])?;
+                fault.stopped_machines.push(machine);
+            }
+            KillReplicaPair => {
+                fault.stopped_machines = vec![machine, find_partner(testbed, machine, &others)];
+                cut_power(testbed, &fault.stopped_machines)?;
+                random.shuffle(&mut fault.stopped_machines);
+            }
+            Pause => testbed.cluster.pause(machine)?,
+            RollingRestart => {
+                for machine in others.into_iter().chain([machine]) {
+                    testbed.faulty_machines.insert(machine);
+                    testbed.cluster.restart(machine)?;
+                    // Often shorter than a recovery.
+                    testbed.sleep(draw_duration(random, 20, 2000))?;
+                }
+            }
+            AddMachine => testbed.cluster.restart(machine)?,
+            Drain => {
+                for node_id in list_nodes(testbed, machine) {
+                    let client = testbed.client.clone();
+                    // `finish` repeats the call until it succeeds.
+                    thread::spawn(move || client.drain(node_id));
+                }
+            }
+            DiskFull | DiskHang | DiskError => fault.break_disks(testbed)?,
+            _ => fault.filter = Some(add_filter(testbed, random, kind, machine, others)?),
+        }
+        fault.damage_data(testbed, random)?;
+        Ok(fault)
+    }
+
+    /// Ends the fault without waiting for recovery. A second call does nothing.
+    pub fn lift(&mut self, testbed: &mut Testbed, random: &mut Rng) -> Result<()> {
+        if mem::replace(&mut self.is_lifted, true) {
+            return Ok(());
+        }
+        let random = &mut random.fork();
+        testbed.log(format_args!("  lifting {}", self.kind));
+        match self.kind {
+            Pause => testbed.cluster.resume(self.machine)?,
+            LoseMachine | RestartAllLosingMachine => {
+                self.stopped_machines.retain(|machine| *machine != self.machine);
+            }
+            DiskFull | DiskHang | DiskError => self.repair_disks(testbed)?,
+            _ => {}
+        }
+        if let Some((network, filter)) = testbed.network.as_mut().zip(self.filter) {
+            network.remove_filter(filter)?;
+        }
+        let is_staggered = random.bool();
+        for (index, machine) in self.stopped_machines.iter().enumerate() {
+            if is_staggered && index > 0 {
+                testbed.sleep(draw_duration(random, 10, 6000))?;
+            }
+            testbed.cluster.restart(*machine)?;
+        }
+        Ok(())
+    }
+
+    /// Waits for full recovery, and replaces a machine that was lost or drained.
+    pub fn finish(self, testbed: &mut Testbed) -> Result<()> {
+        match self.kind {
+            Drain => wait_for_drain(testbed, self.machine)?,
+            LoseMachine | RestartAllLosingMachine => testbed.wait_for_recovery()?,
+            _ => return testbed.wait_for_recovery(),
+        }
+        testbed.log(format_args!("  replacing machine {}", self.machine));
+        wipe_machine(testbed, self.machine)?;
+        testbed.faulty_machines.insert(self.machine);
+        testbed.cluster.restart(self.machine)?;
+        testbed.wait_for_recovery()
+    }
+
+    fn damage_data(&self, testbed: &Testbed, random: &mut Rng) -> Result<()> {
+        let damage_directory = |path: PathBuf| match self.kind {
+            Wipe | RestartAllWithWipe => clear_directory(&path),
+            OldCopy | RestartAllWithOldCopy => {
+                let copy_path = path.with_extension("copy");
+                clear_directory(&path)?;
+                copy_directory(&copy_path, &path)?;
+                Ok(fs::remove_dir_all(copy_path)?)
+            }
+            BitFlip | RestartAllWithBitFlip => flip_bit(&path, false, random),
+            LastBatchFlip => flip_bit(&path, true, random),
+            _ => Ok(()),
+        };
+        testbed
+            .cluster
+            .get_data_directories(self.machine)
+            .into_iter()
+            .try_for_each(damage_directory)
+    }
+
+    fn break_disks(&self, testbed: &mut Testbed) -> Result<()> {
+        if self.kind != DiskHang {
+            testbed.exiting_machine = Some(self.machine);
+        }
+        if self.kind == DiskFull {
+            // A journal that has reached its size needs no more space, but a new one does.
+            wipe_machine(testbed, self.machine)?;
+            testbed.cluster.restart(self.machine)?;
+            testbed.wait_for_recovery()?;
+            testbed.faulty_machines.insert(self.machine);
+        }
+        testbed.disks[self.machine].iter_mut().try_for_each(|disk| match self.kind {
+            DiskFull => disk.fill(),
+            DiskHang => disk.freeze(),
+            _ => disk.shut_down(),
+        })?;
+        if self.kind != DiskHang {
+            testbed.wait_until(|testbed| {
+                let has_exited = testbed.cluster.has_exited(self.machine)?;
+                Ok((!has_exited).then(|| "a node runs on although it cannot write".to_owned()))
+            })?;
+        }
+        Ok(())
+    }
+
+    fn repair_disks(&mut self, testbed: &mut Testbed) -> Result<()> {
+        let disks = &mut testbed.disks[self.machine];
+        if self.kind == DiskHang {
+            return disks.iter_mut().try_for_each(Disk::thaw);
+        }
+        testbed.cluster.kill(self.machine);
+        testbed.exiting_machine = None;
+        self.stopped_machines.push(self.machine);
+        disks.iter_mut().for_each(Disk::free_space);
+        disks.iter().try_for_each(Disk::remount)
+    }
+}
+
+/// With privileges, this also discards what the file systems have not written out.
+fn cut_power(testbed: &mut Testbed, machines: &[usize]) -> Result<()> {
+    testbed.faulty_machines.extend(machines);
+    // No node may see another's connections close.
+    machines.iter().try_for_each(|machine| testbed.cluster.pause(*machine))?;
+    let iter_disks = || machines.iter().filter_map(|index| testbed.disks.get(*index)).flatten();
+    iter_disks().try_for_each(Disk::shut_down)?;
+    machines.iter().for_each(|machine| testbed.cluster.kill(*machine));
+    iter_disks().try_for_each(Disk::remount)
+}
+
+fn add_filter(
+    testbed: &mut Testbed,
+    random: &mut Rng,
+    kind: FaultKind,
+    machine: usize,
+    mut others: Vec<usize>,
+) -> Result<FilterId> {
+    ensure!(!others.is_empty(), "the fault {kind} needs a second running machine");
+    let mut side = vec![machine];
+    match kind {
+        Split => side.extend(others.drain(..(others.len() / 2).saturating_sub(1))),
+        CutLink => {
+            others = vec![find_partner(testbed, machine, &others)];
+            testbed.faulty_machines.extend(&others);
+        }
+        _ => {}
+    }
+    testbed.faulty_machines.extend(&side);
+    // Clients that reach both sides can talk to a stale primary.
+    if kind != CutLink && random.bool() {
+        others.push(CLIENTS);
+    }
+    let directions = [list_links(&side, &others), list_links(&others, &side)];
+    let links = match kind {
+        OneWayPartition => directions[random.usize(..2)].clone(),
+        _ => directions.concat(),
+    };
+    let action = match kind {
+        PacketLoss => Action::DropPercent(random.u32(2..=30)),
+        LinkReset => Action::Reset,
+        _ => Action::Drop,
+    };
+    testbed.log(format_args!("  links {links:?}"));
+    testbed.network.as_mut().context("network faults are off")?.add_filter(&links, action)
+}
+
+/// Returns the first of `candidates` that shares a shard's complete replicas with `machine`.
+fn find_partner(testbed: &Testbed, machine: usize, candidates: &[usize]) -> usize {
+    let is_partner = |other: &usize| {
+        testbed.table.assignments.iter().any(|assignment| {
+            let machines = assignment.complete.map(|node_id| testbed.find_machine(node_id));
+            machines.contains(&Some(machine)) && machines.contains(&Some(*other))
+        })
+    };
+    candidates.iter().copied().find(is_partner).unwrap_or(candidates[0])
+}
+
+fn find_stopped_spare(testbed: &Testbed) -> Option<usize> {
+    (0..testbed.cluster.get_machine_count())
+        .find(|machine| testbed.cluster.get_machine_state(*machine) == MachineState::Killed)
+}
+
+fn list_nodes(testbed: &Testbed, machine: usize) -> Vec<NodeId> {
+    let node_ids = testbed.table.members.keys().copied();
+    node_ids
+        .filter(|id| testbed.table.is_up(*id) && testbed.find_machine(*id) == Some(machine))
+        .collect()
+}
+
+fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
+    for node_id in list_nodes(testbed, machine) {
+        testbed.wait_until(|testbed| match testbed.client.drain(node_id) {
+            // A node that is down and has no replica may be removed from the table.
+            Ok(()) | Err(ClientError::UnknownNode(_)) => Ok(None),
+            // The machine of a second fault may not have joined again.
+            Err(error @ (ClientError::Timeout { .. } | ClientError::TooFewMachines { .. })) => {
+                Ok(Some(error.to_string()))
+            }
+            Err(error) => Err(error.into()),
+        })?;
+    }
+    Ok(())
+}
+
+fn wipe_machine(testbed: &mut Testbed, machine: usize) -> Result<()> {
+    testbed.cluster.kill(machine);
+    testbed.cluster.get_data_directories(machine).iter().try_for_each(|path| clear_directory(path))
+}

@@ -1,0 +1,300 @@
+//! The cluster under test, its load, and the checks that need its processes or its status.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, Weak};
+use std::time::{Duration, Instant};
+use std::{fmt, fs, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use seqmail::{ActorFault, Client, ClientError, ClusterStatus, NodeId, Table};
+use seqmail_cli::local_cluster::{
+    LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
+};
+
+use super::RunOptions;
+use super::damage::remove_old_journals;
+use super::disks::Disk;
+use super::network::Network;
+use crate::load::{Load, list_workers};
+
+/// How many machines can be added to the initial ones.
+pub const SPARE_MACHINE_COUNT: usize = 2;
+
+pub struct Testbed {
+    // The fields drop in this order: the clients end first, and a frozen node can end only after
+    // its disk has thawed.
+    load: Load,
+    /// Indexed by machine. Empty, like `network`, without privileges.
+    pub disks: Vec<Vec<Disk>>,
+    pub network: Option<Network>,
+    pub cluster: LocalCluster,
+    pub client: Arc<Client>,
+    /// The table after the last recovery.
+    pub table: Table,
+    /// The machines that a fault has touched since the last recovery.
+    pub faulty_machines: BTreeSet<usize>,
+    /// The machine whose disk fault entitles its nodes to exit.
+    pub exiting_machine: Option<usize>,
+    leader_address: Arc<Mutex<Option<String>>>,
+    eviction_count: u32,
+    directory: PathBuf,
+    signals: TerminationSignals,
+    settle_timeout: Duration,
+    start_time: Instant,
+}
+
+#[derive(Debug)]
+pub struct Interrupted;
+
+impl Testbed {
+    pub fn start(options: &RunOptions, is_privileged: bool, directory: &Path) -> Result<Self> {
+        let signals = TerminationSignals::block()?;
+        let (machine_count, nodes_per_machine) =
+            (usize::from(options.machine_count), usize::from(options.nodes_per_machine));
+        let cluster_options = LocalClusterOptions {
+            program: std::env::current_exe()?,
+            node_count: (machine_count + SPARE_MACHINE_COUNT) * nodes_per_machine,
+            nodes_per_machine,
+            parent_directory: options.data_directory.clone(),
+            log_directory: Some(directory.to_owned()),
+        };
+        let mut cluster =
+            LocalCluster::prepare(cluster_options, SPARE_MACHINE_COUNT * nodes_per_machine)?;
+        let network = is_privileged.then(|| Network::install(&mut cluster)).transpose()?;
+        let mut disks = Vec::new();
+        for machine in (0..cluster.get_machine_count()).filter(|_| is_privileged) {
+            let paths = cluster.get_data_directories(machine);
+            disks.push(paths.iter().map(|path| Disk::create(path)).collect::<Result<_>>()?);
+        }
+        (0..machine_count).try_for_each(|machine| cluster.restart(machine))?;
+        let settle_timeout = options.workload.get_settle_timeout();
+        Client::create_cluster(cluster.get_cluster_file(), settle_timeout)?;
+        let client = Arc::new(Client::connect_anonymous(cluster.get_cluster_file())?);
+        let load = Load::start(&cluster.get_cluster_file_path(), directory, &options.workload)?;
+        client.set_timeout(Duration::from_secs(1));
+        let table = client.get_status()?.table.context("the new cluster has no table")?;
+        let leader_address = Arc::default();
+        let weak_references = (Arc::downgrade(&client), Arc::downgrade(&leader_address));
+        thread::spawn(move || track_leader(&weak_references.0, &weak_references.1));
+        let mut testbed = Self {
+            load,
+            disks,
+            network,
+            cluster,
+            client,
+            table,
+            faulty_machines: BTreeSet::new(),
+            exiting_machine: None,
+            leader_address,
+            eviction_count: 0,
+            directory: directory.to_owned(),
+            signals,
+            settle_timeout,
+            start_time: Instant::now(),
+        };
+        testbed.wait_for_recovery().map(|()| testbed)
+    }
+
+    /// Stops the load, which records the final state.
+    pub fn finish(mut self) -> Result<()> {
+        println!("{:>10}  client processes killed", self.load.kill_count);
+        println!("{:>10}  healthy nodes evicted", self.eviction_count);
+        let result = self.load.finish(&mut || {
+            ensure!(self.signals.poll_signal()?.is_none(), Interrupted);
+            self.cluster.check_processes()
+        });
+        // The checker reports any other error from the history, along with its causes.
+        match result {
+            Err(error) if error.is::<Interrupted>() => Err(error),
+            _ => self.cluster.check_processes().and_then(|()| check_logs(&self.directory)),
+        }
+    }
+
+    pub fn log(&self, message: fmt::Arguments) {
+        println!("{:8.3} {message}", self.start_time.elapsed().as_secs_f64());
+    }
+
+    /// Returns the machine that last claimed to lead the controller.
+    pub fn get_leader(&self) -> Option<usize> {
+        let address = self.leader_address.lock().expect("nothing panics under this lock");
+        self.cluster.find_machine(address.as_deref()?)
+    }
+
+    pub fn list_running_machines(&self, excluded: Option<usize>) -> Vec<usize> {
+        let is_running = |machine| self.cluster.get_machine_state(machine) == MachineState::Running;
+        let machines = 0..self.cluster.get_machine_count();
+        machines.filter(|machine| is_running(*machine) && Some(*machine) != excluded).collect()
+    }
+
+    pub fn find_machine(&self, node_id: NodeId) -> Option<usize> {
+        self.cluster.find_machine(&self.table.members.get(&node_id)?.address)
+    }
+
+    /// Supervises the clients and the nodes for `duration`.
+    pub fn sleep(&mut self, duration: Duration) -> Result<()> {
+        let end_time = Instant::now() + duration;
+        loop {
+            ensure!(self.signals.poll_signal()?.is_none(), Interrupted);
+            self.load.supervise_clients()?;
+            if self.exiting_machine.is_none() {
+                self.cluster.check_processes()?;
+            }
+            match end_time.checked_duration_since(Instant::now()) {
+                Some(remaining) => thread::sleep(remaining.min(Duration::from_millis(10))),
+                None => return Ok(()),
+            }
+        }
+    }
+
+    /// Polls `find_obstacle` until it returns `None`. Fails with its last answer after the timeout.
+    pub fn wait_until(
+        &mut self,
+        mut find_obstacle: impl FnMut(&mut Self) -> Result<Option<String>>,
+    ) -> Result<()> {
+        let deadline = Instant::now() + self.settle_timeout;
+        while let Some(obstacle) = find_obstacle(self)? {
+            if Instant::now() >= deadline {
+                let path = self.directory.join("status.txt");
+                fs::write(&path, format!("{:#?}\n", self.client.get_status()))?;
+                bail!("no recovery within {:?}: {obstacle}", self.settle_timeout);
+            }
+            self.sleep(Duration::from_millis(50))?;
+        }
+        Ok(())
+    }
+
+    /// Waits until every running node has joined, every shard is redundant, and every shard has
+    /// then committed a turn.
+    pub fn wait_for_recovery(&mut self) -> Result<()> {
+        let previous_table = self.table.clone();
+        self.wait_until(Self::find_missing_redundancy)?;
+        let mut first_counts = None;
+        self.wait_until(|testbed| {
+            let Some(counts) = testbed.count_events_by_shard()? else {
+                return Ok(Some("reading the workers times out".to_owned()));
+            };
+            let first_counts = first_counts.get_or_insert_with(|| counts.clone());
+            let idle_shard = counts.iter().find(|(shard, count)| first_counts[shard] >= **count);
+            Ok(idle_shard.map(|(shard, _)| format!("shard {shard} commits no turn")))
+        })?;
+        self.wait_until(Self::find_missing_redundancy)?;
+        self.report_evictions(&previous_table);
+        for (node_id, member) in self.table.members.iter().filter(|(_, member)| member.is_up) {
+            if let Some(machine) = self.cluster.find_machine(&member.address) {
+                let addresses = self.cluster.get_addresses(machine).into_iter();
+                let mut nodes = addresses.zip(self.cluster.get_data_directories(machine));
+                if let Some((_, path)) = nodes.find(|(address, _)| *address == member.address) {
+                    remove_old_journals(&path, *node_id)?;
+                }
+            }
+        }
+        self.faulty_machines.clear();
+        Ok(())
+    }
+
+    /// Updates `table`.
+    pub fn find_missing_redundancy(&mut self) -> Result<Option<String>> {
+        match self.client.wait_until_redundant() {
+            Err(error @ ClientError::Timeout { .. }) => return Ok(Some(error.to_string())),
+            result => result?,
+        }
+        let status = self.client.get_status()?;
+        check_actor_faults(&status)?;
+        let Some(table) = status.table else { return Ok(Some("no node has a table".to_owned())) };
+        let joined_ids: BTreeMap<_, _> = (status.nodes.iter())
+            .filter_map(|node| Some((&node.address, node.status.as_ref()?)))
+            .filter(|(_, node)| node.is_joined && table.is_up(node.node_id))
+            .map(|(address, node)| (address, node.node_id))
+            .collect();
+        let machines = self.list_running_machines(None);
+        let mut addresses = machines.iter().flat_map(|index| self.cluster.get_addresses(*index));
+        if let Some(address) = addresses.find(|address| !joined_ids.contains_key(address)) {
+            return Ok(Some(format!("node {address} has not joined")));
+        }
+        let is_joined = |node_id: &NodeId| joined_ids.values().any(|other| other == node_id);
+        let mut up_ids = table.members.keys().filter(|node_id| table.is_up(**node_id));
+        if let Some(node_id) = up_ids.find(|node_id| !is_joined(node_id)) {
+            return Ok(Some(format!("stopped node {node_id} counts as up")));
+        }
+        // A lost voter can be replaced only on a machine that has none.
+        let voter_count = table.controllers.iter().filter(|node_id| is_joined(node_id)).count();
+        if voter_count < table.controllers.len().min(machines.len()) {
+            return Ok(Some(format!("only {voter_count} of {:?} are up", table.controllers)));
+        }
+        self.table = table;
+        Ok(None)
+    }
+
+    /// Returns `None` after a timeout.
+    fn count_events_by_shard(&self) -> Result<Option<BTreeMap<u16, u64>>> {
+        let workers = list_workers();
+        let states = match self.client.read_many(&workers) {
+            Err(ClientError::Timeout { .. }) => return Ok(None),
+            result => result?,
+        };
+        let mut counts = BTreeMap::new();
+        for (worker, state) in workers.into_iter().zip(states) {
+            let shard = self.table.shard_map.get_shard(worker.into());
+            *counts.entry(shard.0).or_default() += state.map_or(0, |state| state.event_count);
+        }
+        Ok(Some(counts))
+    }
+
+    /// An eviction costs time and no data, and a busy host can cause one, so it is only reported.
+    fn report_evictions(&mut self, previous_table: &Table) {
+        for (node_id, before) in previous_table.members.iter().filter(|(_, member)| member.is_up) {
+            let join_version = self.table.members.get(node_id).map(|member| member.join_version);
+            if let Some(machine) = self.cluster.find_machine(&before.address)
+                && !self.faulty_machines.contains(&machine)
+                && join_version != Some(before.join_version)
+            {
+                self.eviction_count += 1;
+                self.log(format_args!("  healthy node {node_id} of machine {machine} was evicted"));
+            }
+        }
+    }
+}
+
+impl fmt::Display for Interrupted {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("interrupted by a signal")
+    }
+}
+
+/// Runs on its own thread, because asking for the status waits for paused nodes.
+fn track_leader(client: &Weak<Client>, leader_address: &Weak<Mutex<Option<String>>>) {
+    while let Some((client, leader_address)) = client.upgrade().zip(leader_address.upgrade()) {
+        let nodes = client.get_status().map(|status| status.nodes).unwrap_or_default();
+        let leaders = nodes.into_iter().filter_map(|node| {
+            let status = node.status.filter(|status| status.is_controller_leader)?;
+            Some((status.table_version, node.address))
+        });
+        if let Some((_, address)) = leaders.max() {
+            *leader_address.lock().expect("nothing panics under this lock") = Some(address);
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+fn check_actor_faults(status: &ClusterStatus) -> Result<()> {
+    let shards = status.nodes.iter().flat_map(|node| &node.status).flat_map(|node| &node.shards);
+    let faults: Vec<&ActorFault> = shards.flat_map(|shard| &shard.faults).collect();
+    ensure!(faults.is_empty(), "the cluster reports actor faults: {faults:?}");
+    Ok(())
+}
+
+/// Finds the panics of processes that were killed or allowed to exit.
+fn check_logs(directory: &Path) -> Result<()> {
+    for entry in fs::read_dir(directory)? {
+        let path = entry?.path();
+        if path.extension().is_some_and(|extension| extension == "log") {
+            let bytes = fs::read(&path)?;
+            let text = String::from_utf8_lossy(&bytes);
+            if let Some(line) = text.lines().find(|line| line.contains("panicked at")) {
+                bail!("{} has a panic: {line}", path.display());
+            }
+        }
+    }
+    Ok(())
+}
