@@ -321,7 +321,11 @@ fn add_filter(
     ensure!(!others.is_empty(), "the fault {kind} needs a second running machine");
     let mut side = vec![machine];
     match kind {
-        Split => side.extend(others.drain(..(others.len() / 2).saturating_sub(1))),
+        Split => {
+            side.extend(others.drain(..(others.len() / 2).saturating_sub(1)));
+            // The controller's majority can be on either side, and evicts the other.
+            testbed.faulty_machines.extend(&others);
+        }
         CutLink => {
             others = vec![find_partner(testbed, machine, &others)];
             testbed.faulty_machines.extend(&others);
