@@ -36,11 +36,12 @@ pub struct Limits {
     pub lane_queue_bytes: usize,
     /// Received, unacknowledged messages of this node, shared equally by its inbound lanes.
     pub receive_window_bytes: usize,
-    /// Parked messages of one actor. Beyond it, sends to that actor are refused.
+    /// Parked messages of one actor. Beyond it, the senders that fill it are refused.
     pub actor_backlog_bytes: usize,
     /// The same for a named client, which may be disconnected for a long time.
     pub client_backlog_bytes: usize,
-    /// Parked messages of one shard. Beyond it, messages wait in their senders' outboxes.
+    /// Parked messages of one shard. Beyond it, or beyond a quarter of it for one actor, messages
+    /// to slow actors wait in their senders' outboxes.
     pub shard_inbox_bytes: usize,
     /// Appended, uncommitted records of one shard. Beyond it, the shard starts no turns.
     pub uncommitted_bytes: usize,
@@ -93,6 +94,8 @@ pub struct Timeouts {
     pub receipt_delay: Duration,
     /// How long a message may wait unhandled before it is parked in the inbox journal.
     pub park_delay: Duration,
+    /// A pair that has sent nothing for one to two such intervals is reclaimed.
+    pub idle_pair: Duration,
     /// The interval between a standby's deltas.
     pub standby_interval: Duration,
     /// After a restart of the whole cluster, how long the controller waits for one more node. Also
@@ -108,6 +111,7 @@ impl Default for Timeouts {
             failure: Duration::from_millis(1000),
             receipt_delay: Duration::from_millis(150),
             park_delay: Duration::from_secs(2),
+            idle_pair: Duration::from_secs(5),
             standby_interval: Duration::from_secs(1),
             cold_start: Duration::from_secs(4),
             rebalance_delay: Duration::from_secs(2),

@@ -1,7 +1,7 @@
 //! Per-pair sequence numbers: the only durable deduplication state.
 //!
-//! Each end of a pair is one 16-byte counter in its actor's table. A pair has no timer, buffer or
-//! acknowledgement of its own.
+//! A pair is a 12-byte counter at its sender and a 16-byte one at its receiver. It has no timer,
+//! buffer or acknowledgement of its own.
 
 use std::hash::BuildHasher;
 
@@ -12,43 +12,38 @@ use crate::id::ActorId;
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
+const IDLE_FLAG: u64 = 1 << 16;
+/// Leaves 46 bits, as in a delivery: two years of a million messages a second on one pair.
+const COUNT_SHIFT: u32 = 18;
 
-/// A peer and a 48-bit count: nine years of a million messages a second.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct PairCounter {
-    key: u64,
-    count_and_group: u64,
-}
+/// An actor's recipients.
+pub(crate) type OutboundPairs = PairTable<()>;
+/// An actor's senders. Beside each counter, a primary keeps the low bits of the last sequence
+/// number taken into the mailbox. That field is volatile, and is here to share the cache line.
+pub(crate) type InboundPairs = PairTable<u32>;
 
-impl PairCounter {
-    #[inline(always)]
-    pub fn new(peer: ActorId, count: u64) -> Self {
-        Self { key: peer.key, count_and_group: count << 16 | u64::from(peer.group) }
-    }
-
-    #[inline(always)]
-    pub fn get_peer(&self) -> ActorId {
-        ActorId { group: self.count_and_group as u16, key: self.key }
-    }
-
-    #[inline(always)]
-    pub fn get_count(&self) -> u64 {
-        self.count_and_group >> 16
-    }
-
-    /// Returns the new count, which is the sequence number of the message just counted.
-    #[inline(always)]
-    pub fn increment(&mut self) -> u64 {
-        self.count_and_group = self.count_and_group.wrapping_add(1 << 16);
-        self.get_count()
-    }
-}
-
-/// One actor's senders or recipients. Records refer to pairs by index, so the order is durable.
+/// Records refer to pairs by index, so the order is durable.
 #[derive(Default)]
-pub(crate) struct PairTable {
-    counters: Vec<PairCounter>,
-    indexes: Option<Box<HashTable<u32>>>,
+pub(crate) struct PairTable<T> {
+    entries: Vec<Entry<T>>,
+    extension: Option<Box<Extension>>,
+}
+
+#[derive(Clone, Copy)]
+#[repr(C, packed(4))]
+struct Entry<T> {
+    low_key: u32,
+    count_and_group: u64,
+    received: T,
+}
+
+/// What only some tables need.
+#[derive(Default)]
+struct Extension {
+    /// One for each entry, or empty while every key fits 32 bits.
+    high_keys: Vec<u32>,
+    /// Empty in a table that is small enough to scan.
+    indexes: HashTable<u32>,
 }
 
 /// What a receiver does with a sequence number.
@@ -59,104 +54,239 @@ pub(crate) enum Arrival {
     Recorded,
     /// A duplicate of a message that is still in the mailbox.
     InMailbox,
-    Gap {
+    Ahead {
         expected: u64,
     },
 }
 
-impl PairTable {
+impl<T: Copy + Default> PairTable<T> {
     #[inline(always)]
-    pub fn get_counters(&self) -> &[PairCounter] {
-        &self.counters
+    pub fn get_length(&self) -> usize {
+        self.entries.len()
     }
 
     #[inline(always)]
-    pub fn get_counters_mut(&mut self) -> &mut [PairCounter] {
-        &mut self.counters
+    pub fn get_peer(&self, index: usize) -> ActorId {
+        let high_keys = self.extension.as_ref().map_or(&[][..], |extension| &extension.high_keys);
+        get_peer(&self.entries, high_keys, index)
+    }
+
+    /// Returns the sequence number of the pair's last recorded message.
+    #[inline(always)]
+    pub fn get_count(&self, index: usize) -> u64 {
+        self.entries[index].count_and_group >> COUNT_SHIFT
+    }
+
+    pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = (ActorId, u64)> {
+        (0..self.entries.len()).map(|index| (self.get_peer(index), self.get_count(index)))
     }
 
     pub fn get_total_count(&self) -> u64 {
-        self.counters.iter().map(PairCounter::get_count).sum()
+        self.iter_pairs().map(|(_, count)| count).sum()
+    }
+
+    /// Returns the new count, which is the sequence number of the message just counted.
+    #[inline(always)]
+    pub fn increment(&mut self, index: usize) -> u64 {
+        let entry = &mut self.entries[index];
+        entry.count_and_group = (entry.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
+        entry.count_and_group >> COUNT_SHIFT
+    }
+
+    pub fn set_count(&mut self, index: usize, count: u64) {
+        self.entries[index].count_and_group =
+            count << COUNT_SHIFT | u64::from(self.get_peer(index).group);
+    }
+
+    /// Sets the volatile flag that `increment` clears, and returns its previous value.
+    pub fn replace_idle_flag(&mut self, index: usize, is_idle: bool) -> bool {
+        let entry = &mut self.entries[index];
+        let was_idle = entry.count_and_group & IDLE_FLAG != 0;
+        entry.count_and_group =
+            entry.count_and_group & !IDLE_FLAG | if is_idle { IDLE_FLAG } else { 0 };
+        was_idle
     }
 
     #[inline(always)]
     pub fn find_index(&self, peer: ActorId) -> Option<usize> {
-        let Some(indexes) = &self.indexes else {
-            return self.counters.iter().position(|counter| counter.get_peer() == peer);
-        };
-        let is_match = |index: &u32| self.counters[*index as usize].get_peer() == peer;
-        indexes.find(FxBuildHasher.hash_one(peer), is_match).map(|index| *index as usize)
+        if let Some(extension) = &self.extension {
+            return self.find_extended_index(extension, peer);
+        }
+        let low_key = u32::try_from(peer.key).ok()?;
+        (self.entries.iter()).position(|entry| {
+            entry.low_key == low_key && entry.count_and_group as u16 == peer.group
+        })
     }
 
     /// Adds a pair that is not in the table, and returns its index.
-    pub fn push(&mut self, counter: PairCounter) -> usize {
-        let index = self.counters.len();
-        if index == self.counters.capacity() {
-            // Tables are numerous and long-lived, so they grow by an eighth and do not double.
-            self.counters.reserve_exact(1 + index / 8);
+    pub fn push(&mut self, peer: ActorId, count: u64) -> usize {
+        let index = self.entries.len();
+        if index == self.entries.capacity() {
+            // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
+            self.entries.reserve_exact(1 + index / 16);
         }
-        self.counters.push(counter);
-        if index >= MAX_SCANNED_PAIRS {
-            let hash =
-                |index: &u32| FxBuildHasher.hash_one(self.counters[*index as usize].get_peer());
-            let indexes = self.indexes.get_or_insert_default();
-            for unindexed in indexes.len() as u32..=index as u32 {
-                indexes.insert_unique(hash(&unindexed), unindexed, hash);
+        let count_and_group = count << COUNT_SHIFT | u64::from(peer.group);
+        self.entries.push(Entry {
+            low_key: peer.key as u32,
+            count_and_group,
+            received: T::default(),
+        });
+        let high_key = (peer.key >> 32) as u32;
+        if high_key != 0 || index >= MAX_SCANNED_PAIRS || self.extension.is_some() {
+            let Extension { high_keys, indexes } = &mut **self.extension.get_or_insert_default();
+            if high_key != 0 || !high_keys.is_empty() {
+                high_keys.resize(index, 0);
+                high_keys.push(high_key);
+            }
+            if index >= MAX_SCANNED_PAIRS || !indexes.is_empty() {
+                let hash = |index: &u32| {
+                    FxBuildHasher.hash_one(get_peer(&self.entries, high_keys, *index as usize))
+                };
+                for unindexed in indexes.len() as u32..=index as u32 {
+                    indexes.insert_unique(hash(&unindexed), unindexed, hash);
+                }
             }
         }
         index
     }
 
+    /// Removes a pair. The last pair takes its index.
+    pub fn swap_remove(&mut self, index: usize) {
+        let last_index = self.entries.len() - 1;
+        let [removed_hash, moved_hash] =
+            [index, last_index].map(|index| FxBuildHasher.hash_one(self.get_peer(index)));
+        self.entries.swap_remove(index);
+        if let Some(Extension { high_keys, indexes }) = self.extension.as_deref_mut() {
+            if !high_keys.is_empty() {
+                high_keys.swap_remove(index);
+            }
+            if let Ok(entry) = indexes.find_entry(removed_hash, |other| *other as usize == index) {
+                entry.remove();
+            }
+            if let Some(moved) = indexes.find_mut(moved_hash, |other| *other as usize == last_index)
+            {
+                *moved = index as u32;
+            }
+        }
+        if self.entries.len() <= self.entries.capacity() / 4 {
+            let previous = std::mem::take(self);
+            for (index, (peer, count)) in previous.iter_pairs().enumerate() {
+                self.push(peer, count);
+                self.entries[index] = previous.entries[index];
+            }
+        }
+    }
+
     pub fn clear(&mut self) {
-        self.counters.clear();
-        self.indexes = None;
+        self.entries.clear();
+        self.extension = None;
+    }
+
+    fn find_extended_index(&self, extension: &Extension, peer: ActorId) -> Option<usize> {
+        let is_match = |index: usize| get_peer(&self.entries, &extension.high_keys, index) == peer;
+        if extension.indexes.is_empty() {
+            return (0..self.entries.len()).find(|index| is_match(*index));
+        }
+        let index =
+            extension.indexes.find(FxBuildHasher.hash_one(peer), |index| is_match(*index as usize));
+        index.map(|index| *index as usize)
     }
 }
 
-/// Classifies `sequence`, and advances `received` if it is the next one.
-///
-/// `received` holds the low bits of the last sequence number taken into the mailbox. A mailbox is
-/// far shorter than 2^32 messages, so `recorded` supplies the rest.
+impl InboundPairs {
+    /// Returns how many of the pair's messages are in the mailbox. That is far below 2^32, so the
+    /// low bits of the two marks decide it.
+    #[inline(always)]
+    pub fn get_pending_count(&self, index: usize) -> u32 {
+        { self.entries[index].received }.wrapping_sub(self.get_count(index) as u32)
+    }
+
+    pub fn set_pending_count(&mut self, index: usize, pending_count: u32) {
+        self.entries[index].received = (self.get_count(index) as u32).wrapping_add(pending_count);
+    }
+
+    /// Classifies `sequence`, and counts it as pending if it is the next one.
+    #[inline(always)]
+    pub fn classify_arrival(&mut self, index: usize, sequence: u64) -> Arrival {
+        let recorded = self.get_count(index);
+        let expected = recorded + u64::from(self.get_pending_count(index)) + 1;
+        if sequence == expected {
+            self.entries[index].received = sequence as u32;
+            Arrival::Next
+        } else if sequence <= recorded {
+            Arrival::Recorded
+        } else if sequence < expected {
+            Arrival::InMailbox
+        } else {
+            Arrival::Ahead { expected }
+        }
+    }
+}
+
 #[inline(always)]
-pub(crate) fn classify_arrival(recorded: u64, received: &mut u32, sequence: u64) -> Arrival {
-    let expected = recorded + u64::from(received.wrapping_sub(recorded as u32)) + 1;
-    if sequence == expected {
-        *received = sequence as u32;
-        Arrival::Next
-    } else if sequence <= recorded {
-        Arrival::Recorded
-    } else if sequence < expected {
-        Arrival::InMailbox
-    } else {
-        Arrival::Gap { expected }
+fn get_peer<T>(entries: &[Entry<T>], high_keys: &[u32], index: usize) -> ActorId {
+    let high_key = high_keys.get(index).copied().unwrap_or_default();
+    let entry = &entries[index];
+    ActorId {
+        group: entry.count_and_group as u16,
+        key: u64::from(high_key) << 32 | u64::from(entry.low_key),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
     use super::*;
 
-    #[test]
-    fn table_finds_every_pair_below_and_above_the_scan_limit() {
-        let get_peer = |index: usize| ActorId { group: (index % 3) as u16, key: index as u64 / 3 };
-        let mut table = PairTable::default();
-        for index in 0..3 * MAX_SCANNED_PAIRS {
-            assert_eq!(table.find_index(get_peer(index)), None);
-            assert_eq!(table.push(PairCounter::new(get_peer(index), 0)), index);
-            assert!((0..=index).all(|other| table.find_index(get_peer(other)) == Some(other)));
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn table_matches_a_list(
+            added in prop::collection::btree_set((0..2_u16, 0..100_u64, prop::bool::weighted(0.02)), 0..150),
+            removed in prop::collection::vec(any::<prop::sample::Index>(), 0..150),
+        ) {
+            let mut table = OutboundPairs::default();
+            let mut expected = Vec::new();
+            for (count, (group, low_key, is_wide)) in added.into_iter().enumerate() {
+                let peer = ActorId { group, key: u64::from(is_wide) << 40 | low_key };
+                prop_assert_eq!(table.find_index(peer), None);
+                prop_assert_eq!(table.push(peer, count as u64), expected.len());
+                expected.push((peer, count as u64));
+            }
+            for choice in removed.iter().take(expected.len()) {
+                let index = choice.index(expected.len());
+                table.swap_remove(index);
+                prop_assert_eq!(table.find_index(expected.swap_remove(index).0), None);
+            }
+            prop_assert_eq!(&table.iter_pairs().collect::<Vec<_>>(), &expected);
+            for (index, (peer, _)) in expected.iter().enumerate() {
+                prop_assert_eq!(table.find_index(*peer), Some(index));
+            }
         }
+    }
+
+    #[test]
+    fn both_ends_of_a_pair_take_28_bytes() {
+        assert_eq!(size_of::<Entry<()>>() + size_of::<Entry<u32>>(), 28);
     }
 
     #[test]
     fn arrivals_are_classified_across_the_32_bit_boundary() {
         let recorded = u64::from(u32::MAX) - 1;
-        let mut received = recorded as u32;
+        let mut table = InboundPairs::default();
+        let index = table.push(ActorId::default(), recorded);
+        table.set_pending_count(index, 0);
         for sequence in recorded + 1..=recorded + 3 {
-            assert_eq!(classify_arrival(recorded, &mut received, sequence), Arrival::Next);
+            assert_eq!(table.classify_arrival(index, sequence), Arrival::Next);
         }
-        assert_eq!(classify_arrival(recorded, &mut received, recorded), Arrival::Recorded);
-        assert_eq!(classify_arrival(recorded, &mut received, recorded + 3), Arrival::InMailbox);
-        let gap = Arrival::Gap { expected: recorded + 4 };
-        assert_eq!(classify_arrival(recorded, &mut received, recorded + 5), gap);
+        assert_eq!(table.classify_arrival(index, recorded), Arrival::Recorded);
+        assert_eq!(table.classify_arrival(index, recorded + 3), Arrival::InMailbox);
+        assert_eq!(
+            table.classify_arrival(index, recorded + 5),
+            Arrival::Ahead { expected: recorded + 4 }
+        );
     }
 }

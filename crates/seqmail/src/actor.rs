@@ -5,7 +5,7 @@ use std::cell::Cell;
 use std::marker::PhantomData;
 
 use seqmail_core::id::ActorId;
-use seqmail_core::turn::{self, Behavior, Messages, Placement, TurnContext};
+use seqmail_core::turn::{self, Behavior, Messages, Placement, SaveFormat, TurnContext};
 
 use crate::{CodecError, Context, Payload, State, Timer};
 
@@ -112,14 +112,14 @@ impl<A: Actor> Behavior for Activation<A> {
         Ok(())
     }
 
-    fn save_state(&self, buffer: &mut Vec<u8>) -> Result<(), String> {
+    fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
         self.actor.save(buffer).map_err(|error| format!("the state was not saved: {error}"))?;
         if !self.has_saved.replace(true) || A::SHOULD_VERIFY_EVERY_SAVE {
             A::load(buffer).map_err(|error| {
                 format!("the state was not saved, because it would not load again: {error}")
             })?;
         }
-        Ok(())
+        Ok(SaveFormat::Whole)
     }
 }
 

@@ -57,7 +57,14 @@ impl App {
     /// Returns the type-erased form that the core runs, for a driver such as a simulator.
     pub fn build_application(&self) -> Application {
         let groups = self.groups.iter().map(|(group, entry)| {
-            (*group, Group { placement: entry.placement, load: Box::new(entry.load) })
+            (
+                *group,
+                Group {
+                    placement: entry.placement,
+                    voter_groups: vec![],
+                    load: Box::new(entry.load),
+                },
+            )
         });
         Application { version: self.identity.clone(), groups: groups.collect() }
     }

@@ -1,31 +1,28 @@
 //! A chunk: the stored form of outgoing or parked messages.
 //!
-//! Each item is a message, a delivery count, and that many (recipient, sequence number) pairs. A
-//! multicast payload is therefore stored once.
+//! Each item is a message, a count, and that many delivery tags. A multicast payload is therefore
+//! stored once.
 
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
 use crate::id::ActorId;
-use crate::pair::PairCounter;
 
-/// Starts an item. Exactly `delivery_count` calls of [`write_delivery`] must follow.
-#[inline(always)]
-pub(crate) fn write_item(chunk: &mut Vec<u8>, encoded_message: &[u8], delivery_count: usize) {
-    chunk.extend_from_slice(encoded_message);
-    chunk.write_length(delivery_count);
+/// A delivery's recipient, sequence number and kind, in 16 bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct DeliveryTag {
+    key: u64,
+    /// The sequence number, the group, then two bits of kind.
+    fields: u64,
 }
 
-#[inline(always)]
-pub(crate) fn write_delivery(buffer: &mut Vec<u8>, recipient: ActorId, sequence: u64) {
-    buffer.write_actor(recipient);
-    buffer.write_varint(sequence);
-}
-
-/// Returns the recipient and the sequence number.
-#[inline(always)]
-pub(crate) fn read_delivery(reader: &mut Reader<'_>) -> Result<PairCounter, DecodeError> {
-    Ok(PairCounter::new(reader.read_actor()?, reader.read_varint()?))
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum DeliveryKind {
+    Next = 0,
+    /// The first message of a pair. Its number is above every number of the pair's earlier lives.
+    First = 1,
+    /// Not a message: the sender has forgotten the pair, whose last number this was.
+    Close = 2,
 }
 
 pub(crate) struct Item<'a> {
@@ -36,21 +33,87 @@ pub(crate) struct Item<'a> {
     pub delivery_count: usize,
 }
 
-/// Reads the start of an item. Exactly `delivery_count` calls of [`read_delivery`] must follow.
-#[inline(always)]
-pub(crate) fn read_item<'a>(reader: &mut Reader<'a>) -> Result<Item<'a>, DecodeError> {
-    let start = reader.get_offset();
-    let message = Message::read(reader)?;
-    Ok(Item { message, start, end: reader.get_offset(), delivery_count: reader.read_integer()? })
+impl DeliveryTag {
+    const SEQUENCE_SHIFT: u32 = 18;
+    const GROUP_AND_KIND_MASK: u64 = (1 << Self::SEQUENCE_SHIFT) - 1;
+
+    #[inline(always)]
+    pub fn new(recipient: ActorId, sequence: u64, kind: DeliveryKind) -> Self {
+        let fields =
+            sequence << Self::SEQUENCE_SHIFT | u64::from(recipient.group) << 2 | kind as u64;
+        Self { key: recipient.key, fields }
+    }
+
+    #[inline(always)]
+    pub fn get_recipient(self) -> ActorId {
+        ActorId { group: (self.fields >> 2) as u16, key: self.key }
+    }
+
+    #[inline(always)]
+    pub fn get_sequence(self) -> u64 {
+        self.fields >> Self::SEQUENCE_SHIFT
+    }
+
+    #[inline(always)]
+    pub fn get_kind(self) -> DeliveryKind {
+        match self.fields & 3 {
+            0 => DeliveryKind::Next,
+            1 => DeliveryKind::First,
+            _ => DeliveryKind::Close,
+        }
+    }
+
+    /// Writes three varints: the group with the kind, the key and the sequence number.
+    #[inline(always)]
+    pub fn write(self, buffer: &mut Vec<u8>) {
+        buffer.write_varint(self.fields & Self::GROUP_AND_KIND_MASK);
+        buffer.write_varint(self.key);
+        buffer.write_varint(self.get_sequence());
+    }
+
+    #[inline(always)]
+    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        let group_and_kind = reader.read_varint()? & Self::GROUP_AND_KIND_MASK;
+        let key = reader.read_varint()?;
+        Ok(Self { key, fields: reader.read_varint()? << Self::SEQUENCE_SHIFT | group_and_kind })
+    }
 }
 
-/// Checks a chunk that a primary inherits. Followers store chunks without reading them.
-pub(crate) fn validate_chunk(chunk: &[u8]) -> Result<(), DecodeError> {
+/// Starts an item. Exactly `delivery_count` tags must follow.
+#[inline(always)]
+pub(crate) fn write_item(chunk: &mut Vec<u8>, encoded_message: &[u8], delivery_count: usize) {
+    chunk.extend_from_slice(encoded_message);
+    chunk.write_length(delivery_count);
+}
+
+/// Calls `visit` with each delivery of the chunk, in order.
+#[inline(always)]
+pub(crate) fn visit_deliveries<'a>(
+    chunk: &'a [u8],
+    mut visit: impl FnMut(&Item<'a>, DeliveryTag),
+) -> Result<(), DecodeError> {
     let mut reader = Reader::new(chunk);
     while !reader.is_empty() {
-        for _ in 0..read_item(&mut reader)?.delivery_count {
-            read_delivery(&mut reader)?;
+        let start = reader.get_offset();
+        let message = Message::read(&mut reader)?;
+        let item = Item {
+            message,
+            start,
+            end: reader.get_offset(),
+            delivery_count: reader.read_integer()?,
+        };
+        for _ in 0..item.delivery_count {
+            visit(&item, DeliveryTag::read(&mut reader)?);
         }
     }
     Ok(())
+}
+
+/// The same for a chunk that the primary wrote itself or checked at its takeover.
+#[inline(always)]
+pub(crate) fn visit_valid_deliveries<'a>(
+    chunk: &'a [u8],
+    visit: impl FnMut(&Item<'a>, DeliveryTag),
+) {
+    visit_deliveries(chunk, visit).expect("a primary's chunks are valid");
 }

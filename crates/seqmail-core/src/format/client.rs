@@ -86,7 +86,9 @@ pub enum ReadKind {
     PairCounts,
 }
 
-/// How many messages an actor has had accepted for, and has handled from, each peer.
+/// The last sequence number that an actor has had accepted for, and has handled from, each peer.
+/// For a pair with a client at either end it is the number of messages. Other pairs are dropped
+/// when idle, and start again from a higher number.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PairCounts {
     pub accepted: Vec<(ActorId, u64)>,

@@ -20,8 +20,15 @@ pub struct Message<'a> {
 impl<'a> Message<'a> {
     #[inline(always)]
     pub fn write(&self, buffer: &mut Vec<u8>) {
-        buffer.write_actor(self.actor);
-        buffer.write_bytes(self.payload);
+        Self::write_header(buffer, self.actor, self.payload.len());
+        buffer.extend_from_slice(self.payload);
+    }
+
+    /// The payload must follow.
+    #[inline(always)]
+    pub(crate) fn write_header(buffer: &mut Vec<u8>, actor: ActorId, payload_length: usize) {
+        buffer.write_actor(actor);
+        buffer.write_length(payload_length);
     }
 
     #[inline(always)]

@@ -8,6 +8,7 @@ pub mod client;
 pub mod codec;
 pub mod handshake;
 pub mod message;
+pub mod patch;
 pub mod peer;
 
 use serde::{Deserialize, Serialize};

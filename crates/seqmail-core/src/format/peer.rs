@@ -53,15 +53,44 @@ pub enum PeerMessage {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum LaneMessage {
     /// Replaces the sender's lane to `shard`. Ignored unless that primary is running here.
-    Open { shard: ShardId, primary_epoch: Epoch, lane_id: LaneId },
-    /// The body is a series of sections: shard, lane id, a 32-bit delivery count, and deliveries.
-    /// Each delivery is followed by 0 and its message, or by the offset of an earlier message.
-    Data,
+    Open {
+        shard: ShardId,
+        primary_epoch: Epoch,
+        lane_id: LaneId,
+    },
+    /// The body is a series of sections: shard, lane id, a 32-bit count, and that many delivery
+    /// tags. Each tag is followed by 0 and its message, or by the offset of an earlier message.
+    /// The sender ran each source shard as of `table_version`.
+    Data {
+        table_version: u64,
+    },
     /// The lane's first `section_count` sections are committed, and the sender may run
     /// `window_bytes` ahead of them.
-    Ack { shard: ShardId, lane_id: LaneId, section_count: u64, window_bytes: u64 },
-    /// The complete list of the shard's actors to which new sends are refused.
-    Backlogged { shard: ShardId, lane_id: LaneId, actors: Vec<ActorId> },
+    Ack {
+        shard: ShardId,
+        lane_id: LaneId,
+        section_count: u64,
+        window_bytes: u64,
+    },
+    /// The receiver has closed the lane, so the sender opens it again. It keeps back its deliveries
+    /// to `held`, and refuses new ones, until a `Release` or a link reset.
+    Rewind {
+        shard: ShardId,
+        lane_id: LaneId,
+        held: Option<ActorId>,
+    },
+    Release {
+        shard: ShardId,
+        recipient: ActorId,
+    },
+    /// While a pair is paused its new sends are refused. A link reset ends all pauses.
+    Pause {
+        shard: ShardId,
+        primary_epoch: Epoch,
+        sender: ActorId,
+        recipient: ActorId,
+        is_paused: bool,
+    },
 }
 
 /// Ignored unless its epoch is the shard's current one.

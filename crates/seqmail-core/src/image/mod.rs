@@ -4,23 +4,24 @@
 //! of operations that applies atomically. Replicas never run handlers.
 
 mod operation;
-mod patch;
 mod record;
+mod state;
 mod transfer;
 mod update;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub(crate) use record::ShardLog;
+pub(crate) use state::SavedState;
+pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};
 
 use crate::format::DecodeError;
-use crate::format::chunk::validate_chunk;
+use crate::format::chunk::visit_deliveries;
 use crate::id::{ActorId, Position};
-use crate::pair::PairTable;
+use crate::pair::{InboundPairs, OutboundPairs};
 use crate::turn::Timer;
 
 /// An actor's index in its shard. The same on every replica.
@@ -41,12 +42,16 @@ pub(crate) struct ShardImage {
 pub(crate) struct ActorImage {
     pub id: ActorId,
     /// Messages handled from each sender.
-    pub inbound: PairTable,
+    pub inbound: InboundPairs,
     /// Messages accepted for each recipient.
-    pub outbound: PairTable,
+    pub outbound: OutboundPairs,
+    /// The highest sequence number of any reclaimed pair. New pairs start above it.
+    sequence_floor: u64,
+    /// The inbound pairs whose votes make a step, sorted by sender.
+    pub voters: Vec<u32>,
     pub timers: Vec<Timer>,
-    /// `None` until a turn is recorded. Shared, copy-on-write, with transfers in progress.
-    pub state: Option<Arc<Vec<u8>>>,
+    /// `None` until a turn is recorded.
+    pub state: Option<SavedState>,
     /// At least the index of the last record that changed the actor.
     modified_index: u64,
 }
@@ -81,8 +86,9 @@ impl ShardImage {
         self.chunks.range(first..).map(|(id, chunk)| (*id, &chunk.bytes))
     }
 
+    /// Followers store chunks without reading them, so a new primary checks those it inherits.
     pub fn validate_chunks(&self) -> Result<(), DecodeError> {
-        self.chunks.values().try_for_each(|chunk| validate_chunk(&chunk.bytes))
+        self.chunks.values().try_for_each(|chunk| visit_deliveries(&chunk.bytes, |_, _| {}))
     }
 
     /// Copies the chunks, so that they stop pinning the buffers that they were decoded from.

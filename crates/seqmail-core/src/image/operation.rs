@@ -1,40 +1,49 @@
 //! The operations of an update: their encoding, and how a replica applies them.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::patch::apply_patches;
+use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ShardImage, Slot};
-use crate::format::chunk::{read_delivery, write_delivery};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
-use crate::id::{ActorId, Position};
-use crate::pair::{PairCounter, PairTable};
-use crate::turn::Timer;
+use crate::id::Position;
+use crate::pair::PairTable;
 
 /// A smaller chunk is copied, so that it does not pin the much larger frame that carried it.
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
+const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
 // Each tag up to `STATE` is followed by the actor's slot.
-/// An address. Creates the actor in the next slot, or empties an existing actor's pair tables.
-const RESET_ACTOR: u8 = 0;
+/// An address and a sequence floor. Creates the actor in the next slot, or empties an existing
+/// actor's pair tables.
+pub(super) const RESET_ACTOR: u8 = 0;
 /// A count, then (peer, counter) pairs.
 pub(super) const ADD_INBOUND: u8 = 1;
 pub(super) const ADD_OUTBOUND: u8 = 2;
+/// A pair index.
+pub(super) const REMOVE_INBOUND: u8 = 3;
+pub(super) const REMOVE_OUTBOUND: u8 = 4;
+/// A pair index and its counter.
+pub(super) const SET_INBOUND: u8 = 5;
 /// Runs of pair indexes whose counters rise by one.
-pub(super) const RECEIPTS: u8 = 3;
-pub(super) const SENDS: u8 = 4;
-/// The complete list of timers.
-const TIMERS: u8 = 5;
-/// The new length, then patches.
-pub(super) const STATE: u8 = 6;
+pub(super) const RECEIPTS: u8 = 6;
+pub(super) const SENDS: u8 = 7;
+/// The complete list, as `postcard`.
+pub(super) const TIMERS: u8 = 8;
+pub(super) const VOTERS: u8 = 9;
+/// A patch list.
+pub(super) const STATE: u8 = 10;
 /// An id, then the bytes.
-const PUT_CHUNK: u8 = 7;
-const REMOVE_CHUNK: u8 = 8;
+const PUT_CHUNK: u8 = 11;
+const REMOVE_CHUNK: u8 = 12;
 /// A count, then the ids of the chunks to keep.
-const RETAIN_CHUNKS: u8 = 9;
+const RETAIN_CHUNKS: u8 = 13;
+/// A 32-bit length. That many following bytes are whole operations, so a full copy can be applied
+/// as it arrives.
+pub(super) const GROUP: u8 = 14;
+pub(super) const GROUP_HEADER_BYTES: usize = 5;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -42,16 +51,25 @@ pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
     buffer.write_varint(slot.into());
 }
 
-pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, id: ActorId) {
+pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, actor: &ActorImage) {
     write_tag(buffer, RESET_ACTOR, slot);
-    buffer.write_actor(id);
+    buffer.write_actor(actor.id);
+    buffer.write_varint(actor.sequence_floor);
 }
 
-pub(super) fn write_pairs(buffer: &mut Vec<u8>, tag: u8, slot: Slot, counters: &[PairCounter]) {
+/// Writes the pairs from `first_index` onward.
+pub(super) fn write_pairs<T: Copy + Default>(
+    buffer: &mut Vec<u8>,
+    tag: u8,
+    slot: Slot,
+    table: &PairTable<T>,
+    first_index: usize,
+) {
     write_tag(buffer, tag, slot);
-    buffer.write_length(counters.len());
-    for counter in counters {
-        write_delivery(buffer, counter.get_peer(), counter.get_count());
+    buffer.write_length(table.get_length() - first_index);
+    for index in first_index..table.get_length() {
+        buffer.write_actor(table.get_peer(index));
+        buffer.write_varint(table.get_count(index));
     }
 }
 
@@ -69,9 +87,14 @@ pub(super) fn write_increments(buffer: &mut Vec<u8>, tag: u8, slot: Slot, indexe
     buffer.push(0);
 }
 
-pub(super) fn write_timers(buffer: &mut Vec<u8>, slot: Slot, timers: &[Timer]) {
-    write_tag(buffer, TIMERS, slot);
-    append_value(buffer, &timers);
+pub(super) fn write_list(
+    buffer: &mut Vec<u8>,
+    tag: u8,
+    slot: Slot,
+    list: &[impl serde::Serialize],
+) {
+    write_tag(buffer, tag, slot);
+    append_value(buffer, &list);
 }
 
 /// The chunk's bytes must follow.
@@ -121,7 +144,7 @@ impl ShardImage {
         if base.is_none() {
             *self = Self::default();
         }
-        let result = self.apply_operations(end.index, operations);
+        let result = self.apply_operations(end, operations);
         match result {
             Ok(()) => self.advance_position(end),
             Err(_) => *self = Self::default(),
@@ -129,18 +152,29 @@ impl ShardImage {
         result
     }
 
-    fn apply_operations(&mut self, index: u64, operations: &Bytes) -> Result<(), DecodeError> {
+    pub(super) fn apply_operations(
+        &mut self,
+        end: Position,
+        operations: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let range = IndexRange { base_index: self.position.index, end_index: end.index };
         let mut reader = Reader::new(operations);
         while !reader.is_empty() {
             match reader.read_byte()? {
                 tag @ ..=STATE => {
-                    let slot: usize = reader.read_integer()?;
-                    if tag == RESET_ACTOR && slot == self.actors.len() {
+                    let slot: Slot = reader.read_integer()?;
+                    if tag == RESET_ACTOR && slot as usize == self.actors.len() {
                         self.actors.push(ActorImage::default());
                     }
-                    let actor = self.actors.get_mut(slot).ok_or(DecodeError("unknown slot"))?;
-                    actor.modified_index = index;
-                    actor.apply_operation(tag, &mut reader)?;
+                    let actor =
+                        self.actors.get_mut(slot as usize).ok_or(DecodeError("unknown slot"))?;
+                    actor.modified_index = end.index;
+                    match tag {
+                        STATE => {
+                            actor.state.get_or_insert_default().patch(range, slot, &mut reader)?
+                        }
+                        _ => actor.apply_operation(tag, &mut reader)?,
+                    }
                 }
                 PUT_CHUNK => {
                     let id = read_chunk_id(&mut reader)?;
@@ -150,7 +184,7 @@ impl ShardImage {
                     } else {
                         Bytes::copy_from_slice(bytes)
                     };
-                    self.put_chunk(id, bytes, index);
+                    self.put_chunk(id, bytes, end.index);
                 }
                 REMOVE_CHUNK => self.remove_chunk(read_chunk_id(&mut reader)?),
                 RETAIN_CHUNKS => {
@@ -160,6 +194,7 @@ impl ShardImage {
                     }
                     removed.into_iter().for_each(|id| self.remove_chunk(id));
                 }
+                GROUP => drop(reader.read_u32()?),
                 _ => return Err(DecodeError("unknown operation")),
             }
         }
@@ -168,53 +203,81 @@ impl ShardImage {
 }
 
 impl ActorImage {
+    /// The last pair takes the removed pair's index.
+    pub(super) fn remove_recipient(&mut self, index: usize) {
+        self.sequence_floor = self.sequence_floor.max(self.outbound.get_count(index));
+        self.outbound.swap_remove(index);
+    }
+
     #[inline]
-    pub(super) fn apply_operation(
-        &mut self,
-        tag: u8,
-        reader: &mut Reader<'_>,
-    ) -> Result<(), DecodeError> {
+    fn apply_operation(&mut self, tag: u8, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
         match tag {
             RESET_ACTOR => {
-                self.id = reader.read_actor()?;
+                (self.id, self.sequence_floor) = (reader.read_actor()?, reader.read_varint()?);
                 self.inbound.clear();
                 self.outbound.clear();
+                self.voters.clear();
             }
             ADD_INBOUND => add_pairs(&mut self.inbound, reader)?,
             ADD_OUTBOUND => add_pairs(&mut self.outbound, reader)?,
-            RECEIPTS => apply_increments(self.inbound.get_counters_mut(), reader)?,
-            SENDS => apply_increments(self.outbound.get_counters_mut(), reader)?,
+            REMOVE_INBOUND if !self.voters.is_empty() => {
+                return Err(DecodeError("a step actor keeps its pairs"));
+            }
+            REMOVE_INBOUND => self.inbound.swap_remove(read_pair_index(&self.inbound, reader)?),
+            REMOVE_OUTBOUND => self.remove_recipient(read_pair_index(&self.outbound, reader)?),
+            SET_INBOUND => self
+                .inbound
+                .set_count(read_pair_index(&self.inbound, reader)?, reader.read_varint()?),
+            RECEIPTS => apply_increments(&mut self.inbound, reader)?,
+            SENDS => apply_increments(&mut self.outbound, reader)?,
             TIMERS => {
                 self.timers.clear();
                 for _ in 0..reader.read_varint()? {
                     self.timers.push(reader.read_value()?);
                 }
             }
-            _ => apply_patches(Arc::make_mut(self.state.get_or_insert_default()), reader)?,
+            _ => {
+                self.voters.clear();
+                for _ in 0..reader.read_varint()? {
+                    self.voters.push(read_pair_index(&self.inbound, reader)? as u32);
+                }
+            }
         }
         Ok(())
     }
 }
 
-fn add_pairs(table: &mut PairTable, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
+fn read_pair_index<T: Copy + Default>(
+    table: &PairTable<T>,
+    reader: &mut Reader<'_>,
+) -> Result<usize, DecodeError> {
+    Some(reader.read_integer()?).filter(|index| *index < table.get_length()).ok_or(UNKNOWN_PAIR)
+}
+
+fn add_pairs<T: Copy + Default>(
+    table: &mut PairTable<T>,
+    reader: &mut Reader<'_>,
+) -> Result<(), DecodeError> {
     for _ in 0..reader.read_varint()? {
-        table.push(read_delivery(reader)?);
+        table.push(reader.read_actor()?, reader.read_varint()?);
     }
     Ok(())
 }
 
 #[inline]
-fn apply_increments(
-    counters: &mut [PairCounter],
+fn apply_increments<T: Copy + Default>(
+    table: &mut PairTable<T>,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
     loop {
         let code: usize = reader.read_integer()?;
         let Some(start) = (code >> 1).checked_sub(1) else { return Ok(()) };
-        let length = if code & 1 == 0 { 1 } else { reader.read_integer()? };
-        let run = counters.get_mut(start..).and_then(|tail| tail.get_mut(..length));
-        for counter in run.ok_or(DecodeError("unknown pair index"))? {
-            counter.increment();
+        let end = start.saturating_add(if code & 1 == 0 { 1 } else { reader.read_integer()? });
+        if end > table.get_length() {
+            return Err(UNKNOWN_PAIR);
+        }
+        for index in start..end {
+            table.increment(index);
         }
     }
 }

@@ -8,16 +8,20 @@ use std::mem;
 use bytes::Bytes;
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, RECEIPTS, SENDS, STATE, write_increments, write_pairs,
-    write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_timers,
+    ADD_INBOUND, ADD_OUTBOUND, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS, SET_INBOUND,
+    STATE, TIMERS, VOTERS, write_increments, write_list, write_pairs, write_put_chunk,
+    write_remove_chunk, write_reset_actor, write_tag,
 };
-use super::patch::write_patches;
+use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ShardImage, Slot, Update};
-use crate::format::chunk::{write_delivery, write_item};
-use crate::format::codec::Reader;
+use crate::format::chunk::{DeliveryKind, DeliveryTag, write_item};
+use crate::format::codec::{Reader, Writer};
+use crate::format::message::Message;
+use crate::format::patch::PatchWriter;
 use crate::id::{ActorId, Epoch, Position};
-use crate::pair::PairCounter;
 use crate::turn::{Timer, TurnContext};
+
+const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 
 /// A replica's image and, on a primary, the record that is being written.
 #[derive(Default)]
@@ -73,29 +77,69 @@ impl ShardLog {
         }
     }
 
+    /// Returns the sends of the open record.
+    pub fn get_open_chunk(&self) -> &[u8] {
+        &self.outbox_chunk
+    }
+
     pub fn create_actor(&mut self, id: ActorId) -> Slot {
         let slot = self.image.actors.len() as Slot;
-        write_reset_actor(&mut self.operations, slot, id);
         self.image.actors.push(ActorImage { id, ..ActorImage::default() });
-        self.image.modify_actor(slot);
+        write_reset_actor(&mut self.operations, slot, self.image.modify_actor(slot));
         slot
     }
 
-    /// Returns the new pair's index.
-    pub fn add_sender(&mut self, slot: Slot, sender: ActorId) -> usize {
-        let counter = PairCounter::new(sender, 0);
-        write_pairs(&mut self.operations, ADD_INBOUND, slot, &[counter]);
-        self.image.modify_actor(slot).inbound.push(counter)
+    /// Adds a pair whose next message is number `count + 1`, and returns its index.
+    pub fn add_sender(&mut self, slot: Slot, sender: ActorId, count: u64) -> usize {
+        let inbound = &mut self.image.modify_actor(slot).inbound;
+        let index = inbound.push(sender, count);
+        inbound.set_pending_count(index, 0);
+        write_pairs(&mut self.operations, ADD_INBOUND, slot, inbound, index);
+        index
+    }
+
+    /// Moves a pair that has no pending message to the numbers of its next life.
+    pub fn restart_sender(&mut self, slot: Slot, index: usize, count: u64) {
+        let inbound = &mut self.image.modify_actor(slot).inbound;
+        inbound.set_count(index, count);
+        inbound.set_pending_count(index, 0);
+        write_tag(&mut self.operations, SET_INBOUND, slot);
+        self.operations.write_length(index);
+        self.operations.write_varint(count);
+    }
+
+    /// The last pair takes the removed pair's index.
+    pub fn remove_sender(&mut self, slot: Slot, index: usize) {
+        self.request_commit();
+        self.image.modify_actor(slot).inbound.swap_remove(index);
+        write_tag(&mut self.operations, REMOVE_INBOUND, slot);
+        self.operations.write_length(index);
+    }
+
+    /// Forgets the pairs at `indexes`, which descend, and sends `notice` to close their other ends.
+    pub fn remove_recipients(&mut self, slot: Slot, indexes: &[usize], notice: &[u8]) {
+        self.request_commit();
+        let actor = self.image.modify_actor(slot);
+        Message { actor: actor.id, payload: notice }.write(&mut self.outbox_chunk);
+        self.outbox_chunk.write_length(indexes.len());
+        for &index in indexes {
+            let (recipient, count) =
+                (actor.outbound.get_peer(index), actor.outbound.get_count(index));
+            DeliveryTag::new(recipient, count, DeliveryKind::Close).write(&mut self.outbox_chunk);
+            actor.remove_recipient(index);
+            write_tag(&mut self.operations, REMOVE_OUTBOUND, slot);
+            self.operations.write_length(index);
+        }
     }
 
     /// Counts one handled message for each item of `pair_indexes`.
     #[inline]
     pub fn record_receipts(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
         self.request_commit();
-        let counters = self.image.modify_actor(slot).inbound.get_counters_mut();
+        let inbound = &mut self.image.modify_actor(slot).inbound;
         self.pair_indexes.clear();
         self.pair_indexes.extend(pair_indexes.inspect(|index| {
-            counters[*index as usize].increment();
+            inbound.increment(*index as usize);
         }));
         write_increments(&mut self.operations, RECEIPTS, slot, &self.pair_indexes);
     }
@@ -109,32 +153,36 @@ impl ShardLog {
         if self.outbox_chunk.is_empty() {
             self.outbox_chunk.reserve(self.size_hints.1);
         }
-        let outbound = &mut self.image.modify_actor(slot).outbound;
-        let known_count = outbound.get_counters().len();
+        let ActorImage { outbound, sequence_floor, .. } = self.image.modify_actor(slot);
+        let known_count = outbound.get_length();
         self.pair_indexes.clear();
         let (mut message_start, mut recipient_start) = (0, 0);
         // Actors usually send to their neighbors in the same order every time.
-        let mut likely_index = 0;
+        let mut index = usize::MAX;
         for &(message_end, recipient_end) in &context.send_ends {
             let message = &context.messages[message_start..message_end as usize];
             let recipients = &context.recipients[recipient_start..recipient_end as usize];
             (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
             write_item(&mut self.outbox_chunk, message, recipients.len());
             for &recipient in recipients {
-                let index = match outbound.get_counters().get(likely_index) {
-                    Some(counter) if counter.get_peer() == recipient => likely_index,
-                    _ => (outbound.find_index(recipient))
-                        .unwrap_or_else(|| outbound.push(PairCounter::new(recipient, 0))),
-                };
-                let sequence = outbound.get_counters_mut()[index].increment();
-                write_delivery(&mut self.outbox_chunk, recipient, sequence);
+                let mut kind = DeliveryKind::Next;
+                index = index.wrapping_add(1);
+                if index >= outbound.get_length() || outbound.get_peer(index) != recipient {
+                    index = outbound.find_index(recipient).unwrap_or_else(|| {
+                        kind = DeliveryKind::First;
+                        outbound.push(
+                            recipient,
+                            if context.is_reclaimable(recipient) { *sequence_floor } else { 0 },
+                        )
+                    });
+                }
+                DeliveryTag::new(recipient, outbound.increment(index), kind)
+                    .write(&mut self.outbox_chunk);
                 self.pair_indexes.push(index as u32);
-                likely_index = index + 1;
             }
         }
-        let added = &outbound.get_counters()[known_count..];
-        if !added.is_empty() {
-            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, added);
+        if outbound.get_length() > known_count {
+            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, known_count);
             self.pair_indexes.retain(|index| (*index as usize) < known_count);
         }
         write_increments(&mut self.operations, SENDS, slot, &self.pair_indexes);
@@ -142,21 +190,58 @@ impl ShardLog {
 
     /// Records the byte ranges in which `state` differs from the last appended state.
     pub fn record_state(&mut self, slot: Slot, state: &[u8]) {
+        self.record_patches(slot, |buffer, actor| {
+            let mut patches = PatchWriter::new(buffer, state.len());
+            patches.write_differences(
+                0,
+                actor.state.as_mut().map_or(&[], |old| old.get_bytes()),
+                state,
+            );
+            patches.finish();
+        });
+    }
+
+    /// Records the valid patch list that `write` appends.
+    #[inline]
+    pub fn record_patches(
+        &mut self,
+        slot: Slot,
+        write: impl FnOnce(&mut Vec<u8>, &mut ActorImage),
+    ) {
         self.request_commit();
+        let range = IndexRange {
+            base_index: self.image.position.index,
+            end_index: self.image.get_open_index(),
+        };
         let actor = self.image.modify_actor(slot);
         write_tag(&mut self.operations, STATE, slot);
         let start = self.operations.len();
-        write_patches(&mut self.operations, actor.state.as_deref().map_or(&[], |old| old), state);
-        let result =
-            actor.apply_operation(STATE, &mut Reader::with_offset(&self.operations, start));
-        result.expect("patches apply to the state that they were computed from");
+        write(&mut self.operations, actor);
+        let mut reader = Reader::with_offset(&self.operations, start);
+        actor
+            .state
+            .get_or_insert_default()
+            .patch(range, slot, &mut reader)
+            .expect("the patches are valid");
     }
 
     pub fn record_timers(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Timer>)) {
         self.request_commit();
         let timers = &mut self.image.modify_actor(slot).timers;
         change(timers);
-        write_timers(&mut self.operations, slot, timers);
+        write_list(&mut self.operations, TIMERS, slot, timers);
+    }
+
+    /// `voters` are sorted and distinct.
+    pub fn record_voters(&mut self, slot: Slot, voters: &[ActorId]) {
+        self.request_commit();
+        let find_or_add = |voter: &ActorId| {
+            let index = self.image.actors[slot as usize].inbound.find_index(*voter);
+            index.unwrap_or_else(|| self.add_sender(slot, *voter, 0)) as u32
+        };
+        let indexes: Vec<_> = voters.iter().map(find_or_add).collect();
+        write_list(&mut self.operations, VOTERS, slot, &indexes);
+        self.image.modify_actor(slot).voters = indexes;
     }
 
     pub fn add_inbox_chunk(&mut self, bytes: Bytes) -> ChunkId {
@@ -198,7 +283,16 @@ impl ShardLog {
     /// Returns the update that brings a replica at `replica_position` to the last sealed record.
     pub fn build_transfer(&self, replica_position: Position) -> Update {
         assert!(!self.has_open_record(), "a transfer must not contain part of an open record");
-        self.image.build_transfer(replica_position)
+        let delta = self.image.build_transfer(replica_position);
+        // A delta is applied and journaled in one piece. A full copy that is not much larger is
+        // cheaper for the replica's other shards, since it is applied as it arrives.
+        if delta.base.is_some() && delta.get_length() > MAX_PREFERRED_DELTA_BYTES {
+            let copy = self.image.build_transfer(Position::default());
+            if copy.get_length() < 4 * delta.get_length() {
+                return copy;
+            }
+        }
+        delta
     }
 }
 

@@ -2,9 +2,11 @@ use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
-use super::{ChunkId, FragmentAssembler, ShardImage, ShardLog, Update};
+use super::{ActorImage, ChunkId, FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
+use crate::format::codec::Reader;
+use crate::format::patch::apply_patches;
 use crate::id::{ActorId, Epoch, Position};
-use crate::turn::{Timer, TurnContext};
+use crate::turn::{Pacing, Timer, TurnContext};
 
 const ACTOR_COUNT: u32 = 3;
 
@@ -15,6 +17,7 @@ enum Step {
     Receive { slot: u32, senders: Vec<u64> },
     Send { slot: u32, recipients: Vec<u64> },
     SetTimer { slot: u32, due: u64 },
+    RemovePairs { slot: u32, choice: usize },
     Park,
     ReleaseOldestChunk,
     Seal { is_new_epoch: bool, is_standby_updated: bool },
@@ -34,6 +37,7 @@ fn generate_step() -> impl Strategy<Value = Step> {
         (slots(), generate_keys()).prop_map(|(slot, senders)| Step::Receive { slot, senders }),
         (slots(), generate_keys()).prop_map(|(slot, recipients)| Step::Send { slot, recipients }),
         (slots(), any::<u64>()).prop_map(|(slot, due)| Step::SetTimer { slot, due }),
+        (slots(), any::<usize>()).prop_map(|(slot, choice)| Step::RemovePairs { slot, choice }),
         Just(Step::Park),
         Just(Step::ReleaseOldestChunk),
         any::<(bool, bool)>().prop_map(|(is_new_epoch, is_standby_updated)| Step::Seal {
@@ -59,17 +63,20 @@ fn apply_in_fragments(image: &mut ShardImage, mut update: Update) {
 
 /// Lists the content without the code under test.
 fn describe_image(image: &ShardImage) -> String {
-    let actors: Vec<_> = (image.actors.iter())
-        .map(|actor| {
-            (
-                actor.id,
-                actor.inbound.get_counters(),
-                actor.outbound.get_counters(),
-                &actor.timers,
-                &actor.state,
-            )
-        })
-        .collect();
+    let describe_actor = |actor: &ActorImage| {
+        let pairs: Vec<_> = actor.inbound.iter_pairs().chain(actor.outbound.iter_pairs()).collect();
+        // A copy, so that the image keeps its unapplied patches.
+        let state = actor.state.as_ref().map(|state| {
+            let (bytes, patches) = state.get_parts();
+            let (mut bytes, mut reader) = (bytes.to_vec(), Reader::new(patches));
+            while !reader.is_empty() {
+                apply_patches(&mut bytes, &mut reader).unwrap();
+            }
+            bytes
+        });
+        (actor.id, actor.sequence_floor, pairs, actor.timers.clone(), state)
+    };
+    let actors: Vec<_> = image.actors.iter().map(describe_actor).collect();
     let chunks: Vec<_> = image.iter_chunks(0).collect();
     format!("{:?}", (image.position, actors, chunks, image.outbox_bytes, image.inbox_bytes))
 }
@@ -86,12 +93,13 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
                 state[index] = value;
             }
             log.record_state(slot, state);
-            assert_eq!(log.image.actors[slot as usize].state.as_deref(), Some(&*state));
+            let saved = log.image.actors[slot as usize].state.as_mut().unwrap();
+            assert_eq!(**saved.get_bytes(), *state);
         }
         Step::Receive { slot, senders } => {
             let indexes = senders.into_iter().map(get_actor).map(|sender| {
                 let index = log.image.actors[slot as usize].inbound.find_index(sender);
-                index.unwrap_or_else(|| log.add_sender(slot, sender)) as u32
+                index.unwrap_or_else(|| log.add_sender(slot, sender, 0)) as u32
             });
             let indexes: Vec<_> = indexes.collect();
             log.record_receipts(slot, indexes.into_iter());
@@ -103,8 +111,20 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             context.recipients = recipients.into_iter().map(get_actor).collect();
             log.record_sends(slot, &context);
         }
-        Step::SetTimer { slot, due } => {
-            log.record_timers(slot, |timers| *timers = vec![Timer { id: 1, due }])
+        Step::SetTimer { slot, due } => log.record_timers(slot, |timers| {
+            *timers = vec![Timer { id: 1, due, pacing: Pacing::None }]
+        }),
+        Step::RemovePairs { slot, choice } => {
+            if let Some(index) =
+                choice.checked_rem(log.image.actors[slot as usize].inbound.get_length())
+            {
+                log.remove_sender(slot, index);
+            }
+            if let Some(index) =
+                choice.checked_rem(log.image.actors[slot as usize].outbound.get_length())
+            {
+                log.remove_recipients(slot, &[index], &[1]);
+            }
         }
         Step::Park => drop(log.add_inbox_chunk(Bytes::from_static(&[1, 7, 0, 1, 1, 0, 1]))),
         Step::ReleaseOldestChunk => {
@@ -146,11 +166,17 @@ proptest! {
             let mut copy = ShardImage::default();
             apply_in_fragments(&mut copy, log.build_transfer(Position::default()));
             prop_assert_eq!(&describe_image(&copy), &expected);
+            let mut update = log.build_transfer(Position::default());
+            let mut staged = StagedCopy::new(update.end);
+            while update.get_length() > 0 {
+                staged.push(&update.take_fragment(700).1.concat()).unwrap();
+            }
+            prop_assert_eq!(&describe_image(&staged.finish().unwrap()), &expected);
         }
     }
 
     #[test]
-    fn malformed_update_leaves_the_image_empty(operations in prop::collection::vec(0..12_u8, 0..40)) {
+    fn malformed_update_leaves_the_image_empty(operations in prop::collection::vec(0..16_u8, 0..40)) {
         let mut image = ShardImage::default();
         let end = Position { epoch: Epoch(1), index: 1 };
         match image.apply_update(None, end, &operations.into()) {
@@ -172,7 +198,7 @@ fn divergent_replica_gets_a_full_copy() {
 }
 
 #[test]
-fn record_size_follows_the_change_and_not_the_state() {
+fn record_and_delta_sizes_follow_the_change_and_not_the_state() {
     let mut log = ShardLog::default();
     let slot = log.create_actor(get_actor(0));
     let mut state = vec![3; 1 << 20];
@@ -181,4 +207,9 @@ fn record_size_follows_the_change_and_not_the_state() {
     state[500_000] = 4;
     log.record_state(slot, &state);
     assert!(log.seal_record(Epoch(1)).get_length() < 32);
+    let standby_position = log.image.position;
+    state[900_000] = 4;
+    log.record_state(slot, &state);
+    log.seal_record(Epoch(1));
+    assert!(log.build_transfer(standby_position).get_length() < 64);
 }

@@ -1,4 +1,4 @@
-//! Builds the update that brings another replica, or the journal, to an image's position.
+//! Deltas and full copies: what brings another replica, or the journal, to an image's position.
 //!
 //! Each actor and chunk remembers the record that last changed it, so a delta from any ancestor
 //! needs no per-replica tracking.
@@ -6,19 +6,32 @@
 use std::mem;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, STATE, write_pairs, write_put_chunk, write_reset_actor,
-    write_retain_chunks, write_tag, write_timers,
+    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, TIMERS, VOTERS, write_list,
+    write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag,
 };
-use super::patch::{write_patch_header, write_patches};
+use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{ActorImage, ShardImage, Slot, Update};
-use crate::format::codec::Writer;
+use crate::format::DecodeError;
+use crate::format::codec::Reader;
+use crate::format::patch::{PatchWriter, validate_patches};
 use crate::id::Position;
 
-/// A larger state is referenced, and is copied only if it changes before the update is sent.
-const MAX_COPIED_STATE_BYTES: usize = 16 << 10;
+/// A full copy that is applied as it arrives, beside the image that it will replace.
+pub(crate) struct StagedCopy {
+    pub end: Position,
+    image: ShardImage,
+    buffer: BytesMut,
+}
+
+/// Writes groups of operations. Large byte strings are referenced and not copied.
+#[derive(Default)]
+struct TransferWriter {
+    parts: Vec<Bytes>,
+    buffer: Vec<u8>,
+}
 
 struct SharedState(Arc<Vec<u8>>);
 
@@ -34,38 +47,119 @@ impl ShardImage {
         let base = Some(replica_position)
             .filter(|base| *base != Position::default() && self.has_ancestor(*base));
         let is_changed = |modified_index| base.is_none_or(|base| modified_index > base.index);
-        let mut parts = Vec::new();
-        let mut buffer = Vec::new();
+        let mut writer = TransferWriter::default();
         for (slot, actor) in self.actors.iter().enumerate() {
             if is_changed(actor.modified_index) {
-                write_actor(&mut parts, &mut buffer, slot as Slot, actor);
+                writer.write_actor(slot as Slot, actor, base);
             }
         }
-        write_retain_chunks(&mut buffer, self.chunks.keys().copied());
+        writer.write_group(None, |buffer| write_retain_chunks(buffer, self.chunks.keys().copied()));
         for (id, chunk) in &self.chunks {
             if is_changed(chunk.modified_index) {
-                write_put_chunk(&mut buffer, *id, chunk.bytes.len());
-                parts.extend([mem::take(&mut buffer).into(), chunk.bytes.clone()]);
+                writer.write_group(Some(chunk.bytes.clone()), |buffer| {
+                    write_put_chunk(buffer, *id, chunk.bytes.len())
+                });
             }
         }
-        parts.push(buffer.into());
-        Update::new(base, self.position, parts)
+        writer.parts.push(writer.buffer.into());
+        Update::new(base, self.position, writer.parts)
     }
 }
 
-fn write_actor(parts: &mut Vec<Bytes>, buffer: &mut Vec<u8>, slot: Slot, actor: &ActorImage) {
-    write_reset_actor(buffer, slot, actor.id);
-    write_pairs(buffer, ADD_INBOUND, slot, actor.inbound.get_counters());
-    write_pairs(buffer, ADD_OUTBOUND, slot, actor.outbound.get_counters());
-    write_timers(buffer, slot, &actor.timers);
-    let Some(state) = &actor.state else { return };
-    write_tag(buffer, STATE, slot);
-    if state.len() <= MAX_COPIED_STATE_BYTES {
-        write_patches(buffer, &[], state);
-    } else {
-        buffer.write_length(state.len());
-        write_patch_header(buffer, state.len(), 0);
-        parts.extend([mem::take(buffer).into(), Bytes::from_owner(SharedState(state.clone()))]);
-        buffer.push(0);
+impl TransferWriter {
+    fn write_actor(&mut self, slot: Slot, actor: &ActorImage, base: Option<Position>) {
+        self.write_group(None, |buffer| {
+            write_reset_actor(buffer, slot, actor);
+            write_pairs(buffer, ADD_INBOUND, slot, &actor.inbound, 0);
+            write_pairs(buffer, ADD_OUTBOUND, slot, &actor.outbound, 0);
+            write_list(buffer, TIMERS, slot, &actor.timers);
+            if !actor.voters.is_empty() {
+                write_list(buffer, VOTERS, slot, &actor.voters);
+            }
+        });
+        let Some(state) = &actor.state else { return };
+        let patches =
+            base.and_then(|base| state.get_patches_after(base.index)).unwrap_or_else(|| {
+                let (bytes, patches) = state.get_parts();
+                self.write_state(slot, bytes);
+                patches
+            });
+        let mut reader = Reader::new(patches);
+        while !reader.is_empty() {
+            let start = reader.get_offset();
+            validate_patches(usize::MAX / 2, &mut reader).expect("logged patches are validated");
+            self.write_group(None, |buffer| {
+                write_tag(buffer, STATE, slot);
+                buffer.extend_from_slice(&patches[start..reader.get_offset()]);
+            });
+        }
+    }
+
+    fn write_state(&mut self, slot: Slot, bytes: &Arc<Vec<u8>>) {
+        if bytes.len() < MIN_LOGGED_STATE_BYTES {
+            return self.write_group(None, |buffer| {
+                write_tag(buffer, STATE, slot);
+                let mut patches = PatchWriter::new(buffer, bytes.len());
+                patches.write(0, bytes);
+                patches.finish();
+            });
+        }
+        let start = self.start_group();
+        write_tag(&mut self.buffer, STATE, slot);
+        PatchWriter::new(&mut self.buffer, bytes.len()).write_header(0, bytes.len());
+        self.finish_group(
+            start,
+            &[Bytes::from_owner(SharedState(bytes.clone())), Bytes::from_static(&[0])],
+        );
+    }
+
+    fn write_group(&mut self, tail: Option<Bytes>, write: impl FnOnce(&mut Vec<u8>)) {
+        let start = self.start_group();
+        write(&mut self.buffer);
+        self.finish_group(start, tail.as_slice());
+    }
+
+    fn start_group(&mut self) -> usize {
+        self.buffer.extend_from_slice(&[GROUP, 0, 0, 0, 0]);
+        self.buffer.len()
+    }
+
+    fn finish_group(&mut self, start: usize, tail: &[Bytes]) {
+        let length = self.buffer.len() - start + tail.iter().map(Bytes::len).sum::<usize>();
+        self.buffer[start - 4..start].copy_from_slice(&(length as u32).to_le_bytes());
+        if !tail.is_empty() {
+            self.parts.push(mem::take(&mut self.buffer).into());
+            self.parts.extend_from_slice(tail);
+        }
+    }
+}
+
+impl StagedCopy {
+    pub fn new(end: Position) -> Self {
+        Self { end, image: ShardImage::default(), buffer: BytesMut::new() }
+    }
+
+    /// Applies each group that `fragment` completes.
+    pub fn push(&mut self, fragment: &[u8]) -> Result<(), DecodeError> {
+        self.buffer.extend_from_slice(fragment);
+        while let Some(header) = self.buffer.get(..GROUP_HEADER_BYTES) {
+            let length = GROUP_HEADER_BYTES + Reader::with_offset(header, 1).read_u32()? as usize;
+            if header[0] != GROUP {
+                return Err(DecodeError("a full copy has an operation outside a group"));
+            } else if self.buffer.len() < length {
+                break;
+            }
+            self.image.apply_operations(self.end, &self.buffer.split_to(length).freeze())?;
+        }
+        Ok(())
+    }
+
+    pub fn finish(mut self) -> Result<ShardImage, DecodeError> {
+        self.image.advance_position(self.end);
+        if self.buffer.is_empty() {
+            Ok(self.image)
+        } else {
+            Err(DecodeError("a full copy ends inside a group"))
+        }
     }
 }

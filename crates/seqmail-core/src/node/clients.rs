@@ -9,6 +9,7 @@ use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, ShardId};
 use crate::image::Slot;
 use crate::turn::Placement;
+use crate::shard::Room;
 
 /// A client that lets more responses than this pile up is disconnected.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 512 << 20;
@@ -117,12 +118,7 @@ impl Node {
             self.environment.links.close_connection(connection);
             return Ok(());
         };
-        let room_bytes = self
-            .environment
-            .config
-            .limits
-            .shard_outbox_bytes
-            .saturating_sub(log.get_outbox_bytes());
+        let room_bytes = Room::new(admission, &self.environment.config.limits, log).outbox_bytes;
         self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
         host.accept_sends(slot, first_number, messages, &mut self.client_context, log)
     }

@@ -3,9 +3,10 @@
 use std::mem;
 use std::time::Duration;
 
+use super::shards::LocalShard;
 use super::{Node, Output};
 use crate::outbox::ChunkChange;
-use crate::shard::ShardHost;
+use crate::shard::{Room, ShardHost};
 use crate::storage::Owner;
 use crate::time::{Instant, Now};
 
@@ -50,6 +51,7 @@ impl Node {
         if self.outbox.is_admission_changed {
             self.update_admission();
         }
+        self.wake_room_waiters();
         self.truncate_journal();
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
@@ -82,7 +84,8 @@ impl Node {
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
-            if is_committing {
+            if is_committing && let Some(admission) = &self.admission {
+                host.reclaim_idle_pairs(now, &environment.config, admission, log);
                 host.wake_overdue_actors(now, &environment.config);
                 host.park_stalled_mailboxes(now, &environment.config, log);
             }
@@ -117,7 +120,7 @@ impl Node {
         for local in self.shards.iter_mut() {
             let limits = &environment.config.limits;
             if let Some((host, log)) = local.get_host() {
-                host.park_client_mailboxes(now.monotonic, limits, log);
+                host.park_client_mailboxes(now.monotonic, &environment.config, log);
             }
             let log = &local.replica.copy.log;
             local.open_since =
@@ -145,9 +148,10 @@ impl Node {
                 Box::new(ShardHost::new(
                     local.id,
                     primary_epoch,
+                    table.version,
+                    self.application.clone(),
+                    now.monotonic,
                     log,
-                    now,
-                    &environment.config.limits,
                 ))
             });
             host.set_window(self.window_bytes);
@@ -158,6 +162,15 @@ impl Node {
                     .deadline
                     .min(now.monotonic + Duration::from_micros(due.saturating_sub(now.wall)));
             }
+        }
+    }
+
+    fn wake_room_waiters(&mut self) {
+        let Some(admission) = &self.admission else { return };
+        let now = Now { monotonic: self.environment.now, wall: self.wall_time };
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            let room = Room::new(admission, &self.environment.config.limits, log);
+            self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
         }
     }
 
@@ -183,8 +196,11 @@ impl Node {
             return;
         }
         self.transmit_pending_since = None;
-        let frame_count =
-            self.outbox.transmit(&mut self.environment.links, self.environment.config.node_id);
+        let frame_count = self.outbox.transmit(
+            &mut self.environment.links,
+            self.environment.config.node_id,
+            self.tables.get_version(),
+        );
         self.frame_limit.charge(now, frame_count);
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;

@@ -68,6 +68,7 @@ pub struct Node {
     known_graph_count: usize,
     /// `None` while the node has no table, or lacks a graph map that a peer has.
     admission: Option<Arc<Admission>>,
+    admission_count: u64,
     shards: Shards,
     /// Probes that wait for their epoch to arrive in the table and become durable.
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
@@ -129,6 +130,7 @@ impl Node {
             join_versions: BTreeMap::new(),
             known_graph_count: 0,
             admission: None,
+            admission_count: 0,
             shards: Shards::new(replicas),
             probes: BTreeMap::new(),
             window_bytes: 0,
@@ -249,9 +251,9 @@ impl Node {
                     self.outbox.handle_link_reset(peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
-                        local.replica.handle_link_reset(peer);
+                        local.replica.handle_link_reset(peer, &mut self.environment);
                         if let Some(host) = &mut local.host {
-                            host.close_lane(peer);
+                            host.handle_link_reset(peer);
                         }
                     }
                 }

@@ -7,7 +7,7 @@ use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::peer::{LaneMessage, PeerMessage, ReplicationMessage, decode_frame};
 use crate::id::{NodeId, ShardId};
-use crate::shard::ShardHost;
+use crate::shard::DataReader;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -42,7 +42,14 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let environment = &mut self.environment;
         match message {
-            PeerMessage::Lane(LaneMessage::Data) => self.receive_data(peer, &body)?,
+            PeerMessage::Lane(LaneMessage::Data { table_version }) => {
+                self.receive_data(DataReader {
+                    peer,
+                    table_version,
+                    data: &body,
+                    reader: Reader::new(&body),
+                })?
+            }
             PeerMessage::Lane(LaneMessage::Open { shard, primary_epoch, lane_id }) => {
                 if let Some((host, _)) = self
                     .shards
@@ -50,7 +57,7 @@ impl Node {
                     .filter(|(host, _)| host.primary_epoch == primary_epoch)
                 {
                     let window_bytes = environment.config.limits.get_min_window_bytes();
-                    host.open_lane(peer, lane_id, window_bytes, &mut environment.links);
+                    host.open_lane(peer, lane_id, window_bytes);
                 }
             }
             PeerMessage::Lane(message) => self.outbox.handle_message(peer, message),
@@ -100,15 +107,17 @@ impl Node {
         });
     }
 
-    fn receive_data(&mut self, peer: NodeId, data: &Bytes) -> Result<(), DecodeError> {
-        let mut reader = Reader::new(data);
-        while !reader.is_empty() {
-            let (shard, lane_id) = (ShardId(reader.read_integer()?), reader.read_varint()?);
-            match self.shards.get_host(shard).filter(|(host, _)| host.is_lane_open(peer, lane_id)) {
-                Some((host, log)) => {
-                    host.receive_section(self.environment.now, peer, data, &mut reader, log)?
-                }
-                None => ShardHost::skip_section(data, &mut reader)?,
+    fn receive_data(&mut self, mut input: DataReader<'_>) -> Result<(), DecodeError> {
+        while !input.reader.is_empty() {
+            let (shard, lane_id) =
+                (ShardId(input.reader.read_integer()?), input.reader.read_varint()?);
+            match self
+                .shards
+                .get_host(shard)
+                .filter(|(host, _)| host.is_lane_open(input.peer, lane_id))
+            {
+                Some((host, log)) => host.receive_section(self.environment.now, &mut input, log)?,
+                None => input.skip_section()?,
             }
         }
         Ok(())

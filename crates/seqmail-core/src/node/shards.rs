@@ -120,12 +120,7 @@ impl Shards {
         }
         self.visit_turn_count += 1;
         let Some((host, log)) = self.shards[self.current_index].get_host() else { return false };
-        let Some(actor) = host.start_turn(now, log, turn) else { return false };
-        turn.context.reset(
-            actor,
-            admission,
-            limits.shard_outbox_bytes.saturating_sub(log.get_outbox_bytes()),
-        );
+        host.start_turn(now, admission, limits, log, turn);
         true
     }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
-use crate::turn::{Admission, Placement};
+use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
 impl Node {
     /// Must run before any message that follows a table change is handled, since the table fences.
@@ -90,15 +90,21 @@ impl Node {
         self.outbox.is_admission_changed = false;
         let table = self.tables.table.as_ref();
         let table = table.filter(|table| table.shard_map.graphs.len() >= self.known_graph_count);
+        self.admission_count += 1;
         self.admission = table.map(|table| {
-            let groups = self.application.groups.iter().map(|(id, group)| {
-                (*id, group.placement == Placement::Hash || table.shard_map.graphs.contains_key(id))
+            let groups = self.application.groups.iter().map(|(&id, group)| GroupRule {
+                id,
+                is_placed: group.placement == Placement::Hash
+                    || table.shard_map.graphs.contains_key(&id),
+                is_reclaimable: group.voter_groups.is_empty(),
             });
+            let clients = GroupRule { id: CLIENT_GROUP, is_placed: true, is_reclaimable: false };
             Arc::new(Admission {
+                version: self.admission_count,
                 shard_map: table.shard_map.clone(),
-                groups: groups.chain([(CLIENT_GROUP, true)]).collect(),
-                backlogged_shards: self.outbox.backlogged_shards.clone(),
-                backlogged_actors: self.outbox.iter_backlogged_actors().collect(),
+                groups: groups.chain([clients]).collect(),
+                backlogs: Some(self.outbox.get_backlogs())
+                    .filter(|backlogs| *backlogs != Backlogs::default()),
             })
         });
     }

@@ -7,19 +7,16 @@ use bytes::Bytes;
 use slab::Slab;
 
 use super::ChunkChange;
-use super::lane::Lane;
-use crate::format::chunk::{read_delivery, read_item, write_delivery, write_item};
-use crate::format::codec::{Reader, Writer};
+use crate::format::chunk::{DeliveryTag, visit_valid_deliveries, write_item};
+use crate::format::codec::Writer;
 use crate::id::ShardId;
 use crate::image::ChunkId;
-use crate::pair::PairCounter;
 use crate::time::Instant;
 
 /// One message for one recipient.
 #[derive(Clone, Copy)]
 pub(super) struct Delivery {
-    /// The recipient and the sequence number.
-    pub pair: PairCounter,
+    pub tag: DeliveryTag,
     chunk: u32,
     message: u32,
 }
@@ -71,28 +68,23 @@ impl ChunkSet {
         bytes: &Bytes,
         mut route: impl FnMut(Delivery, usize),
     ) {
-        const VALIDATED: &str = "a primary's chunks are its own or were validated at takeover";
         let chunk = self.chunks.vacant_key() as u32;
-        let mut messages = Vec::new();
+        let mut messages: Vec<StoredMessage> = Vec::new();
         let mut delivery_count = 0;
-        let mut reader = Reader::new(bytes);
-        while !reader.is_empty() {
-            let item = read_item(&mut reader).expect(VALIDATED);
-            let cost = item.message.get_cost();
-            for _ in 0..item.delivery_count {
-                let pair = read_delivery(&mut reader).expect(VALIDATED);
-                route(Delivery { pair, chunk, message: messages.len() as u32 }, cost);
+        visit_valid_deliveries(bytes, |item, tag| {
+            let (start, end, cost) = (item.start as u32, item.end as u32, item.message.get_cost());
+            if messages.last().is_none_or(|last| last.start != start) {
+                messages.push(StoredMessage {
+                    start,
+                    end,
+                    cost: cost as u32,
+                    data_offset: 0,
+                    data_stamp: 0,
+                });
             }
-            delivery_count += item.delivery_count;
-            let (start, end) = (item.start as u32, item.end as u32);
-            messages.push(StoredMessage {
-                start,
-                end,
-                cost: cost as u32,
-                data_offset: 0,
-                data_stamp: 0,
-            });
-        }
+            route(Delivery { tag, chunk, message: messages.len() as u32 - 1 }, cost);
+            delivery_count += 1;
+        });
         let (bytes, unacked_count) = (bytes.clone(), delivery_count);
         self.chunks.insert(Chunk {
             source,
@@ -142,7 +134,12 @@ impl ChunkSet {
 
     /// Rewrites each old chunk of which at least half is acknowledged. The halving bounds the
     /// rewritten bytes by the chunk's size.
-    pub fn compact(&mut self, now: Instant, min_age: Duration, lanes: &mut [Lane]) {
+    pub fn compact<'a>(
+        &mut self,
+        now: Instant,
+        min_age: Duration,
+        unacked: impl Iterator<Item = &'a mut Delivery>,
+    ) {
         let is_sparse = |chunk: &Chunk| {
             now - chunk.written_at >= min_age && chunk.unacked_count * 2 <= chunk.delivery_count
         };
@@ -153,14 +150,14 @@ impl ChunkSet {
         if remaining.is_empty() {
             return;
         }
-        for delivery in lanes.iter_mut().flat_map(|lane| &mut lane.queue) {
+        for delivery in unacked {
             if let Some(deliveries) = remaining.get_mut(&delivery.chunk) {
                 deliveries.push(delivery);
             }
         }
         for (key, mut deliveries) in remaining {
             let chunk = &mut self.chunks[key as usize];
-            // The sort is stable and a pair uses one lane, so each pair stays in order.
+            // The sort is stable and a pair is in one queue, so each pair stays in order.
             deliveries.sort_by_key(|delivery| delivery.message);
             let (mut bytes, mut messages) = (Vec::new(), Vec::new());
             for group in deliveries.chunk_by_mut(|left, right| left.message == right.message) {
@@ -172,7 +169,7 @@ impl ChunkSet {
                     group.len(),
                 );
                 for delivery in group {
-                    write_delivery(&mut bytes, delivery.pair.get_peer(), delivery.pair.get_count());
+                    delivery.tag.write(&mut bytes);
                     delivery.message = messages.len() as u32;
                 }
                 messages.push(StoredMessage { start, end: start + (old.end - old.start), ..old });

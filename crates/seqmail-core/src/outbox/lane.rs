@@ -7,10 +7,9 @@ use std::collections::VecDeque;
 use std::mem;
 
 use super::chunks::{ChunkSet, Delivery};
-use crate::format::chunk::write_delivery;
 use crate::format::codec::Writer;
 use crate::format::peer::LaneId;
-use crate::id::{ActorId, Epoch, NodeId, ShardId};
+use crate::id::{Epoch, NodeId, ShardId};
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -22,7 +21,6 @@ pub(super) struct Lane {
     /// Every unacknowledged delivery. The first `sent_count` are in `sections`.
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
-    pub backlogged_actors: Vec<ActorId>,
     sent_count: usize,
     sections: VecDeque<Section>,
     acked_section_count: u64,
@@ -72,13 +70,12 @@ impl Lane {
         self.id = None;
         self.sections.clear();
         self.in_flight_bytes = 0;
-        self.backlogged_actors.clear();
         mem::take(&mut self.sent_count)
     }
 
     /// The lane must be closed.
-    pub fn remove_source(&mut self, source: ShardId, chunks: &ChunkSet) {
-        self.queue.retain(|delivery| chunks.get_source(delivery) != source);
+    pub fn retain_deliveries(&mut self, chunks: &ChunkSet, keep: impl FnMut(&Delivery) -> bool) {
+        self.queue.retain(keep);
         self.queued_bytes = self.queue.iter().map(|delivery| chunks.get_cost(delivery)).sum();
     }
 
@@ -99,7 +96,7 @@ impl Lane {
         let max_cost = self.window_bytes - self.in_flight_bytes;
         let mut section = Section { delivery_count: 0, cost: 0 };
         for delivery in self.queue.range(self.sent_count..) {
-            write_delivery(data, delivery.pair.get_peer(), delivery.pair.get_count());
+            delivery.tag.write(data);
             section.cost += chunks.write_message(delivery, data);
             section.delivery_count += 1;
             if section.cost >= max_cost || data.len() - count_offset >= max_bytes {

@@ -4,15 +4,17 @@
 //! retransmission is identical to the original.
 
 mod chunks;
+mod flow;
 mod lane;
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::chunks::ChunkSet;
+use self::chunks::{ChunkSet, Delivery};
 use self::lane::Lane;
 use crate::config::Limits;
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
@@ -40,7 +42,11 @@ pub(crate) struct Outbox {
     /// The usual size of a data message, so that its buffer rarely grows.
     data_size_hint: usize,
     limits: Limits,
-    pub backlogged_shards: FxHashSet<ShardId>,
+    backlogged_shards: FxHashSet<ShardId>,
+    /// By (sender, recipient), with the recipient's shard.
+    paused_pairs: FxHashMap<(ActorId, ActorId), ShardId>,
+    /// Deliveries that their recipient's shard has no room for. They have no lane position.
+    held: BTreeMap<(ShardId, ActorId), Vec<Delivery>>,
     /// The set of refused destinations has changed.
     pub is_admission_changed: bool,
     pub retransmitted_count: u64,
@@ -56,13 +62,11 @@ impl Outbox {
             data_size_hint: 0,
             limits,
             backlogged_shards: FxHashSet::default(),
+            paused_pairs: FxHashMap::default(),
+            held: BTreeMap::new(),
             is_admission_changed: false,
             retransmitted_count: 0,
         }
-    }
-
-    pub fn iter_backlogged_actors(&self) -> impl Iterator<Item = ActorId> {
-        self.lanes.iter().flat_map(|lane| lane.backlogged_actors.iter().copied())
     }
 
     /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
@@ -82,15 +86,15 @@ impl Outbox {
                 assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch));
             if self.lanes[shard.to_index()].target != target {
                 self.lanes[shard.to_index()].target = target;
-                self.close_lane(shard);
+                self.reset_lane(shard);
             }
         }
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         for index in 0..self.lanes.len() {
-            if self.lanes[index].id.is_some() && self.lanes[index].get_peer() == Some(peer) {
-                self.close_lane(ShardId(index as u16));
+            if self.lanes[index].get_peer() == Some(peer) {
+                self.reset_lane(ShardId(index as u16));
             }
         }
     }
@@ -105,7 +109,12 @@ impl Outbox {
         shard_map: &ShardMap,
     ) {
         self.chunks.insert(now, source, id, bytes, |delivery, cost| {
-            let shard = shard_map.get_shard(delivery.pair.get_peer());
+            let shard = shard_map.get_shard(delivery.tag.get_recipient());
+            if !self.held.is_empty()
+                && let Some(held) = self.held.get_mut(&(shard, delivery.tag.get_recipient()))
+            {
+                return held.push(delivery);
+            }
             let lane = &mut self.lanes[shard.to_index()];
             lane.push(delivery, cost);
             if !mem::replace(&mut lane.is_ready, true) {
@@ -119,6 +128,9 @@ impl Outbox {
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
     pub fn remove_source(&mut self, source: ShardId) {
+        for held in self.held.values_mut() {
+            held.retain(|delivery| self.chunks.get_source(delivery) != source);
+        }
         for index in 0..self.lanes.len() {
             if self.lanes[index]
                 .queue
@@ -127,42 +139,24 @@ impl Outbox {
             {
                 let shard = ShardId(index as u16);
                 self.close_lane(shard);
-                self.lanes[index].remove_source(source, &self.chunks);
+                self.lanes[index].retain_deliveries(&self.chunks, |delivery| {
+                    self.chunks.get_source(delivery) != source
+                });
                 self.update_backlog(shard);
             }
         }
         self.chunks.remove_source(source);
     }
 
-    /// Handles an `Ack` or a `Backlogged`. One for an earlier opening of the lane is ignored.
-    pub fn handle_message(&mut self, peer: NodeId, message: LaneMessage) {
-        let (LaneMessage::Ack { shard, lane_id, .. }
-        | LaneMessage::Backlogged { shard, lane_id, .. }) = message
-        else {
-            return;
-        };
-        let Some(lane) = self.lanes.get_mut(shard.to_index()) else { return };
-        if lane.id != Some(lane_id) || lane.get_peer() != Some(peer) {
-            return;
-        }
-        if let LaneMessage::Ack { section_count, window_bytes, .. } = message {
-            lane.handle_ack(section_count, window_bytes as usize, &mut self.chunks);
-            self.schedule_lane(shard);
-            self.update_backlog(shard);
-        } else if let LaneMessage::Backlogged { actors, .. } = message {
-            lane.backlogged_actors = actors;
-            self.is_admission_changed = true;
-        }
-    }
-
     /// Rewrites chunks older than `min_age` that a few stuck deliveries keep alive.
     pub fn compact_chunks(&mut self, now: Instant, min_age: Duration) {
-        self.chunks.compact(now, min_age, &mut self.lanes);
+        let queued = self.lanes.iter_mut().flat_map(|lane| &mut lane.queue);
+        self.chunks.compact(now, min_age, queued.chain(self.held.values_mut().flatten()));
     }
 
     /// Puts what the windows and links have room for into one data message per peer.
     /// Returns the number of other nodes written to.
-    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId) -> usize {
+    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId, table_version: u64) -> usize {
         let mut ready = mem::take(&mut self.ready);
         ready.sort_by_key(|shard| self.lanes[shard.to_index()].get_peer());
         let peers: Vec<_> =
@@ -172,7 +166,7 @@ impl Outbox {
             let shards = &ready[start..start + group.len()];
             start += group.len();
             if let Some(peer) = group[0]
-                && self.transmit_to_peer(peer, shards, links)
+                && self.transmit_to_peer(peer, shards, table_version, links)
             {
                 remote_count += usize::from(peer != node_id);
             }
@@ -197,7 +191,13 @@ impl Outbox {
         links.get_backlog(peer) < 2 * self.limits.part_bytes
     }
 
-    fn transmit_to_peer(&mut self, peer: NodeId, shards: &[ShardId], links: &mut Links) -> bool {
+    fn transmit_to_peer(
+        &mut self,
+        peer: NodeId,
+        shards: &[ShardId],
+        table_version: u64,
+        links: &mut Links,
+    ) -> bool {
         if !self.has_link_room(peer, links) {
             return false;
         }
@@ -223,13 +223,12 @@ impl Outbox {
         }
         self.data_size_hint =
             (data.len() + data.len() / 16).max(self.data_size_hint - self.data_size_hint / 64);
-        links.send(peer, PeerMessage::Lane(LaneMessage::Data), vec![data.into()]);
+        links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), vec![data.into()]);
         true
     }
 
     fn close_lane(&mut self, shard: ShardId) {
         let lane = &mut self.lanes[shard.to_index()];
-        self.is_admission_changed |= !lane.backlogged_actors.is_empty();
         self.retransmitted_count += lane.close() as u64;
         self.schedule_lane(shard);
     }
@@ -238,13 +237,6 @@ impl Outbox {
         let lane = &mut self.lanes[shard.to_index()];
         if lane.can_send() && !mem::replace(&mut lane.is_ready, true) {
             self.ready.push(shard);
-        }
-    }
-
-    /// Admits sends again at three quarters of the limit, so that the snapshot changes rarely.
-    fn update_backlog(&mut self, shard: ShardId) {
-        if self.lanes[shard.to_index()].queued_bytes <= self.limits.lane_queue_bytes / 4 * 3 {
-            self.is_admission_changed |= self.backlogged_shards.remove(&shard);
         }
     }
 }

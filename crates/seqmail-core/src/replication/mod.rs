@@ -18,7 +18,7 @@ use crate::config::NodeConfig;
 use crate::format::DecodeError;
 use crate::format::peer::{FragmentHeader, PeerMessage, ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position, ShardId};
-use crate::image::{FragmentAssembler, ShardImage, ShardLog, Update};
+use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
 use crate::link::Links;
 use crate::placement::{Assignment, Table};
@@ -49,7 +49,9 @@ pub(crate) struct LocalCopy {
     assignment: Option<Assignment>,
     durable: Position,
     unsynced: VecDeque<(Lsn, Position)>,
+    /// A delta, or a full copy, of which more fragments will come.
     assembler: FragmentAssembler,
+    staged_copy: Option<StagedCopy>,
     /// The copy was read from a disk that may be old, and has not been recorded as complete since.
     may_be_old: bool,
 }
@@ -73,6 +75,7 @@ impl Replica {
             assignment: None,
             unsynced: VecDeque::new(),
             assembler: FragmentAssembler::default(),
+            staged_copy: None,
             may_be_old,
         };
         Self { copy, role: Role::Follower { fetched: VecDeque::new() } }
@@ -105,7 +108,7 @@ impl Replica {
         let running_epoch = self.get_primary_epoch();
         if is_new_epoch {
             self.seal_record(environment);
-            self.copy.assembler = FragmentAssembler::default();
+            self.copy.discard_fragments(environment);
         }
         self.copy.assignment = next.cloned();
         // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
@@ -181,7 +184,10 @@ impl Replica {
         Ok(())
     }
 
-    pub fn handle_link_reset(&mut self, peer: NodeId) {
+    pub fn handle_link_reset(&mut self, peer: NodeId, environment: &mut Environment) {
+        if self.copy.is_primary(peer) {
+            self.copy.discard_fragments(environment);
+        }
         match &mut self.role {
             Role::Primary(primary) => primary.handle_link_reset(peer),
             Role::Candidate(takeover) => takeover.handle_link_reset(peer),
@@ -227,6 +233,7 @@ impl Replica {
         if let Role::Candidate(takeover) = &mut self.role
             && takeover.advance(copy, environment)
         {
+            copy.discard_fragments(environment);
             self.role = Role::Primary(Box::new(Primary::start(copy, environment)));
         }
         match &mut self.role {
@@ -287,12 +294,49 @@ impl LocalCopy {
         body: Bytes,
         environment: &mut Environment,
     ) -> Result<(), DecodeError> {
-        let Some(operations) = self.assembler.push(header, body) else { return Ok(()) };
         if header.end.epoch > self.get_assignment().epoch || header.end.index >= u64::MAX / 2 {
             return Err(DecodeError("an update ends beyond the current epoch"));
         }
+        if header.is_first {
+            self.discard_fragments(environment);
+        }
+        if header.base.is_none() {
+            return self.stage_fragment(header, body, environment);
+        }
+        let Some(operations) = self.assembler.push(header, body) else { return Ok(()) };
         self.log.image.apply_update(header.base, header.end, &operations)?;
         self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
         Ok(())
+    }
+
+    /// A full copy goes to the journal as it arrives, so that commits do not queue behind it.
+    fn stage_fragment(
+        &mut self,
+        header: &FragmentHeader,
+        body: Bytes,
+        environment: &mut Environment,
+    ) -> Result<(), DecodeError> {
+        let staged = if header.is_first {
+            Some(StagedCopy::new(header.end))
+        } else {
+            self.staged_copy.take()
+        };
+        let Some(mut staged) = staged.filter(|staged| staged.end == header.end) else {
+            return Ok(());
+        };
+        staged.push(&body)?;
+        if header.is_last {
+            self.log.image = staged.finish()?;
+        } else {
+            self.staged_copy = Some(staged);
+        }
+        let lsn = environment.storage.append_received_copy(self.shard, *header, body);
+        self.unsynced.extend(header.is_last.then_some((lsn, header.end)));
+        Ok(())
+    }
+
+    fn discard_fragments(&mut self, environment: &mut Environment) {
+        (self.assembler, self.staged_copy) = Default::default();
+        environment.storage.discard_received_copy(self.shard);
     }
 }

@@ -1,4 +1,4 @@
-//! The receiving end of the channels: deduplication, and acknowledgement of what has committed.
+//! The receiving end of the lanes: received sections, and acknowledgement of what has committed.
 //!
 //! Mailboxes refer into received sections and do not copy. A section is acknowledged once each of
 //! its deliveries, duplicate or not, is covered by a committed receipt or a committed parked copy.
@@ -9,18 +9,12 @@ use std::mem;
 use bytes::Bytes;
 use slab::Slab;
 
-use super::mailbox::{Envelope, SectionKey};
+use super::mailbox::SectionKey;
 use super::{Effect, ShardHost};
-use crate::format::DecodeError;
-use crate::format::chunk::read_delivery;
-use crate::format::codec::Reader;
-use crate::format::message::Message;
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
-use crate::id::{ActorId, CLIENT_GROUP, NodeId, ShardId};
+use crate::id::{NodeId, ShardId};
 use crate::image::{ChunkId, ShardLog};
 use crate::link::Links;
-use crate::pair::{Arrival, PairCounter, classify_arrival};
-use crate::status::ActorFault;
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -53,7 +47,7 @@ pub(super) enum Origin {
 
 #[derive(Clone, Copy)]
 pub(super) struct LaneSection {
-    peer: NodeId,
+    pub peer: NodeId,
     opening: u64,
     number: u64,
 }
@@ -87,6 +81,24 @@ impl Inbox {
         if section.reference_count == 0 {
             self.finished.push(key);
         }
+    }
+
+    /// Adds a section of `cost` bytes to the open lane from `peer`.
+    pub fn extend_lane(&mut self, peer: NodeId, cost: usize) -> LaneSection {
+        let lane = self.lanes.get_mut(&peer).expect("the lane is open");
+        lane.unacked.push_back((cost, false));
+        lane.unacked_bytes += cost;
+        lane.update_congestion(&mut self.congested_count);
+        LaneSection {
+            peer,
+            opening: lane.opening,
+            number: lane.acked_count + lane.unacked.len() as u64 - 1,
+        }
+    }
+
+    /// Whether the lane that carried `section` has not been closed since.
+    pub fn is_awaiting_ack(&self, section: LaneSection) -> bool {
+        self.lanes.get(&section.peer).is_some_and(|lane| lane.opening == section.opening)
     }
 
     pub fn mark_committed(&mut self, section: LaneSection) {
@@ -131,12 +143,6 @@ impl Inbox {
             lane.update_congestion(&mut self.congested_count);
         }
     }
-
-    pub fn announce_backlog(&self, shard: ShardId, actors: &BTreeSet<ActorId>, links: &mut Links) {
-        for (peer, lane) in &self.lanes {
-            send_backlog(*peer, shard, lane.id, actors, links);
-        }
-    }
 }
 
 impl InboundLane {
@@ -147,48 +153,12 @@ impl InboundLane {
     }
 }
 
-fn send_backlog(
-    peer: NodeId,
-    shard: ShardId,
-    lane_id: LaneId,
-    actors: &BTreeSet<ActorId>,
-    links: &mut Links,
-) {
-    let actors = actors.iter().copied().collect();
-    links.send(peer, PeerMessage::Lane(LaneMessage::Backlogged { shard, lane_id, actors }), vec![]);
-}
-
-/// Reads one delivery of a data message: its recipient and sequence number, its message, and that
-/// message's offset.
-#[inline(always)]
-fn read_data_delivery<'a>(
-    data: &'a [u8],
-    reader: &mut Reader<'a>,
-) -> Result<(PairCounter, Message<'a>, u32), DecodeError> {
-    let pair = read_delivery(reader)?;
-    match reader.read_integer::<u32>()? {
-        0 => {
-            let offset = reader.get_offset() as u32;
-            Ok((pair, Message::read(reader)?, offset))
-        }
-        offset => {
-            Ok((pair, Message::read(&mut Reader::with_offset(data, offset as usize))?, offset))
-        }
-    }
-}
-
 impl ShardHost {
     pub fn set_window(&mut self, window_bytes: usize) {
         self.inbox.window_bytes = window_bytes;
     }
 
-    pub fn open_lane(
-        &mut self,
-        peer: NodeId,
-        id: LaneId,
-        initial_window_bytes: usize,
-        links: &mut Links,
-    ) {
+    pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
         self.close_lane(peer);
         self.inbox.opening_count += 1;
         let lane = InboundLane {
@@ -203,58 +173,17 @@ impl ShardHost {
         };
         self.inbox.lanes.insert(peer, lane);
         self.inbox.ack_due.insert(peer);
-        if !self.backlogged_actors.is_empty() {
-            send_backlog(peer, self.shard, id, &self.backlogged_actors, links);
-        }
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.
-    pub fn close_lane(&mut self, peer: NodeId) {
-        if let Some(lane) = self.inbox.lanes.remove(&peer) {
-            self.inbox.congested_count -= usize::from(lane.is_congested);
-        }
+    pub(super) fn close_lane(&mut self, peer: NodeId) -> Option<LaneId> {
+        let lane = self.inbox.lanes.remove(&peer)?;
+        self.inbox.congested_count -= usize::from(lane.is_congested);
+        Some(lane.id)
     }
 
     pub fn is_lane_open(&self, peer: NodeId, lane_id: LaneId) -> bool {
         self.inbox.lanes.get(&peer).is_some_and(|lane| lane.id == lane_id)
-    }
-
-    /// Moves `reader` past the section of a lane that is not open here.
-    pub fn skip_section<'a>(data: &'a [u8], reader: &mut Reader<'a>) -> Result<(), DecodeError> {
-        (0..reader.read_u32()?).try_for_each(|_| read_data_delivery(data, reader).map(drop))
-    }
-
-    /// Takes a section of the open lane from `peer`. After an error the caller closes the link.
-    pub fn receive_section<'a>(
-        &mut self,
-        now: Instant,
-        peer: NodeId,
-        data: &'a Bytes,
-        reader: &mut Reader<'a>,
-        log: &mut ShardLog,
-    ) -> Result<(), DecodeError> {
-        let delivery_count = reader.read_u32()?;
-        let Some(lane) = self.inbox.lanes.get(&peer) else { return Ok(()) };
-        let number = lane.acked_count + lane.unacked.len() as u64;
-        let origin = Origin::Lane(LaneSection { peer, opening: lane.opening, number });
-        let key = self.inbox.sections.vacant_key() as SectionKey;
-        let (mut cost, mut reference_count) = (0, 0);
-        let result = (0..delivery_count).try_for_each(|_| {
-            let (pair, message, offset) = read_data_delivery(data, reader)?;
-            cost += message.get_cost();
-            reference_count += u32::from(self.deliver(message.actor, pair, key, offset, log));
-            Ok(())
-        });
-        self.add_section(
-            Section { bytes: data.clone(), reference_count, origin, received_at: now },
-            log,
-        );
-        if let Some(lane) = self.inbox.lanes.get_mut(&peer) {
-            lane.unacked.push_back((cost, false));
-            lane.unacked_bytes += cost;
-            lane.update_congestion(&mut self.inbox.congested_count);
-        }
-        result
     }
 
     /// Stores a section under the slab's vacant key.
@@ -263,8 +192,8 @@ impl ShardHost {
         let key = self.inbox.sections.insert(section) as SectionKey;
         if is_finished {
             self.inbox.finished.push(key);
-            self.retire_sections(log);
         }
+        self.retire_sections(log);
     }
 
     /// Acknowledges or removes the finished sections, once the open record commits.
@@ -274,56 +203,6 @@ impl ShardHost {
             match self.inbox.sections.remove(key as usize).origin {
                 Origin::Lane(section) => self.defer_effect(log, Effect::Ack(section)),
                 Origin::Parked(id) => log.remove_chunk(id),
-            }
-        }
-    }
-
-    /// Puts the message in its recipient's mailbox if it is the pair's next one. Returns true if
-    /// `section` gained a reference.
-    #[inline(always)]
-    pub(super) fn deliver(
-        &mut self,
-        sender: ActorId,
-        pair: PairCounter,
-        section: SectionKey,
-        offset: u32,
-        log: &mut ShardLog,
-    ) -> bool {
-        let (recipient, sequence) = (pair.get_peer(), pair.get_count());
-        let slot = self.find_or_create_actor(recipient, log);
-        let cell = &mut self.cells[slot as usize];
-        let inbound = &log.image.actors[slot as usize].inbound;
-        let (pair_index, recorded) = match inbound.find_index(sender) {
-            Some(index) => (index, inbound.get_counters()[index].get_count()),
-            None => {
-                cell.received.push(0);
-                (log.add_sender(slot, sender), 0)
-            }
-        };
-        match classify_arrival(recorded, &mut cell.received[pair_index], sequence) {
-            Arrival::Next => {
-                cell.mailbox.envelopes.push_back(Envelope {
-                    section,
-                    offset,
-                    pair_index: pair_index as u32,
-                });
-                if recipient.group == CLIENT_GROUP {
-                    self.unparked_clients.insert(slot);
-                } else {
-                    self.scheduler.wake_actor(slot, &mut cell.schedule);
-                }
-                true
-            }
-            Arrival::Recorded => false,
-            Arrival::InMailbox => cell.mailbox.hold_duplicate(section),
-            // A lane always starts at its first unacknowledged delivery, so no sender can fill the
-            // gap. The reference is never released, and so the sender keeps what it has.
-            Arrival::Gap { expected } => {
-                self.gaps.entry((sender, recipient)).or_insert_with(|| {
-                    tracing::error!(%sender, %recipient, expected, sequence, "messages were lost");
-                    ActorFault::SequenceGap { sender, recipient, expected, received: sequence }
-                });
-                true
             }
         }
     }

@@ -18,9 +18,12 @@ pub(super) struct Mailbox {
     pub envelopes: VecDeque<Envelope>,
     /// The live actor has handled this many at the front. Their receipts are not recorded yet.
     pub handled_count: u32,
+    /// This many after them are the input of a turn that is running.
+    pub running_count: u32,
     /// This many at the front are in the inbox journal.
     pub parked_count: u32,
     pub parked_bytes: usize,
+    was_used: bool,
     /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
     /// the given number of envelopes at the front are recorded or parked.
     duplicates: Vec<(SectionKey, u32)>,
@@ -54,10 +57,42 @@ impl Mailbox {
         is_new
     }
 
+    /// Removes every hold. The caller releases the sections.
+    pub fn take_duplicates(&mut self) -> Vec<SectionKey> {
+        self.duplicates.drain(..).map(|(section, _)| section).collect()
+    }
+
+    /// Moves the envelopes at `indexes`, which ascend, to the front as the handled ones. They must
+    /// be removed next, since they now count as parked whether they are or not.
+    pub fn mark_handled(&mut self, indexes: &[u32]) {
+        let envelopes = self.envelopes.make_contiguous();
+        let handled: Vec<_> = indexes.iter().map(|index| envelopes[*index as usize]).collect();
+        for (rank, &index) in indexes.iter().enumerate().rev() {
+            let start = rank.checked_sub(1).map_or(0, |previous| indexes[previous] as usize + 1);
+            envelopes.copy_within(start..index as usize, start + indexes.len() - rank);
+        }
+        envelopes[..handled.len()].copy_from_slice(&handled);
+        self.handled_count = handled.len() as u32;
+        let prefix_lengths = self.duplicates.iter_mut().map(|(_, prefix_length)| prefix_length);
+        for prefix_length in prefix_lengths.chain([&mut self.parked_count]) {
+            *prefix_length +=
+                (indexes.len() - indexes.partition_point(|index| index < prefix_length)) as u32;
+        }
+    }
+
+    /// Frees the buffer of a mailbox that has recorded nothing since the last call.
+    pub fn free_if_unused(&mut self) {
+        if !std::mem::take(&mut self.was_used) {
+            self.envelopes.shrink_to_fit();
+            self.duplicates.shrink_to_fit();
+        }
+    }
+
     /// Removes the handled envelopes, whose receipts the caller has recorded.
     #[inline]
     pub fn remove_handled(&mut self) {
         let count = std::mem::take(&mut self.handled_count);
+        self.was_used = true;
         self.envelopes.drain(..count as usize);
         self.parked_count = self.parked_count.saturating_sub(count);
         for (_, prefix_length) in &mut self.duplicates {

@@ -3,34 +3,46 @@
 //! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
 //! one place: [`ShardHost::release_committed`] is the only way out for a send, ack or response.
 
+mod delivery;
+mod flow;
 mod inbox;
 mod mailbox;
+mod pacing;
 mod parking;
+mod reclamation;
 mod requests;
 mod scheduler;
+mod steps;
 mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::delivery::DataReader;
+pub(crate) use self::pacing::Room;
+
+use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::mailbox::Mailbox;
+use self::pacing::RoomWaiters;
+use self::reclamation::Reclamation;
 use self::requests::Session;
-use self::scheduler::{Schedule, Scheduler};
+use self::scheduler::{RunState, Schedule, Scheduler};
+use self::steps::StepState;
 use self::turns::Failures;
-use crate::config::Limits;
 use crate::format::client::Response;
 use crate::format::encode_value;
 use crate::id::{ActorId, ConnectionId, Epoch, ShardId};
-use crate::image::{ShardLog, Slot};
+use crate::image::{ActorImage, ShardLog, Slot};
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
 use crate::replication::Environment;
 use crate::status::{ActorFault, ShardStatus};
-use crate::time::Now;
-use crate::turn::Behavior;
+use crate::time::Instant;
+use crate::turn::{Application, Behavior};
 
 pub(crate) struct ShardHost {
     shard: ShardId,
@@ -47,8 +59,11 @@ pub(crate) struct ShardHost {
     sessions: BTreeMap<Slot, Session>,
     /// Clients with messages that are not parked yet.
     unparked_clients: BTreeSet<Slot>,
-    backlogged_actors: BTreeSet<ActorId>,
-    is_backlog_changed: bool,
+    flow: FlowControl,
+    room_waiters: RoomWaiters,
+    reclamation: Reclamation,
+    application: Arc<Application>,
+    scratch_indexes: Vec<u32>,
     /// By (sender, recipient).
     gaps: BTreeMap<(ActorId, ActorId), ActorFault>,
 }
@@ -57,11 +72,31 @@ pub(crate) struct ShardHost {
 #[derive(Default)]
 struct Cell {
     mailbox: Mailbox,
-    /// For each inbound pair, the low bits of the last sequence number taken into the mailbox.
-    received: Vec<u32>,
     schedule: Schedule,
     behavior: Option<Box<dyn Behavior>>,
     failures: Option<Box<Failures>>,
+    /// Present on a step actor.
+    step: Option<Box<StepState>>,
+}
+
+impl Cell {
+    #[inline(always)]
+    fn has_runnable_message(&mut self, actor: &ActorImage) -> bool {
+        match &mut self.step {
+            None => self.mailbox.has_unhandled(),
+            Some(step) => {
+                step.has_ordinary_message()
+                    || (!step.is_waiting_for_room && step.has_all_votes(actor))
+            }
+        }
+    }
+
+    /// Whether the actor's messages wait for the actor itself, and not just for their turn.
+    fn is_slow(&self) -> bool {
+        self.schedule.is_behind
+            || self.step.is_some()
+            || matches!(self.schedule.state, RunState::Running | RunState::Suspended)
+    }
 }
 
 enum Effect {
@@ -73,9 +108,10 @@ impl ShardHost {
     pub fn new(
         shard: ShardId,
         primary_epoch: Epoch,
+        table_version: u64,
+        application: Arc<Application>,
+        now: Instant,
         log: &mut ShardLog,
-        now: Now,
-        limits: &Limits,
     ) -> Self {
         let mut host = Self {
             shard,
@@ -88,18 +124,21 @@ impl ShardHost {
             next_routed_index: 0,
             sessions: BTreeMap::new(),
             unparked_clients: BTreeSet::new(),
-            backlogged_actors: BTreeSet::new(),
-            is_backlog_changed: false,
+            flow: FlowControl::default(),
+            room_waiters: RoomWaiters::default(),
+            reclamation: Reclamation::new(now, table_version),
+            application,
+            scratch_indexes: Vec::new(),
             gaps: BTreeMap::new(),
         };
-        for actor in &log.image.actors {
+        for actor in &mut log.image.actors {
             let slot = host.add_cell(actor.id);
             let cell = &mut host.cells[slot as usize];
-            cell.received =
-                actor.inbound.get_counters().iter().map(|pair| pair.get_count() as u32).collect();
+            (0..actor.inbound.get_length())
+                .for_each(|index| actor.inbound.set_pending_count(index, 0));
             host.scheduler.watch_timers(slot, &mut cell.schedule, &actor.timers);
         }
-        host.load_parked_messages(now.monotonic, limits, log);
+        host.load_parked_messages(now, log);
         host
     }
 
@@ -131,13 +170,7 @@ impl ShardHost {
             }
         }
         self.inbox.send_acks(self.shard, &mut environment.links);
-        if std::mem::take(&mut self.is_backlog_changed) {
-            self.inbox.announce_backlog(
-                self.shard,
-                &self.backlogged_actors,
-                &mut environment.links,
-            );
-        }
+        self.flow.send_messages(&mut environment.links);
     }
 
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
@@ -192,7 +225,10 @@ impl ShardHost {
     #[cold]
     fn add_cell(&mut self, id: ActorId) -> Slot {
         let slot = self.cells.len() as Slot;
-        self.cells.push(Cell { schedule: Schedule::new(id), ..Cell::default() });
+        let group =
+            self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
+        let step = group.map(|group| Box::new(StepState::new(group.voter_groups.clone())));
+        self.cells.push(Cell { schedule: Schedule::new(id), step, ..Cell::default() });
         self.slots.insert(id, slot);
         slot
     }

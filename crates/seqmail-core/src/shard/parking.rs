@@ -3,6 +3,7 @@
 //!
 //! Parking doubles a message's bytes, so an ordinary backlog is never parked.
 
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -10,18 +11,20 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::ShardHost;
+use super::flow::get_backlog_limit;
 use super::inbox::{Origin, Section};
-use super::mailbox::SectionKey;
-use crate::config::{Limits, NodeConfig};
-use crate::format::chunk::{read_delivery, read_item, write_delivery};
-use crate::format::codec::{Reader, Writer};
+use super::mailbox::{Envelope, SectionKey};
+use crate::config::NodeConfig;
+use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries};
+use crate::format::codec::Writer;
 use crate::format::message::Message;
 use crate::id::CLIENT_GROUP;
 use crate::image::{ShardLog, Slot};
+use crate::pair::Arrival;
 use crate::time::Instant;
 
-/// How long a slow actor may hold a message while a lane is running out of window.
-const CONGESTED_PARK_DELAY: Duration = Duration::from_millis(20);
+/// How long a slow actor may hold a message once it has a parked backlog or a lane is congested.
+const SHORT_PARK_DELAY: Duration = Duration::from_millis(20);
 
 impl ShardHost {
     /// Parks the mailboxes that have held a message for too long.
@@ -31,14 +34,13 @@ impl ShardHost {
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
-        let park_delay = config.timeouts.park_delay;
-        let slow_delay = if self.inbox.is_congested() {
-            CONGESTED_PARK_DELAY.min(park_delay)
-        } else {
-            park_delay
-        };
+        let long_delay = config.timeouts.park_delay;
+        let short_delay = SHORT_PARK_DELAY.min(long_delay);
+        let is_congested = self.inbox.is_congested();
+        let min_delay =
+            if is_congested || log.image.get_inbox_bytes() > 0 { short_delay } else { long_delay };
         let is_overdue = |section: &Section| {
-            matches!(section.origin, Origin::Lane(_)) && now - section.received_at >= slow_delay
+            matches!(section.origin, Origin::Lane(_)) && now - section.received_at >= min_delay
         };
         if !self.inbox.sections.iter().any(|(_, section)| is_overdue(section)) {
             return;
@@ -47,135 +49,117 @@ impl ShardHost {
             let cell = &self.cells[slot as usize];
             let Some(envelope) = cell.mailbox.get_first_unparked() else { continue };
             let age = now - self.inbox.sections[envelope.section as usize].received_at;
-            let delay = if cell.schedule.is_slow() { slow_delay } else { park_delay };
+            let is_urgent = cell.mailbox.parked_count > 0 || (is_congested && cell.is_slow());
+            let delay = if is_urgent { short_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
-                self.park_mailbox(now, slot, &config.limits, log);
+                self.park_or_return(now, slot, config, log);
             }
         }
     }
 
     /// A client's messages are always parked first, which gives them a durable order.
-    pub fn park_client_mailboxes(&mut self, now: Instant, limits: &Limits, log: &mut ShardLog) {
+    pub fn park_client_mailboxes(&mut self, now: Instant, config: &NodeConfig, log: &mut ShardLog) {
         for slot in mem::take(&mut self.unparked_clients) {
-            if self.park_mailbox(now, slot, limits, log) {
-                self.stream_messages(slot, log);
-            } else {
-                self.unparked_clients.insert(slot);
-            }
+            self.park_or_return(now, slot, config, log);
+            self.stream_messages(slot, log);
+        }
+    }
+
+    fn park_or_return(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        config: &NodeConfig,
+        log: &mut ShardLog,
+    ) {
+        let (cell, limits) = (&self.cells[slot as usize], &config.limits);
+        let id = cell.schedule.id;
+        let actor_quota = (limits.shard_inbox_bytes / 4).max(2 * get_backlog_limit(id, limits));
+        let has_room = log.image.get_inbox_bytes() < limits.shard_inbox_bytes
+            && cell.mailbox.parked_bytes < actor_quota
+            && !self.flow.is_held(slot);
+        // A client drains only what is parked. A step actor may be waiting for the very vote that
+        // would be held back, and pauses alone bound its mailbox.
+        let is_exempt =
+            (id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0) || cell.step.is_some();
+        if has_room || is_exempt {
+            self.park_mailbox(now, slot, config, log);
+        } else if cell.is_slow() || cell.mailbox.parked_count > 0 {
+            self.return_messages(slot, log);
         }
     }
 
     /// Parks every message in the mailbox, handled or not, so that the durable part of each pair
-    /// stays contiguous. Returns false if the shard's inbox is full.
-    fn park_mailbox(
-        &mut self,
-        now: Instant,
-        slot: Slot,
-        limits: &Limits,
-        log: &mut ShardLog,
-    ) -> bool {
+    /// stays contiguous.
+    fn park_mailbox(&mut self, now: Instant, slot: Slot, config: &NodeConfig, log: &mut ShardLog) {
         let actor = &log.image.actors[slot as usize];
-        let cell = &mut self.cells[slot as usize];
-        let mailbox = &mut cell.mailbox;
-        // A client must park in order to drain, so it may always park into an empty mailbox.
-        let is_exempt = actor.id.group == CLIENT_GROUP && mailbox.parked_count == 0;
-        if log.image.get_inbox_bytes() >= limits.shard_inbox_bytes && !is_exempt {
-            return false;
-        }
+        let mailbox = &mut self.cells[slot as usize].mailbox;
+        let Some(first) = mailbox.get_first_unparked() else { return };
+        let received_at = self.inbox.sections[first.section as usize].received_at;
         let unparked = mailbox.parked_count as usize..;
-        // Each pair's last unparked message has the sequence number `received`; count back from it.
+        // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
         for envelope in mailbox.envelopes.range(unparked.clone()) {
             *later_counts.entry(envelope.pair_index).or_default() += 1;
         }
         let key = self.inbox.sections.vacant_key() as SectionKey;
-        let mut chunk = Vec::new();
-        let mut reference_count = 0;
+        let (mut chunk, mut sources, mut reference_count) = (Vec::new(), BTreeSet::new(), 0);
         for envelope in mailbox.envelopes.range_mut(unparked) {
-            let message = Message::read_validated(
-                &self.inbox.sections[envelope.section as usize].bytes,
-                envelope.offset,
-            );
+            let section = &self.inbox.sections[envelope.section as usize];
+            if let Origin::Lane(origin) = section.origin {
+                sources.insert((envelope.pair_index, origin.peer));
+            }
+            let message = Message::read_validated(&section.bytes, envelope.offset);
             let later_count = later_counts.entry(envelope.pair_index).or_default();
             *later_count -= 1;
-            let recorded = actor.inbound.get_counters()[envelope.pair_index as usize].get_count();
-            let distance = cell.received[envelope.pair_index as usize]
-                .wrapping_sub(recorded as u32)
-                - *later_count;
+            let pair_index = envelope.pair_index as usize;
+            let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
+            let sequence = actor.inbound.get_count(pair_index) + u64::from(distance);
             envelope.offset = chunk.len() as u32;
             message.write(&mut chunk);
             chunk.write_length(1);
-            write_delivery(&mut chunk, actor.id, recorded + u64::from(distance));
+            DeliveryTag::new(actor.id, sequence, DeliveryKind::Next).write(&mut chunk);
             mailbox.parked_bytes += message.get_cost();
             self.inbox.release_section(mem::replace(&mut envelope.section, key));
             reference_count += 1;
         }
-        if reference_count > 0 {
-            mailbox.parked_count += reference_count;
-            mailbox.release_duplicates(|section| self.inbox.release_section(section));
-            let bytes = Bytes::from(chunk);
-            let origin = Origin::Parked(log.add_inbox_chunk(bytes.clone()));
-            self.add_section(Section { bytes, reference_count, origin, received_at: now }, log);
-            self.retire_sections(log);
-            self.update_backlog(slot, limits, log);
-        }
-        true
+        mailbox.parked_count += reference_count;
+        mailbox.release_duplicates(|section| self.inbox.release_section(section));
+        let bytes = Bytes::from(chunk);
+        let origin = Origin::Parked(log.add_inbox_chunk(bytes.clone()));
+        self.add_section(Section { bytes, reference_count, origin, received_at }, log);
+        self.pause_senders(now, slot, sources, config, log);
     }
 
-    /// Refuses new sends to an actor whose parked messages pass its limit, until half are handled.
-    pub(super) fn update_backlog(&mut self, slot: Slot, limits: &Limits, log: &ShardLog) {
-        let id = log.image.actors[slot as usize].id;
-        let limit = if id.group == CLIENT_GROUP {
-            limits.client_backlog_bytes
-        } else {
-            limits.actor_backlog_bytes
-        };
-        let parked_bytes = self.cells[slot as usize].mailbox.parked_bytes;
-        if parked_bytes > limit {
-            self.is_backlog_changed |= self.backlogged_actors.insert(id);
-        } else if parked_bytes <= limit / 2 {
-            self.is_backlog_changed |= self.backlogged_actors.remove(&id);
-        }
-    }
-
-    /// Refills the mailboxes at takeover. Messages with a recorded receipt drop out as duplicates.
-    pub(super) fn load_parked_messages(
-        &mut self,
-        now: Instant,
-        limits: &Limits,
-        log: &mut ShardLog,
-    ) {
-        const VALIDATED: &str = "the chunks were validated at takeover";
+    /// Refills the mailboxes at takeover, with the parked messages that have no recorded receipt.
+    pub(super) fn load_parked_messages(&mut self, now: Instant, log: &mut ShardLog) {
         let parked = log.image.iter_chunks(0).filter(|(id, _)| !id.is_outbox());
         for (id, bytes) in parked.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
-            let key = self.inbox.sections.vacant_key() as SectionKey;
+            let section = self.inbox.sections.vacant_key() as SectionKey;
             let mut reference_count = 0;
-            let mut reader = Reader::new(&bytes);
-            while !reader.is_empty() {
-                let item = read_item(&mut reader).expect(VALIDATED);
-                for _ in 0..item.delivery_count {
-                    let pair = read_delivery(&mut reader).expect(VALIDATED);
-                    reference_count += u32::from(self.deliver(
-                        item.message.actor,
-                        pair,
-                        key,
-                        item.start as u32,
-                        log,
-                    ));
-                    let mailbox = &mut self.cells[self.slots[&pair.get_peer()] as usize].mailbox;
-                    if mailbox.get_first_unparked().is_some() {
-                        mailbox.parked_count += 1;
-                        mailbox.parked_bytes += item.message.get_cost();
-                    }
+            visit_valid_deliveries(&bytes, |item, tag| {
+                let Some(&slot) = self.slots.get(&tag.get_recipient()) else { return };
+                let inbound = &mut log.image.actors[slot as usize].inbound;
+                // A pair that is missing was reclaimed after its messages were handled.
+                let Some(pair_index) = inbound.find_index(item.message.actor) else { return };
+                if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
+                    let envelope = Envelope {
+                        section,
+                        offset: item.start as u32,
+                        pair_index: pair_index as u32,
+                    };
+                    self.push_envelope(slot, envelope, log);
+                    let mailbox = &mut self.cells[slot as usize].mailbox;
+                    mailbox.parked_count += 1;
+                    mailbox.parked_bytes += item.message.get_cost();
+                    reference_count += 1;
                 }
-            }
+            });
             self.add_section(
                 Section { bytes, reference_count, origin: Origin::Parked(id), received_at: now },
                 log,
             );
         }
-        self.unparked_clients.clear();
-        (0..self.cells.len() as Slot).for_each(|slot| self.update_backlog(slot, limits, log));
     }
 }

@@ -14,7 +14,6 @@ use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId};
 use crate::image::{ActorImage, ShardLog, Slot};
-use crate::pair::PairTable;
 use crate::turn::TurnContext;
 
 /// Bounds one read response, and the incoming messages that a client has not consumed.
@@ -51,7 +50,7 @@ impl ShardHost {
         let mut values = Vec::new();
         let mut byte_count = 0;
         for id in actors {
-            let actor = self.slots.get(id).map(|slot| &log.image.actors[*slot as usize]);
+            let actor = self.slots.get(id).map(|slot| &mut log.image.actors[*slot as usize]);
             let value = actor.and_then(|actor| read_actor(actor, kind));
             byte_count += value.as_ref().map_or(1, Bytes::len);
             values.push(value);
@@ -87,8 +86,11 @@ impl ShardHost {
     ) -> Option<Slot> {
         let slot = self.find_or_create_actor(ActorId::for_client(name), log);
         log.request_commit();
-        let actor = &log.image.actors[slot as usize];
-        let owner = actor.state.as_deref().and_then(|state| decode_value::<NameOwner>(state).ok());
+        let actor = &mut log.image.actors[slot as usize];
+        let (accepted_count, consumed_count) =
+            (actor.outbound.get_total_count(), actor.inbound.get_total_count());
+        let state = actor.state.as_mut().map(|state| state.get_bytes().clone());
+        let owner = state.as_deref().and_then(|state| decode_value::<NameOwner>(state).ok());
         if let Some(owner) = owner {
             if owner.name != name || (is_reconnect && owner.instance != instance) {
                 self.respond(log, connection, Response::SessionFenced { attempt });
@@ -107,8 +109,6 @@ impl ShardHost {
                 );
             }
         }
-        let (accepted_count, consumed_count) =
-            (actor.outbound.get_total_count(), actor.inbound.get_total_count());
         log.record_state(slot, &encode_value(&NameOwner { name, instance, attempt }));
         let session = Session {
             connection,
@@ -230,17 +230,14 @@ impl ShardHost {
     }
 }
 
-fn read_actor(actor: &ActorImage, kind: ReadKind) -> Option<Bytes> {
-    let state = actor.state.as_ref()?;
-    let list_counts = |table: &PairTable| {
-        table.get_counters().iter().map(|pair| (pair.get_peer(), pair.get_count())).collect()
-    };
+fn read_actor(actor: &mut ActorImage, kind: ReadKind) -> Option<Bytes> {
+    let state = actor.state.as_mut()?;
     Some(match kind {
-        ReadKind::State => Bytes::copy_from_slice(state),
-        ReadKind::PairCounts => encode_value(&PairCounts {
-            accepted: list_counts(&actor.outbound),
-            handled: list_counts(&actor.inbound),
-        })
-        .into(),
+        ReadKind::State => Bytes::copy_from_slice(state.get_bytes()),
+        ReadKind::PairCounts => {
+            let (accepted, handled) =
+                (actor.outbound.iter_pairs().collect(), actor.inbound.iter_pairs().collect());
+            encode_value(&PairCounts { accepted, handled }).into()
+        }
     })
 }

@@ -30,8 +30,9 @@ pub(super) struct Schedule {
     pub is_save_due: bool,
     /// Timers and messages alternate, so that neither starves.
     pub was_timer_turn: bool,
-    /// The last batch was cut short because it ran long.
-    pub has_yielded: bool,
+    /// The last batch left messages waiting: it ran long, or had the maximum length.
+    pub is_behind: bool,
+    pub is_waiting_for_room: bool,
     pub unrecorded_since: Option<Instant>,
     watched_due: Option<WallTime>,
 }
@@ -48,11 +49,6 @@ pub(super) enum RunState {
 impl Schedule {
     pub fn new(id: ActorId) -> Self {
         Self { id, ..Self::default() }
-    }
-
-    /// Whether the actor's messages wait for the actor itself, and not just for their turn.
-    pub fn is_slow(&self) -> bool {
-        self.has_yielded || matches!(self.state, RunState::Running | RunState::Suspended)
     }
 }
 
@@ -80,8 +76,13 @@ impl Scheduler {
     }
 
     /// Makes sure that the actor is looked at no later than its earliest timer.
-    pub fn watch_timers(&mut self, slot: Slot, schedule: &mut Schedule, timers: &[Timer]) {
-        if let Some(due) = timers.iter().map(|timer| timer.due).min()
+    pub fn watch_timers<'a>(
+        &mut self,
+        slot: Slot,
+        schedule: &mut Schedule,
+        timers: impl IntoIterator<Item = &'a Timer>,
+    ) {
+        if let Some(due) = timers.into_iter().map(|timer| timer.due).min()
             && schedule.watched_due.is_none_or(|watched| due < watched)
         {
             schedule.watched_due = Some(due);

@@ -3,14 +3,20 @@
 //! A turn with outputs is recorded at once. One without waits for the actor's next record, so an
 //! actor that handles 25 messages and then sends is recorded once.
 
-use super::ShardHost;
+use std::mem;
+use std::sync::Arc;
+
+use super::inbox::Origin;
+use super::mailbox::Envelope;
 use super::scheduler::RunState;
+use super::{Room, ShardHost};
 use crate::config::{Limits, NodeConfig};
+use crate::format::codec::Reader;
 use crate::format::message::Message;
-use crate::id::ActorId;
-use crate::image::{ShardLog, Slot};
+use crate::format::patch::validate_patches;
+use crate::image::{SavedState, ShardLog, Slot};
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Timer, Turn, TurnOwner};
+use crate::turn::{Admission, Pacing, SaveFormat, Timer, Turn, TurnOwner};
 
 /// Bounds a batch, so that one busy actor cannot hold a thread or its own timers for long.
 const MAX_BATCH_LENGTH: usize = 1024;
@@ -51,59 +57,58 @@ impl ShardHost {
         }
     }
 
-    /// Fills `turn`, apart from its context, with the next ready actor's work.
+    /// Fills `turn` with the next ready actor's work. The shard must have a ready actor.
     #[inline]
     pub fn start_turn(
         &mut self,
         now: WallTime,
-        log: &ShardLog,
+        admission: &Arc<Admission>,
+        limits: &Limits,
+        log: &mut ShardLog,
         turn: &mut Turn,
-    ) -> Option<ActorId> {
-        let slot = self.scheduler.pop_ready_actor()?;
+    ) {
+        let slot = self.scheduler.pop_ready_actor().expect("the shard has a ready actor");
+        let room = Room::new(admission, limits, log);
         let cell = &mut self.cells[slot as usize];
-        let schedule = &mut cell.schedule;
-        schedule.state = RunState::Running;
+        cell.schedule.state = RunState::Running;
         turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
+        turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
         turn.behavior = cell.behavior.take();
         if turn.behavior.is_none() {
-            turn.saved_state.clone_from(&log.image.actors[slot as usize].state);
+            turn.saved_state = log.image.actors[slot as usize]
+                .state
+                .as_mut()
+                .map(|state| state.get_bytes().clone());
         }
         turn.inputs.clear();
         turn.buffers.clear();
-        turn.timer = None;
-        if schedule.is_timer_due && !(schedule.was_timer_turn && cell.mailbox.has_unhandled()) {
-            schedule.is_timer_due = false;
-            let timers = &log.image.actors[slot as usize].timers;
-            turn.timer = timers
-                .iter()
-                .copied()
-                .filter(|timer| timer.due <= now)
-                .min_by_key(|timer| timer.due);
-            if turn.timer.is_none() {
-                self.scheduler.watch_timers(slot, schedule, timers);
-            }
-        }
-        schedule.was_timer_turn = turn.timer.is_some();
+        turn.is_step = false;
         let is_isolating =
             cell.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
-        let handled_count = cell.mailbox.handled_count as usize;
-        turn.should_save = std::mem::take(&mut schedule.is_save_due)
-            || schedule.was_timer_turn
+        turn.should_save = mem::take(&mut cell.schedule.is_save_due)
             || is_isolating
             || self.inbox.is_congested()
+            || cell.step.is_some()
             || cell.mailbox.parked_count > 0
-            || handled_count >= MAX_BATCH_LENGTH;
-        if turn.timer.is_none() {
-            let mut last_section = None;
-            let batch_length = if is_isolating { 1 } else { MAX_BATCH_LENGTH };
-            for envelope in cell.mailbox.envelopes.range(handled_count..).take(batch_length) {
-                if last_section.replace(envelope.section) != Some(envelope.section) {
-                    turn.buffers.push(self.inbox.sections[envelope.section as usize].bytes.clone());
+            || cell.mailbox.handled_count as usize >= MAX_BATCH_LENGTH;
+        turn.timer =
+            if cell.schedule.is_timer_due { self.take_timer(now, slot, room, log) } else { None };
+        self.cells[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
+        match turn.timer {
+            Some(timer) => {
+                turn.should_save = true;
+                if timer.pacing == Pacing::AllRecipients {
+                    turn.context.reserve_room();
                 }
-                turn.inputs.push((turn.buffers.len() as u32 - 1, envelope.offset));
             }
+            None => self.take_messages(
+                slot,
+                if is_isolating { 1 } else { MAX_BATCH_LENGTH },
+                room,
+                log,
+                turn,
+            ),
         }
-        Some(schedule.id)
     }
 
     #[inline]
@@ -117,12 +122,17 @@ impl ShardHost {
         let slot = turn.owner.slot;
         let cell = &mut self.cells[slot as usize];
         cell.schedule.state = RunState::Idle;
-        if let Some(error) = turn.error.take() {
+        cell.mailbox.running_count = 0;
+        if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
         } else {
             cell.behavior = turn.behavior.take();
-            cell.mailbox.handled_count += turn.handled_count as u32;
-            cell.schedule.has_yielded = turn.handled_count < turn.inputs.len();
+            match &mut cell.step {
+                None => cell.mailbox.handled_count += turn.handled_count as u32,
+                Some(step) => step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox),
+            }
+            cell.schedule.is_behind =
+                turn.handled_count < turn.inputs.len() || turn.handled_count == MAX_BATCH_LENGTH;
             if let Some(failures) = &mut cell.failures {
                 failures.record_success(turn);
             }
@@ -133,9 +143,84 @@ impl ShardHost {
             }
         }
         let cell = &mut self.cells[slot as usize];
-        if cell.mailbox.has_unhandled() || cell.schedule.is_timer_due || cell.schedule.is_save_due {
+        if cell.schedule.is_timer_due
+            || cell.schedule.is_save_due
+            || cell.has_runnable_message(&log.image.actors[slot as usize])
+        {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
+    }
+
+    /// Returns the timer to fire, unless it is the messages' turn or no due timer has room.
+    fn take_timer(
+        &mut self,
+        now: WallTime,
+        slot: Slot,
+        room: Room<'_>,
+        log: &ShardLog,
+    ) -> Option<Timer> {
+        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
+        if cell.schedule.was_timer_turn && cell.has_runnable_message(actor) {
+            return None;
+        }
+        cell.schedule.is_timer_due = false;
+        let timer = room.choose_timer(now, actor);
+        if timer.is_none() {
+            if actor.timers.iter().any(|timer| timer.due <= now) {
+                self.room_waiters.push(slot, &mut cell.schedule, room);
+            }
+            self.scheduler.watch_timers(
+                slot,
+                &mut cell.schedule,
+                actor.timers.iter().filter(|timer| timer.due > now),
+            );
+        }
+        timer
+    }
+
+    #[inline]
+    fn take_messages(
+        &mut self,
+        slot: Slot,
+        max_count: usize,
+        room: Room<'_>,
+        log: &ShardLog,
+        turn: &mut Turn,
+    ) {
+        let cell = &mut self.cells[slot as usize];
+        let mailbox = &mut cell.mailbox;
+        let mut last_section = None;
+        let add_input = |envelope: &Envelope| {
+            if last_section.replace(envelope.section) != Some(envelope.section) {
+                turn.buffers.push(self.inbox.sections[envelope.section as usize].bytes.clone());
+            }
+            turn.inputs.push((turn.buffers.len() as u32 - 1, envelope.offset));
+        };
+        let Some(step) = &mut cell.step else {
+            mailbox
+                .envelopes
+                .range(mailbox.handled_count as usize..)
+                .take(max_count)
+                .for_each(add_input);
+            mailbox.running_count = turn.inputs.len() as u32;
+            return;
+        };
+        let actor = &log.image.actors[slot as usize];
+        step.selection.clear();
+        if step.has_ordinary_message() {
+            step.select_ordinary_messages(max_count, mailbox, actor);
+        } else if step.has_all_votes(actor) {
+            turn.is_step = room.allows(actor, Pacing::AllRecipients);
+            step.is_waiting_for_room = !turn.is_step;
+            if turn.is_step {
+                step.select_votes(mailbox, actor, &mut self.scratch_indexes);
+                turn.context.reserve_room();
+            } else {
+                self.room_waiters.push(slot, &mut cell.schedule, room);
+            }
+        }
+        step.selection.iter().map(|index| &mailbox.envelopes[*index as usize]).for_each(add_input);
+        turn.should_save &= !turn.inputs.is_empty();
     }
 
     pub(super) fn resume_actor(&mut self, slot: Slot) {
@@ -155,10 +240,13 @@ impl ShardHost {
         if handled_count == 0 {
             return;
         }
-        let parked_count = handled_count.min(mailbox.parked_count as usize);
-        for envelope in mailbox.envelopes.range(..parked_count) {
-            let bytes = &self.inbox.sections[envelope.section as usize].bytes;
-            mailbox.parked_bytes -= Message::read_validated(bytes, envelope.offset).get_cost();
+        for envelope in mailbox.envelopes.range(..handled_count.min(mailbox.parked_count as usize))
+        {
+            let section = &self.inbox.sections[envelope.section as usize];
+            if matches!(section.origin, Origin::Parked(_)) {
+                mailbox.parked_bytes -=
+                    Message::read_validated(&section.bytes, envelope.offset).get_cost();
+            }
         }
         let handled = mailbox.envelopes.range(..handled_count);
         log.record_receipts(
@@ -171,13 +259,21 @@ impl ShardHost {
         mailbox.remove_handled();
         mailbox.release_duplicates(|section| self.inbox.release_section(section));
         self.retire_sections(log);
-        if parked_count > 0 {
-            self.update_backlog(slot, limits, log);
+        if self.flow.is_restricting() {
+            self.resume_senders(slot, limits, log);
         }
     }
 
     fn record_turn(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog, turn: &Turn) {
-        log.record_state(slot, &turn.state);
+        match turn.save_format {
+            SaveFormat::Whole => log.record_state(slot, &turn.state),
+            SaveFormat::Patches => {
+                log.record_patches(slot, |buffer, _| buffer.extend_from_slice(&turn.state))
+            }
+        }
+        if let Some(voters) = &turn.context.voters {
+            log.record_voters(slot, voters);
+        }
         log.record_sends(slot, &turn.context);
         self.record_receipts(slot, limits, log);
         let schedule = &mut self.cells[slot as usize].schedule;
@@ -185,9 +281,9 @@ impl ShardHost {
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
             log.record_timers(slot, |timers| {
-                for &(id, due) in fired.iter().chain(&turn.context.timer_changes) {
+                for &(id, timer) in fired.iter().chain(&turn.context.timer_changes) {
                     timers.retain(|timer| timer.id != id);
-                    timers.extend(due.map(|due| Timer { id, due }));
+                    timers.extend(timer);
                 }
             });
             self.scheduler.watch_timers(slot, schedule, &log.image.actors[slot as usize].timers);
@@ -196,11 +292,11 @@ impl ShardHost {
 
     /// Returns the actor to its last appended record. Its unrecorded messages run again.
     #[cold]
-    fn roll_back(&mut self, slot: Slot, error: String, turn: &Turn) {
+    fn roll_back(&mut self, slot: Slot, error: String, turn: &mut Turn) {
+        turn.behavior = None;
         let cell = &mut self.cells[slot as usize];
         let failures = cell.failures.get_or_insert_default();
-        let undone_count =
-            std::mem::take(&mut cell.mailbox.handled_count) as usize + turn.inputs.len();
+        let undone_count = mem::take(&mut cell.mailbox.handled_count) as usize + turn.inputs.len();
         failures.isolated_count = failures.isolated_count.max(undone_count);
         (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
         cell.schedule.is_timer_due |= turn.timer.is_some();
@@ -214,6 +310,22 @@ impl ShardHost {
             cell.schedule.state = RunState::Suspended;
             failures.suspension_error = Some(error);
         }
+    }
+}
+
+/// Replicas apply patches late, so those of a handler are checked before they are recorded.
+#[inline]
+fn find_patch_error(turn: &Turn, log: &ShardLog) -> Option<String> {
+    if !turn.should_save || turn.save_format == SaveFormat::Whole {
+        return None;
+    }
+    let old_length =
+        log.image.actors[turn.owner.slot as usize].state.as_ref().map_or(0, SavedState::get_length);
+    let mut reader = Reader::new(&turn.state);
+    match validate_patches(old_length, &mut reader) {
+        Ok(_) if reader.is_empty() => None,
+        Ok(_) => Some("the saved patches are followed by other bytes".into()),
+        Err(error) => Some(format!("the state was not saved: {error}")),
     }
 }
 

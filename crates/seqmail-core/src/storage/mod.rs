@@ -64,6 +64,8 @@ pub(crate) struct Storage {
     journal: Journal,
     pins: BTreeMap<Owner, Pin>,
     checkpoint: Option<Checkpoint>,
+    /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
+    received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
     write_started_at: Option<Instant>,
     target_bytes: usize,
@@ -76,6 +78,7 @@ impl Storage {
             journal,
             pins: BTreeMap::new(),
             checkpoint: None,
+            received_copies: BTreeMap::new(),
             last_table_lsn: None,
             write_started_at: None,
             target_bytes: limits.journal_target_bytes,
@@ -114,6 +117,37 @@ impl Storage {
         )
     }
 
+    /// Appends the next fragment of a full copy. No update of the shard may come in between.
+    pub fn append_received_copy(
+        &mut self,
+        shard: ShardId,
+        fragment: FragmentHeader,
+        body: Bytes,
+    ) -> Lsn {
+        self.cancel_checkpoint(shard);
+        let lsn = self.journal.get_next_lsn();
+        self.received_copies
+            .entry(shard)
+            .or_insert(Pin { lsn, checkpoint_bytes: 0 })
+            .checkpoint_bytes += body.len();
+        self.append_entry(
+            Owner::Shard(shard),
+            false,
+            &EntryHeader::Checkpoint { shard, fragment },
+            vec![body],
+        );
+        if fragment.is_last {
+            self.pins
+                .extend(self.received_copies.remove(&shard).map(|pin| (Owner::Shard(shard), pin)));
+            self.release_unpinned();
+        }
+        lsn
+    }
+
+    pub fn discard_received_copy(&mut self, shard: ShardId) {
+        self.received_copies.remove(&shard);
+    }
+
     pub fn append_table(&mut self, table: &Table) {
         let body = vec![encode_value(table).into()];
         self.last_table_lsn =
@@ -134,6 +168,7 @@ impl Storage {
     /// Lets truncation remove a replica that the node no longer holds.
     pub fn remove_shard(&mut self, shard: ShardId) {
         self.cancel_checkpoint(shard);
+        self.discard_received_copy(shard);
         self.pins.remove(&Owner::Shard(shard));
         self.release_unpinned();
     }
@@ -148,9 +183,13 @@ impl Storage {
         let get_live_bytes = |pin: &Pin| {
             pin.checkpoint_bytes + BLOCK_BYTES * (1 + pin.checkpoint_bytes / self.part_bytes)
         };
-        let live_bytes: usize = self.pins.values().map(get_live_bytes).sum();
-        let oldest = self.pins.iter().min_by_key(|(_, pin)| pin.lsn).map(|(owner, _)| *owner);
-        oldest.filter(|_| retained_bytes > 3 * live_bytes as u64)
+        let live_bytes: usize =
+            self.pins.values().chain(self.received_copies.values()).map(get_live_bytes).sum();
+        let (&owner, oldest) = self.pins.iter().min_by_key(|(_, pin)| pin.lsn)?;
+        // A checkpoint frees nothing behind an arriving copy, and must not interleave with it.
+        let is_blocked = (self.received_copies.iter())
+            .any(|(shard, pin)| owner == Owner::Shard(*shard) || pin.lsn < oldest.lsn);
+        (!is_blocked && retained_bytes > 3 * live_bytes as u64).then_some(owner)
     }
 
     /// `update` is a full copy that includes every update appended for `shard` so far.
@@ -213,7 +252,9 @@ impl Storage {
     }
 
     fn release_unpinned(&mut self) {
-        if let Some(lsn) = self.pins.values().map(|pin| pin.lsn).min() {
+        if let Some(lsn) =
+            self.pins.values().chain(self.received_copies.values()).map(|pin| pin.lsn).min()
+        {
             self.journal.release_before(lsn);
         }
     }

@@ -31,32 +31,63 @@ pub enum SendError {
 }
 
 /// A snapshot of what the node accepts, so that a handler gets its refusal without a lock.
-#[derive(Clone)]
 pub(crate) struct Admission {
+    /// Differs between any two snapshots of one node.
+    pub version: u64,
     pub shard_map: ShardMap,
-    /// Each known group, and whether its actors have a shard.
-    pub groups: Vec<(GroupId, bool)>,
-    pub backlogged_shards: FxHashSet<ShardId>,
-    pub backlogged_actors: FxHashSet<ActorId>,
+    pub groups: Vec<GroupRule>,
+    /// `None` while nothing is backlogged.
+    pub backlogs: Option<Backlogs>,
+}
+
+pub(crate) struct GroupRule {
+    pub id: GroupId,
+    /// Whether the group's actors have a shard.
+    pub is_placed: bool,
+    /// Clients and step actors count their messages by sequence number, so pairs that end at one
+    /// are never reclaimed.
+    pub is_reclaimable: bool,
+}
+
+#[derive(Default, PartialEq)]
+pub(crate) struct Backlogs {
+    pub shards: FxHashSet<ShardId>,
+    pub recipients: FxHashSet<ActorId>,
+    /// By (sender, recipient).
+    pub pairs: FxHashSet<(ActorId, ActorId)>,
 }
 
 impl Admission {
     #[inline]
-    pub fn check_recipient(&self, recipient: ActorId) -> Result<(), SendError> {
-        match self.groups.iter().find(|(group, _)| *group == recipient.group) {
-            None => return Err(SendError::UnknownGroup(recipient.group)),
-            Some((_, false)) => return Err(SendError::GraphNotPlaced(recipient.group)),
-            Some((_, true)) => {}
+    pub fn check_address(&self, recipient: ActorId) -> Result<(), SendError> {
+        match self.find_rule(recipient.group) {
+            None => Err(SendError::UnknownGroup(recipient.group)),
+            Some(rule) if !rule.is_placed => Err(SendError::GraphNotPlaced(recipient.group)),
+            Some(_) => Ok(()),
         }
-        if self.backlogged_actors.contains(&recipient) {
+    }
+
+    #[inline]
+    pub fn check_room(&self, sender: ActorId, recipient: ActorId) -> Result<(), SendError> {
+        let Some(backlogs) = &self.backlogs else { return Ok(()) };
+        if backlogs.pairs.contains(&(sender, recipient)) || backlogs.recipients.contains(&recipient)
+        {
             return Err(SendError::RecipientBacklogged);
         }
-        if !self.backlogged_shards.is_empty() {
-            let shard = self.shard_map.get_shard(recipient);
-            if self.backlogged_shards.contains(&shard) {
-                return Err(SendError::ShardBacklogged(shard));
-            }
+        let shard = self.shard_map.get_shard(recipient);
+        if backlogs.shards.contains(&shard) {
+            Err(SendError::ShardBacklogged(shard))
+        } else {
+            Ok(())
         }
-        Ok(())
+    }
+
+    pub fn is_reclaimable(&self, recipient: ActorId) -> bool {
+        self.find_rule(recipient.group).is_some_and(|rule| rule.is_reclaimable)
+    }
+
+    #[inline]
+    fn find_rule(&self, group: GroupId) -> Option<&GroupRule> {
+        self.groups.iter().find(|rule| rule.id == group)
     }
 }

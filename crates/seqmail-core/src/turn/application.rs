@@ -16,14 +16,36 @@ pub trait Behavior: Send {
 
     fn handle_timer(&mut self, context: &mut TurnContext, timer: Timer) -> Result<(), String>;
 
-    /// Appends the whole state to the empty `buffer`.
-    fn save_state(&self, buffer: &mut Vec<u8>) -> Result<(), String>;
+    /// Handles one step: one vote from each voter, sorted by sender.
+    fn handle_step(
+        &mut self,
+        _context: &mut TurnContext,
+        _votes: &mut Messages<'_>,
+    ) -> Result<(), String> {
+        Err("the actor has voters and no step handler".into())
+    }
+
+    /// Writes the state to the empty `buffer`.
+    fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String>;
+}
+
+/// What `Behavior::save_state` wrote.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SaveFormat {
+    /// The whole state. The node finds what changed by comparison.
+    #[default]
+    Whole,
+    /// The output of a `PatchWriter`, relative to what this object last saved or was loaded from.
+    Patches,
 }
 
 type LoadFunction = dyn Fn(u64, Option<&[u8]>) -> Result<Box<dyn Behavior>, String> + Send + Sync;
 
 pub struct Group {
     pub placement: Placement,
+    /// Messages from these groups are votes, and wait for a step. Empty unless the group's actors
+    /// are step actors.
+    pub voter_groups: Vec<GroupId>,
     /// Builds the actor with a key from its saved state, or a new one if it has none.
     pub load: Box<LoadFunction>,
 }

@@ -17,6 +17,17 @@ pub type TimerId = u32;
 pub struct Timer {
     pub id: TimerId,
     pub due: WallTime,
+    pub pacing: Pacing,
+}
+
+/// What a timer waits for once it is due. It is deferred, never skipped.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pacing {
+    None,
+    /// Room on each of the actor's pairs. The turn's sends are then not refused for lack of room.
+    AllRecipients,
+    /// Room for a send to this recipient.
+    Recipient(ActorId),
 }
 
 /// Collects a turn's outputs. They commit together with its state and receipts, or not at all.
@@ -26,13 +37,16 @@ pub struct TurnContext {
     admission: Option<Arc<Admission>>,
     /// A send is admitted while any room is left, so a message larger than the room cannot starve.
     room_bytes: usize,
+    /// The turn has waited for room, so backlogs do not refuse its sends.
+    is_paced: bool,
     /// The encoded messages, concatenated.
     pub(crate) messages: Vec<u8>,
     pub(crate) recipients: Vec<ActorId>,
     /// For each message, its end in `messages` and in `recipients`.
     pub(crate) send_ends: Vec<(u32, u32)>,
     /// `None` cancels the timer.
-    pub(crate) timer_changes: Vec<(TimerId, Option<WallTime>)>,
+    pub(crate) timer_changes: Vec<(TimerId, Option<Timer>)>,
+    pub(crate) voters: Option<Vec<ActorId>>,
 }
 
 impl TurnContext {
@@ -53,17 +67,34 @@ impl TurnContext {
         &mut self,
         recipients: impl IntoIterator<Item = ActorId>,
         payload: &[u8],
+        on_refusal: impl FnMut(ActorId, SendError),
+    ) {
+        self.multicast_with_prefix(recipients, &[], payload, on_refusal);
+    }
+
+    /// Like `multicast`, with `prefix` and `payload` concatenated.
+    #[inline]
+    pub fn multicast_with_prefix(
+        &mut self,
+        recipients: impl IntoIterator<Item = ActorId>,
+        prefix: &[u8],
+        payload: &[u8],
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) {
+        let length = prefix.len() + payload.len();
         let admission = self.admission.as_deref().expect("the node sets up a turn before it runs");
         let first_index = self.recipients.len();
         for recipient in recipients {
-            let result = if payload.len() > MAX_MESSAGE_BYTES {
-                Err(SendError::TooLarge(payload.len() as u64))
+            let result = if length > MAX_MESSAGE_BYTES {
+                Err(SendError::TooLarge(length as u64))
             } else if self.room_bytes == 0 {
                 Err(SendError::OutboxFull)
+            } else if self.is_paced {
+                admission.check_address(recipient)
             } else {
-                admission.check_recipient(recipient)
+                admission
+                    .check_address(recipient)
+                    .and_then(|()| admission.check_room(self.actor, recipient))
             };
             match result {
                 Ok(()) => {
@@ -74,15 +105,29 @@ impl TurnContext {
             }
         }
         if self.recipients.len() > first_index {
-            Message { actor: self.actor, payload }.write(&mut self.messages);
+            Message::write_header(&mut self.messages, self.actor, length);
+            self.messages.extend_from_slice(prefix);
+            self.messages.extend_from_slice(payload);
             self.send_ends.push((self.messages.len() as u32, self.recipients.len() as u32));
-            self.room_bytes = self.room_bytes.saturating_sub(payload.len());
+            self.room_bytes = self.room_bytes.saturating_sub(length);
         }
     }
 
     /// Sets or replaces a timer. It fires once, at `due` or later.
     pub fn set_timer(&mut self, id: TimerId, due: WallTime) {
-        self.timer_changes.push((id, Some(due)));
+        self.set_paced_timer(id, due, Pacing::None);
+    }
+
+    pub fn set_paced_timer(&mut self, id: TimerId, due: WallTime, pacing: Pacing) {
+        self.timer_changes.push((id, Some(Timer { id, due, pacing })));
+    }
+
+    /// Replaces the senders whose votes make this step actor's next steps.
+    pub fn set_voters(&mut self, voters: impl IntoIterator<Item = ActorId>) {
+        let mut voters: Vec<_> = voters.into_iter().collect();
+        voters.sort_unstable();
+        voters.dedup();
+        self.voters = Some(voters);
     }
 
     pub fn cancel_timer(&mut self, id: TimerId) {
@@ -100,9 +145,19 @@ impl TurnContext {
         self.recipients.clear();
         self.send_ends.clear();
         self.timer_changes.clear();
+        self.voters = None;
+        self.is_paced = false;
+    }
+
+    pub(crate) fn reserve_room(&mut self) {
+        (self.is_paced, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
+    }
+
+    pub(crate) fn is_reclaimable(&self, recipient: ActorId) -> bool {
+        self.admission.as_ref().is_some_and(|admission| admission.is_reclaimable(recipient))
     }
 
     pub(crate) fn has_outputs(&self) -> bool {
-        !self.send_ends.is_empty() || !self.timer_changes.is_empty()
+        !self.send_ends.is_empty() || !self.timer_changes.is_empty() || self.voters.is_some()
     }
 }

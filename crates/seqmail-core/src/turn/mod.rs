@@ -13,10 +13,10 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 
-pub(crate) use admission::Admission;
 pub use admission::SendError;
-pub use application::{Application, Behavior, Group, Placement};
-pub use context::{Timer, TimerId, TurnContext};
+pub(crate) use admission::{Admission, Backlogs, GroupRule};
+pub use application::{Application, Behavior, Group, Placement, SaveFormat};
+pub use context::{Pacing, Timer, TimerId, TurnContext};
 
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
@@ -30,6 +30,8 @@ pub struct Turn {
     pub(crate) behavior: Option<Box<dyn Behavior>>,
     pub(crate) saved_state: Option<Arc<Vec<u8>>>,
     pub(crate) timer: Option<Timer>,
+    /// The inputs are one step's votes.
+    pub(crate) is_step: bool,
     pub(crate) buffers: Vec<Bytes>,
     /// The messages, as (index in `buffers`, offset).
     pub(crate) inputs: Vec<(u32, u32)>,
@@ -38,6 +40,7 @@ pub struct Turn {
     pub(crate) context: TurnContext,
     pub(crate) handled_count: usize,
     pub(crate) state: Vec<u8>,
+    pub(crate) save_format: SaveFormat,
     pub(crate) error: Option<String>,
 }
 
@@ -69,6 +72,11 @@ impl<'a> Iterator for Messages<'a> {
         }
         self.taken_count += 1;
         Some(Message::read_validated(&self.buffers[buffer as usize], offset))
+    }
+
+    /// The upper bound is exact for a step.
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (0, Some(self.inputs.len() - self.taken_count))
     }
 }
 
@@ -105,6 +113,15 @@ impl Turn {
         self.handled_count = 0;
         if let Some(timer) = self.timer {
             behavior.handle_timer(&mut self.context, timer)?;
+        } else if self.is_step {
+            // A step is never cut short.
+            let (buffers, inputs, should_yield) =
+                (&self.buffers, &self.inputs, &AtomicBool::new(false));
+            behavior.handle_step(
+                &mut self.context,
+                &mut Messages { buffers, inputs, taken_count: 0, should_yield },
+            )?;
+            self.handled_count = inputs.len();
         } else if !self.inputs.is_empty() {
             let (buffers, inputs) = (&self.buffers, &self.inputs);
             let mut messages = Messages { buffers, inputs, taken_count: 0, should_yield };
@@ -114,11 +131,18 @@ impl Turn {
             }
             self.handled_count = messages.taken_count;
         }
+        if let Some(voters) = &self.context.voters {
+            let voter_groups =
+                application.groups.get(&actor.group).map_or(&[][..], |group| &group.voter_groups);
+            if let Some(voter) = voters.iter().find(|voter| !voter_groups.contains(&voter.group)) {
+                return Err(format!("voter {voter} is not in the voter groups {voter_groups:?}"));
+            }
+        }
         self.should_save |= self.context.has_outputs();
         if self.should_save {
             self.state.clear();
-            behavior.save_state(&mut self.state)?;
-            if self.state.len() > MAX_STATE_BYTES {
+            self.save_format = behavior.save_state(&mut self.state)?;
+            if self.save_format == SaveFormat::Whole && self.state.len() > MAX_STATE_BYTES {
                 let length = self.state.len();
                 return Err(format!(
                     "the state has {length} bytes; the limit is {MAX_STATE_BYTES}"

@@ -1,0 +1,176 @@
+//! The receiver's side of flow control for an actor that does not keep up.
+//!
+//! First the senders that fill its backlog are paused, one pair at a time, so a light sender is
+//! never locked out. If its backlog still outgrows the inbox, its messages are returned to their
+//! senders' outboxes, so that they stop occupying lanes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::ShardHost;
+use super::inbox::Origin;
+use crate::config::{Limits, NodeConfig};
+use crate::format::peer::{LaneMessage, PeerMessage};
+use crate::id::{ActorId, CLIENT_GROUP, NodeId};
+use crate::image::{ShardLog, Slot};
+use crate::link::Links;
+use crate::time::Instant;
+
+/// A pair with no more pending messages than this is never paused.
+const PAIR_ALLOWANCE: u32 = 2;
+
+/// What this shard has asked of senders. A link reset voids it at both ends.
+#[derive(Default)]
+pub(super) struct FlowControl {
+    /// For each actor, the paused senders and the nodes that run them.
+    paused: BTreeMap<Slot, BTreeSet<(ActorId, NodeId)>>,
+    /// For each actor, the nodes that hold its messages back.
+    holders: BTreeMap<Slot, BTreeSet<NodeId>>,
+    messages: Vec<(NodeId, LaneMessage)>,
+}
+
+impl FlowControl {
+    pub fn send_messages(&mut self, links: &mut Links) {
+        for (peer, message) in self.messages.drain(..) {
+            links.send(peer, PeerMessage::Lane(message), vec![]);
+        }
+    }
+
+    pub fn is_held(&self, slot: Slot) -> bool {
+        self.holders.contains_key(&slot)
+    }
+
+    #[inline]
+    pub fn is_restricting(&self) -> bool {
+        !self.paused.is_empty() || !self.holders.is_empty()
+    }
+}
+
+/// Returns the parked bytes beyond which the actor's heavy senders are paused.
+pub(super) fn get_backlog_limit(actor: ActorId, limits: &Limits) -> usize {
+    if actor.group == CLIENT_GROUP {
+        limits.client_backlog_bytes
+    } else {
+        limits.actor_backlog_bytes
+    }
+}
+
+impl ShardHost {
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        self.close_lane(peer);
+        let FlowControl { paused, holders, messages } = &mut self.flow;
+        paused.values_mut().for_each(|senders| senders.retain(|(_, node_id)| *node_id != peer));
+        paused.retain(|_, senders| !senders.is_empty());
+        holders.retain(|_, node_ids| !node_ids.remove(&peer) || !node_ids.is_empty());
+        messages.retain(|(node_id, _)| *node_id != peer);
+    }
+
+    /// Pauses the pairs in `sources`, given as (pair index, node), if the actor is backlogged.
+    pub(super) fn pause_senders(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        sources: BTreeSet<(u32, NodeId)>,
+        config: &NodeConfig,
+        log: &ShardLog,
+    ) {
+        let (actor, mailbox) =
+            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
+        let oldest = mailbox
+            .envelopes
+            .front()
+            .map(|envelope| &self.inbox.sections[envelope.section as usize]);
+        // A burst that the actor works off within a moment, as after a failover, refuses nothing.
+        let is_lasting = oldest
+            .is_some_and(|section| now - section.received_at >= config.timeouts.park_delay / 2)
+            || mailbox.parked_bytes > config.limits.shard_inbox_bytes / 16;
+        if !is_lasting || mailbox.parked_bytes <= get_backlog_limit(actor.id, &config.limits) {
+            return;
+        }
+        for (pair_index, peer) in sources {
+            let sender = actor.inbound.get_peer(pair_index as usize);
+            if actor.inbound.get_pending_count(pair_index as usize) > PAIR_ALLOWANCE
+                && self.flow.paused.entry(slot).or_default().insert((sender, peer))
+            {
+                let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
+                self.flow.messages.push((
+                    peer,
+                    LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },
+                ));
+            }
+        }
+    }
+
+    /// Lifts the pauses and holds that the actor's latest receipts have made unnecessary.
+    pub(super) fn resume_senders(&mut self, slot: Slot, limits: &Limits, log: &ShardLog) {
+        let (actor, mailbox) =
+            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
+        let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
+        let FlowControl { paused, holders, messages } = &mut self.flow;
+        if let Some(senders) = paused.get_mut(&slot) {
+            let is_backlogged = mailbox.parked_bytes > get_backlog_limit(recipient, limits) / 2;
+            senders.retain(|&(sender, peer)| {
+                let is_heavy = |index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE;
+                let is_paused =
+                    is_backlogged && actor.inbound.find_index(sender).is_some_and(is_heavy);
+                if !is_paused {
+                    messages.push((
+                        peer,
+                        LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused },
+                    ));
+                }
+                is_paused
+            });
+            if senders.is_empty() {
+                paused.remove(&slot);
+            }
+        }
+        if mailbox.parked_count == 0 {
+            let peers = holders.remove(&slot).into_iter().flatten();
+            messages.extend(peers.map(|peer| (peer, LaneMessage::Release { shard, recipient })));
+        }
+    }
+
+    /// Drops the actor's unparked messages, which no one has acknowledged, and has their senders
+    /// hold them. At least one message stays, and its receipt ends the hold.
+    pub(super) fn return_messages(&mut self, slot: Slot, log: &mut ShardLog) {
+        let mailbox = &mut self.cells[slot as usize].mailbox;
+        let unparked = mailbox
+            .envelopes
+            .range(mailbox.parked_count as usize..)
+            .map(|envelope| envelope.section);
+        let mut sections: BTreeSet<_> = unparked.collect();
+        let duplicates = mailbox.take_duplicates();
+        sections.extend(&duplicates);
+        let origins: Vec<_> =
+            sections.into_iter().map(|key| self.inbox.sections[key as usize].origin).collect();
+
+        let inbound = &mut log.image.actors[slot as usize].inbound;
+        let retained_count =
+            (mailbox.handled_count + mailbox.running_count).max(mailbox.parked_count).max(1);
+        for envelope in mailbox.envelopes.drain(retained_count as usize..) {
+            let pair_index = envelope.pair_index as usize;
+            inbound.set_pending_count(pair_index, inbound.get_pending_count(pair_index) - 1);
+            self.inbox.release_section(envelope.section);
+        }
+        duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
+        for origin in origins {
+            if let Origin::Lane(section) = origin
+                && self.inbox.is_awaiting_ack(section)
+            {
+                self.rewind_lane(section.peer, Some(slot));
+            }
+        }
+        self.retire_sections(log);
+    }
+
+    /// Closes the lane, so that none of its open sections is ever acknowledged, and has `peer`
+    /// send them again, apart from the deliveries to `held`.
+    pub(super) fn rewind_lane(&mut self, peer: NodeId, held: Option<Slot>) {
+        let Some(lane_id) = self.close_lane(peer) else { return };
+        if let Some(slot) = held {
+            self.flow.holders.entry(slot).or_default().insert(peer);
+        }
+        let held = held.map(|slot| self.cells[slot as usize].schedule.id);
+        self.flow.messages.push((peer, LaneMessage::Rewind { shard: self.shard, lane_id, held }));
+    }
+}

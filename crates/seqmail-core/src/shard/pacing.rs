@@ -1,0 +1,111 @@
+//! Paced work: timers and steps that wait until their sends have room, so a model slows down
+//! instead of being refused.
+
+use std::mem;
+use std::time::Duration;
+
+use super::ShardHost;
+use super::scheduler::Schedule;
+use crate::config::Limits;
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::time::{Instant, Now, WallTime};
+use crate::turn::{Admission, Pacing, Timer};
+
+/// Bounds the cost of looking at every waiting actor.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+
+/// The room that a shard's turns have for sends.
+#[derive(Clone, Copy)]
+pub(crate) struct Room<'a> {
+    pub admission: &'a Admission,
+    pub outbox_bytes: usize,
+}
+
+/// Actors with due work and no room for it, in the order in which they began to wait.
+#[derive(Default)]
+pub(super) struct RoomWaiters {
+    slots: Vec<Slot>,
+    /// What the room was at the last check.
+    checked_room: Option<(u64, bool)>,
+    next_check_at: Instant,
+}
+
+impl<'a> Room<'a> {
+    #[inline]
+    pub fn new(admission: &'a Admission, limits: &Limits, log: &ShardLog) -> Self {
+        Self {
+            admission,
+            outbox_bytes: limits.shard_outbox_bytes.saturating_sub(log.get_outbox_bytes()),
+        }
+    }
+
+    pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
+        let has_room = |recipient| self.admission.check_room(actor.id, recipient).is_ok();
+        match pacing {
+            Pacing::None => true,
+            _ if self.outbox_bytes == 0 => false,
+            Pacing::Recipient(recipient) => has_room(recipient),
+            Pacing::AllRecipients => {
+                self.admission.backlogs.is_none()
+                    || actor.outbound.iter_pairs().all(|(recipient, _)| has_room(recipient))
+            }
+        }
+    }
+
+    /// Returns the earliest timer that is due and has room.
+    pub(super) fn choose_timer(self, now: WallTime, actor: &ActorImage) -> Option<Timer> {
+        let ready = actor
+            .timers
+            .iter()
+            .filter(|timer| timer.due <= now && self.allows(actor, timer.pacing));
+        ready.min_by_key(|timer| timer.due).copied()
+    }
+
+    fn get_fingerprint(self) -> (u64, bool) {
+        (self.admission.version, self.outbox_bytes > 0)
+    }
+}
+
+impl RoomWaiters {
+    pub fn push(&mut self, slot: Slot, schedule: &mut Schedule, room: Room<'_>) {
+        if !mem::replace(&mut schedule.is_waiting_for_room, true) {
+            self.slots.push(slot);
+        }
+        self.checked_room.take_if(|checked| *checked != room.get_fingerprint());
+    }
+}
+
+impl ShardHost {
+    /// Queues the waiting actors that now have room. Returns when to call again at the latest.
+    pub fn wake_room_waiters(&mut self, now: Now, room: Room<'_>, log: &ShardLog) -> Instant {
+        let waiters = &mut self.room_waiters;
+        if waiters.slots.is_empty() || waiters.checked_room == Some(room.get_fingerprint()) {
+            return Instant::NEVER;
+        } else if now.monotonic < waiters.next_check_at {
+            return waiters.next_check_at;
+        }
+        waiters.checked_room = Some(room.get_fingerprint());
+        waiters.next_check_at = now.monotonic + MIN_CHECK_INTERVAL;
+        waiters.slots.retain(|&slot| {
+            let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
+            // Timers that are not due count as well, in case the clock has stepped back.
+            let is_step_due = cell.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
+            let mut pacings = actor
+                .timers
+                .iter()
+                .map(|timer| timer.pacing)
+                .chain(is_step_due.then_some(Pacing::AllRecipients));
+            let is_blocked = pacings.any(|pacing| !room.allows(actor, pacing));
+            let can_run = room.choose_timer(now.wall, actor).is_some()
+                || (is_step_due && room.allows(actor, Pacing::AllRecipients));
+            cell.schedule.is_waiting_for_room = is_blocked && !can_run;
+            if !cell.schedule.is_waiting_for_room {
+                cell.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);
+                cell.schedule.is_timer_due = true;
+                self.scheduler.wake_actor(slot, &mut cell.schedule);
+            }
+            cell.schedule.is_waiting_for_room
+        });
+        Instant::NEVER
+    }
+}
