@@ -81,10 +81,6 @@ impl<T: Copy + Default> PairTable<T> {
         (0..self.entries.len()).map(|index| (self.get_peer(index), self.get_count(index)))
     }
 
-    pub fn get_total_count(&self) -> u64 {
-        self.iter_pairs().map(|(_, count)| count).sum()
-    }
-
     /// Returns the new count, which is the sequence number of the message just counted.
     #[inline(always)]
     pub fn increment(&mut self, index: usize) -> u64 {

@@ -169,6 +169,7 @@ fn draw_timeouts(rng: &mut Rng) -> Timeouts {
         failure: rng.draw_duration(millis(400), millis(1200)),
         receipt_delay: rng.draw_duration(micros(100), millis(400)),
         park_delay: rng.draw_duration(millis(1), millis(2000)),
+        idle_pair: rng.draw_duration(millis(20), millis(2000)),
         standby_interval: rng.draw_duration(millis(20), millis(2000)),
         rebalance_delay: rng.draw_duration(millis(100), millis(2000)),
         ..Timeouts::default()

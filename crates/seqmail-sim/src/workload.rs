@@ -11,7 +11,7 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::placement::ShardMap;
 use seqmail_core::time::{Instant, WallTime};
 use seqmail_core::turn::{
-    Application, Behavior, Group, Messages, Placement, Timer, TimerId, TurnContext,
+    Application, Behavior, Group, Messages, Placement, SaveFormat, Timer, TimerId, TurnContext,
 };
 use serde::{Deserialize, Serialize};
 
@@ -115,7 +115,7 @@ impl SharedWorkload {
                     workload.report(|inner| inner.load_state(ActorId { group, key }, bytes))?;
                 Ok(Box::new(Actor { state, workload: workload.clone() }))
             };
-            (group, Group { placement, load: Box::new(load) })
+            (group, Group { placement, voter_groups: vec![], load: Box::new(load) })
         };
         let groups = [(HASH_GROUP, Placement::Hash), (GRAPH_GROUP, Placement::Graph)];
         Application { version: "simulator".into(), groups: groups.map(build_group).into() }
@@ -202,9 +202,9 @@ impl Behavior for Actor {
         self.run_turn(context, |handler| handler.handle_timer(timer))
     }
 
-    fn save_state(&self, buffer: &mut Vec<u8>) -> Result<(), String> {
+    fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
         append_value(buffer, &self.state);
-        Ok(())
+        Ok(SaveFormat::Whole)
     }
 }
 

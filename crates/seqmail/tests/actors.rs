@@ -279,7 +279,8 @@ fn a_full_outbox_refuses_a_send_and_delivers_the_earlier_ones() {
     assert!(accepted_count > 0);
     assert_eq!(script.log, Vec::from_iter(0..accepted_count));
     let counts = client.get_pair_counts(SCRIPT).unwrap();
-    assert!(counts.accepted.contains(&(recipient.into(), accepted_count.into())), "{counts:?}");
+    // The one other send is the reply to the client.
+    assert_eq!(counts.accepted_total, u64::from(accepted_count) + 1, "{counts:?}");
 }
 
 #[test]

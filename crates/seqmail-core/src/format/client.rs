@@ -86,13 +86,15 @@ pub enum ReadKind {
     PairCounts,
 }
 
-/// The last sequence number that an actor has had accepted for, and has handled from, each peer.
-/// For a pair with a client at either end it is the number of messages. Other pairs are dropped
-/// when idle, and start again from a higher number.
+/// How many messages an actor has had accepted, and has handled.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PairCounts {
+    /// By peer, for the pairs with a client at either end. Other pairs are forgotten when idle.
     pub accepted: Vec<(ActorId, u64)>,
     pub handled: Vec<(ActorId, u64)>,
+    /// Over all pairs, forgotten ones included.
+    pub accepted_total: u64,
+    pub handled_total: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

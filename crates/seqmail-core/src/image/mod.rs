@@ -45,6 +45,9 @@ pub(crate) struct ActorImage {
     pub inbound: InboundPairs,
     /// Messages accepted for each recipient.
     pub outbound: OutboundPairs,
+    /// Message counts over all pairs, reclaimed ones included.
+    pub accepted_total: u64,
+    pub handled_total: u64,
     /// The highest sequence number of any reclaimed pair. New pairs start above it.
     sequence_floor: u64,
     /// The inbound pairs whose votes make a step, sorted by sender.

@@ -16,8 +16,8 @@ const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
 // Each tag up to `STATE` is followed by the actor's slot.
-/// An address and a sequence floor. Creates the actor in the next slot, or empties an existing
-/// actor's pair tables.
+/// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
+/// empties an existing actor's pair tables.
 pub(super) const RESET_ACTOR: u8 = 0;
 /// A count, then (peer, counter) pairs.
 pub(super) const ADD_INBOUND: u8 = 1;
@@ -54,7 +54,9 @@ pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
 pub(super) fn write_reset_actor(buffer: &mut Vec<u8>, slot: Slot, actor: &ActorImage) {
     write_tag(buffer, RESET_ACTOR, slot);
     buffer.write_actor(actor.id);
-    buffer.write_varint(actor.sequence_floor);
+    for value in [actor.sequence_floor, actor.accepted_total, actor.handled_total] {
+        buffer.write_varint(value);
+    }
 }
 
 /// Writes the pairs from `first_index` onward.
@@ -214,6 +216,8 @@ impl ActorImage {
         match tag {
             RESET_ACTOR => {
                 (self.id, self.sequence_floor) = (reader.read_actor()?, reader.read_varint()?);
+                (self.accepted_total, self.handled_total) =
+                    (reader.read_varint()?, reader.read_varint()?);
                 self.inbound.clear();
                 self.outbound.clear();
                 self.voters.clear();
@@ -228,8 +232,8 @@ impl ActorImage {
             SET_INBOUND => self
                 .inbound
                 .set_count(read_pair_index(&self.inbound, reader)?, reader.read_varint()?),
-            RECEIPTS => apply_increments(&mut self.inbound, reader)?,
-            SENDS => apply_increments(&mut self.outbound, reader)?,
+            RECEIPTS => apply_increments(&mut self.inbound, &mut self.handled_total, reader)?,
+            SENDS => apply_increments(&mut self.outbound, &mut self.accepted_total, reader)?,
             TIMERS => {
                 self.timers.clear();
                 for _ in 0..reader.read_varint()? {
@@ -267,6 +271,7 @@ fn add_pairs<T: Copy + Default>(
 #[inline]
 fn apply_increments<T: Copy + Default>(
     table: &mut PairTable<T>,
+    total: &mut u64,
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
     loop {
@@ -276,6 +281,7 @@ fn apply_increments<T: Copy + Default>(
         if end > table.get_length() {
             return Err(UNKNOWN_PAIR);
         }
+        *total = total.wrapping_add((end - start) as u64);
         for index in start..end {
             table.increment(index);
         }

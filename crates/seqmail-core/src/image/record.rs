@@ -136,11 +136,12 @@ impl ShardLog {
     #[inline]
     pub fn record_receipts(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
         self.request_commit();
-        let inbound = &mut self.image.modify_actor(slot).inbound;
+        let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
         self.pair_indexes.clear();
         self.pair_indexes.extend(pair_indexes.inspect(|index| {
             inbound.increment(*index as usize);
         }));
+        *handled_total += self.pair_indexes.len() as u64;
         write_increments(&mut self.operations, RECEIPTS, slot, &self.pair_indexes);
     }
 
@@ -153,8 +154,9 @@ impl ShardLog {
         if self.outbox_chunk.is_empty() {
             self.outbox_chunk.reserve(self.size_hints.1);
         }
-        let ActorImage { outbound, sequence_floor, .. } = self.image.modify_actor(slot);
-        let known_count = outbound.get_length();
+        let ActorImage { outbound, sequence_floor, accepted_total, .. } =
+            self.image.modify_actor(slot);
+        *accepted_total += context.recipients.len() as u64;
         self.pair_indexes.clear();
         let (mut message_start, mut recipient_start) = (0, 0);
         // Actors usually send to their neighbors in the same order every time.
@@ -170,20 +172,17 @@ impl ShardLog {
                 if index >= outbound.get_length() || outbound.get_peer(index) != recipient {
                     index = outbound.find_index(recipient).unwrap_or_else(|| {
                         kind = DeliveryKind::First;
-                        outbound.push(
-                            recipient,
-                            if context.is_reclaimable(recipient) { *sequence_floor } else { 0 },
-                        )
+                        let count =
+                            if context.is_reclaimable(recipient) { *sequence_floor } else { 0 };
+                        let index = outbound.push(recipient, count);
+                        write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, index);
+                        index
                     });
                 }
                 DeliveryTag::new(recipient, outbound.increment(index), kind)
                     .write(&mut self.outbox_chunk);
                 self.pair_indexes.push(index as u32);
             }
-        }
-        if outbound.get_length() > known_count {
-            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, known_count);
-            self.pair_indexes.retain(|index| (*index as usize) < known_count);
         }
         write_increments(&mut self.operations, SENDS, slot, &self.pair_indexes);
     }

@@ -74,7 +74,15 @@ fn describe_image(image: &ShardImage) -> String {
             }
             bytes
         });
-        (actor.id, actor.sequence_floor, pairs, actor.timers.clone(), state)
+        (
+            actor.id,
+            actor.sequence_floor,
+            actor.accepted_total,
+            actor.handled_total,
+            pairs,
+            actor.timers.clone(),
+            state,
+        )
     };
     let actors: Vec<_> = image.actors.iter().map(describe_actor).collect();
     let chunks: Vec<_> = image.iter_chunks(0).collect();

@@ -8,8 +8,8 @@ use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, ShardId};
 use crate::image::Slot;
-use crate::turn::Placement;
 use crate::shard::Room;
+use crate::turn::Placement;
 
 /// A client that lets more responses than this pile up is disconnected.
 const MAX_CLIENT_BACKLOG_BYTES: usize = 512 << 20;

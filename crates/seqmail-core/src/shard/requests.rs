@@ -12,7 +12,7 @@ use crate::format::client::{PairCounts, ReadKind, RequestId, Response};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, ConnectionId};
+use crate::id::{ActorId, CLIENT_GROUP, ConnectionId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::turn::TurnContext;
 
@@ -87,8 +87,7 @@ impl ShardHost {
         let slot = self.find_or_create_actor(ActorId::for_client(name), log);
         log.request_commit();
         let actor = &mut log.image.actors[slot as usize];
-        let (accepted_count, consumed_count) =
-            (actor.outbound.get_total_count(), actor.inbound.get_total_count());
+        let (accepted_count, consumed_count) = (actor.accepted_total, actor.handled_total);
         let state = actor.state.as_mut().map(|state| state.get_bytes().clone());
         let owner = state.as_deref().and_then(|state| decode_value::<NameOwner>(state).ok());
         if let Some(owner) = owner {
@@ -235,9 +234,15 @@ fn read_actor(actor: &mut ActorImage, kind: ReadKind) -> Option<Bytes> {
     Some(match kind {
         ReadKind::State => Bytes::copy_from_slice(state.get_bytes()),
         ReadKind::PairCounts => {
-            let (accepted, handled) =
-                (actor.outbound.iter_pairs().collect(), actor.inbound.iter_pairs().collect());
-            encode_value(&PairCounts { accepted, handled }).into()
+            let has_client =
+                |(peer, _): &(ActorId, u64)| [peer.group, actor.id.group].contains(&CLIENT_GROUP);
+            let counts = PairCounts {
+                accepted: actor.outbound.iter_pairs().filter(has_client).collect(),
+                handled: actor.inbound.iter_pairs().filter(has_client).collect(),
+                accepted_total: actor.accepted_total,
+                handled_total: actor.handled_total,
+            };
+            encode_value(&counts).into()
         }
     })
 }

@@ -44,8 +44,8 @@ pub(crate) struct GroupRule {
     pub id: GroupId,
     /// Whether the group's actors have a shard.
     pub is_placed: bool,
-    /// Clients and step actors count their messages by sequence number, so pairs that end at one
-    /// are never reclaimed.
+    /// A client resolves its sends by its pairs' counts, and a step actor's voters are pairs, so a
+    /// pair that ends at either is never reclaimed.
     pub is_reclaimable: bool,
 }
 

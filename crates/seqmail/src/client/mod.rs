@@ -108,7 +108,8 @@ impl Client {
         actors.zip(values).map(load).collect()
     }
 
-    /// Returns how many messages `actor` has had accepted for, and has handled from, each peer.
+    /// Returns how many messages `actor` has had accepted and has handled: in total, and for each
+    /// pair with a client.
     pub fn get_pair_counts(&self, actor: impl Into<ActorId>) -> Result<PairCounts, ClientError> {
         Ok(self.get_many_pair_counts(&[actor.into()])?.pop().unwrap_or_default())
     }

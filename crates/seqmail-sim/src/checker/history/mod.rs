@@ -11,7 +11,7 @@ use std::fmt;
 
 use seqmail_core::format::client::PairCounts;
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
-use seqmail_core::id::ActorId;
+use seqmail_core::id::{ActorId, CLIENT_GROUP};
 use seqmail_core::placement::ShardMap;
 use seqmail_core::time::Instant;
 use serde::{Deserialize, Serialize};
@@ -274,7 +274,11 @@ impl History {
                 counts.handled.push((sender, count.count() as u64));
             }
         }
-        counts.handled.retain(|(_, count)| *count > 0);
+        counts.accepted_total = counts.accepted.iter().map(|(_, count)| count).sum();
+        counts.handled_total = counts.handled.iter().map(|(_, count)| count).sum();
+        let has_client = |peer: &ActorId| [peer.group, actor.group].contains(&CLIENT_GROUP);
+        counts.accepted.retain(|(peer, _)| has_client(peer));
+        counts.handled.retain(|(peer, count)| has_client(peer) && *count > 0);
         counts
     }
 
