@@ -38,9 +38,9 @@ impl Lane {
         self.target.map(|(peer, _)| peer)
     }
 
-    /// Whether the lane needs an `Ack` or a `Backlogged` from its peer.
+    /// Whether the receiver owes an acknowledgement.
     pub fn is_waiting(&self) -> bool {
-        !self.sections.is_empty() || !self.backlogged_actors.is_empty()
+        !self.sections.is_empty()
     }
 
     pub fn get_unsent_bytes(&self) -> usize {

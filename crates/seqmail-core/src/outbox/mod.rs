@@ -71,7 +71,13 @@ impl Outbox {
 
     /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
     pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.lanes.iter().filter(|lane| lane.is_waiting()).filter_map(Lane::get_peer)
+        let restricted = self.paused_pairs.values().chain(self.held.keys().map(|(shard, _)| shard));
+        let restricted = restricted.map(|shard| &self.lanes[shard.to_index()]);
+        self.lanes
+            .iter()
+            .filter(|lane| lane.is_waiting())
+            .chain(restricted)
+            .filter_map(Lane::get_peer)
     }
 
     pub fn take_chunk_changes(&mut self) -> Vec<ChunkChange> {
