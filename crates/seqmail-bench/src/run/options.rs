@@ -128,11 +128,14 @@ impl BenchOptions {
              votes are {MAX_PAYLOAD_FACTOR} times that; the limit is {MAX_PAYLOAD_BYTES}"
         );
         let tick_period = (1e6 / rate).round() as u64;
-        let count_ticks = |duration: Duration| (duration.as_micros() as u64).div_ceil(tick_period);
+        let count_ticks = |duration: Duration| (duration.as_secs_f64() * rate).round() as u64;
         let default_warmup = if duration < SHORT_RUN { Duration::ZERO } else { DEFAULT_WARMUP };
         let warmup_tick_count = count_ticks(self.warmup.unwrap_or(default_warmup));
         let tick_count = warmup_tick_count + count_ticks(duration);
-        ensure!(tick_count > warmup_tick_count, "--duration must be more than 0");
+        ensure!(
+            tick_count > warmup_tick_count,
+            "--duration {duration:?} at --rate {rate} has no tick"
+        );
         ensure!(
             tick_count <= MAX_TICK_COUNT,
             "--duration {duration:?} at --rate {rate} is {tick_count} ticks; the limit is \

@@ -193,7 +193,8 @@ fn lost_model_change_is_caught() {
         mesh.run_tick();
         let model = &mut mesh.voters[0].model;
         let changed: Vec<_> = (0..model.len()).filter(|i| model[*i] != old_model[*i]).collect();
-        assert!((200..=256).contains(&(changed.len() * 8)), "{} words changed", changed.len());
+        // Two of the scattered words can coincide.
+        assert!((176..=256).contains(&(changed.len() * 8)), "{} words changed", changed.len());
         model[changed[0]] = old_model[changed[0]];
         assert_eq!(mesh.finish(), [Violation::CorruptModel { actor: FIRST_KEY }]);
     }

@@ -1,0 +1,7 @@
+//! Runs the `seqmail` binary with real node processes.
+
+mod arguments;
+mod cleanup;
+mod connect;
+mod harness;
+mod runs;

@@ -1,0 +1,110 @@
+//! Each profile and each fault on a small local cluster.
+
+use serde_json::Value;
+
+use crate::harness::Launcher;
+
+#[test]
+fn random_reports_every_key() {
+    let report = run_bench("--duration 1 --warmup 0.5");
+    assert_eq!((&report["sent"], &report["refused"]), (&(100 * 25 * 15).into(), &0.into()));
+    let positive_figures = [
+        "/votes_per_second",
+        "/votes_per_cpu_second",
+        "/latency_ms/p50",
+        "/latency_ms/p99",
+        "/latency_ms/p9999",
+        "/latency_ms/worst_second_p99",
+        "/max_stall_ms",
+        "/network_bytes_per_vote",
+        "/disk_bytes_per_vote",
+        "/peak_rss_bytes",
+        "/probe_replies",
+    ];
+    for pointer in positive_figures {
+        let figure = report.pointer(pointer).and_then(Value::as_f64);
+        assert!(figure.is_some_and(|figure| figure > 0.0), "{pointer} in {report}");
+    }
+    assert!(count_latency_samples(&report) <= 100 * 25 * 10, "the warm-up is timed: {report}");
+}
+
+#[test]
+fn sheet_is_verified() {
+    assert_eq!(run_bench("--profile sheet --duration 1")["sent"], 100 * 25 * 10);
+}
+
+#[test]
+fn distinct_is_verified() {
+    let report = run_bench("--profile distinct --duration 1 --rate 20 --fan-out 7");
+    assert_eq!(report["sent"], 100 * 7 * 20);
+}
+
+#[test]
+fn skewed_is_verified() {
+    // One sender is 10 times busier, and 25 others send 4 times the votes in 3 of the 30 ticks.
+    let report = run_bench("--profile skewed --duration 1 --rate 30 --payload-bytes 16");
+    assert_eq!(report["sent"], (109 * 30 + 25 * 3 * 3) * 25);
+}
+
+#[test]
+fn large_state_survives_a_kill() {
+    let report = run_bench("--duration 2 --state-bytes 65536 --fault kill@1");
+    assert_eq!(report["faults"][0]["kind"], "kill");
+}
+
+#[test]
+fn pairs_with_a_slow_actor_are_verified_but_not_timed() {
+    let report = run_bench("--duration 1 --warmup 0.5 --slow-actors 2 --fan-out 99");
+    assert!((1..=98 * 97 * 10).contains(&count_latency_samples(&report)), "{report}");
+}
+
+#[test]
+fn kill_is_verified_and_redundancy_returns() {
+    let report = run_bench("--duration 2 --fault kill@1:2");
+    assert_eq!(report["faults"][0]["machine"], 2);
+    assert!(report["redundancy_recovery_ms"].is_number(), "{report}");
+}
+
+#[test]
+fn kill_of_the_leader_is_verified() {
+    assert_eq!(run_bench("--duration 2 --fault kill@1:leader")["faults"][0]["kind"], "kill");
+}
+
+#[test]
+fn pause_is_verified() {
+    assert_eq!(
+        run_bench("--duration 5.5 --warmup 0 --fault pause@0.5")["faults"][0]["kind"],
+        "pause"
+    );
+}
+
+#[test]
+fn wipe_is_verified() {
+    assert_eq!(run_bench("--duration 3 --fault wipe@1")["faults"][0]["kind"], "wipe");
+}
+
+#[test]
+fn restart_of_machines_with_two_nodes_is_verified() {
+    let arguments = "bench --json --nodes 4 --nodes-per-machine 2 --actors 100 --duration 2 \
+                     --fault restart-all@1";
+    let report = Launcher::start(arguments).finish().parse_verified_report();
+    assert_eq!(report["faults"][0]["kind"], "restart-all");
+    assert_eq!(report["sent"], 100 * 25 * 20);
+}
+
+#[test]
+fn demo_shows_progress_and_the_verified_result() {
+    let run = Launcher::start("demo").finish();
+    assert!(run.status.success(), "{}\n{}", run.stdout, run.stderr);
+    assert!(run.stderr.contains("killed machine") && run.stderr.contains("votes/s"));
+    assert!(run.stdout.contains("VERIFIED"), "{}", run.stdout);
+}
+
+fn count_latency_samples(report: &Value) -> u64 {
+    report["latency_ms"]["sample_count"].as_u64().unwrap()
+}
+
+fn run_bench(arguments: &str) -> Value {
+    let launcher = Launcher::start(&format!("bench --json --nodes 3 --actors 100 {arguments}"));
+    launcher.finish().parse_verified_report()
+}
