@@ -9,7 +9,7 @@ use seqmail::{
 };
 
 use super::latency::{self, Bucket, Recorder, SampleKey};
-use super::voter::{VoteSink, Voter};
+use super::voter::{Header, VoteSink, Voter};
 use super::workload::{Workload, read_clock, to_system_time};
 
 /// Returns the application that every node of the `seqmail` binary runs.
@@ -152,7 +152,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
 
     #[inline]
     fn measure_batch(&mut self, scratch: &Scratch, vote_count: u64) {
-        let workload = &self.0.header.workload;
+        let Header { workload, max_latency, measured_count, .. } = &mut self.0.header;
         // A vote can overtake the start message. It is verified, but has no schedule to be timed by.
         if !workload.is_started() {
             return;
@@ -161,13 +161,15 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         for &(tick, count) in &scratch.tick_runs {
             let due_time = workload.get_due_time(tick);
             if let Some(offset) = due_time.checked_sub(window.start) {
-                let bucket = Bucket::from_micros(now.saturating_sub(due_time));
+                let latency = now.saturating_sub(due_time);
+                *max_latency = latency.max(*max_latency);
+                let bucket = Bucket::from_micros(latency);
                 let second = (offset / 1_000_000) as u32;
                 scratch.recorder.record(SampleKey { second, bucket }, count);
             }
         }
         if window.contains(&now) {
-            self.0.header.measured_count += vote_count;
+            *measured_count += vote_count;
         }
         for sender in &scratch.witnessed_senders {
             self.0.record_arrival(*sender, now);

@@ -33,6 +33,10 @@ impl Histogram {
         *self.0.entry(bucket).or_default() += count;
     }
 
+    pub fn discard_above(&mut self, limit: Bucket) {
+        self.0.retain(|bucket, _| *bucket <= limit);
+    }
+
     pub fn count_samples(&self) -> u64 {
         self.0.values().sum()
     }
@@ -103,5 +107,7 @@ mod tests {
             let actual = histogram.get_quantile_millis(quantile).unwrap();
             assert!((expected..expected * 1.016).contains(&actual), "{quantile}: {actual}");
         }
+        histogram.discard_above(Bucket::from_micros(10_000));
+        assert_eq!(histogram.count_samples(), 20);
     }
 }

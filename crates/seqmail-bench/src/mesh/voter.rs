@@ -35,6 +35,10 @@ pub struct Header {
     /// The nonces of the probes that this actor has answered.
     pub probes: Tally,
     pub refused_count: u64,
+    /// The refusals of votes between two actors that are not slow.
+    pub healthy_refused_count: u64,
+    /// Unlike the histograms, this covers committed turns only, and survives a kill.
+    pub max_latency: u64,
     /// The longest interval, in the measured window or the drain, between votes of one sender in
     /// `witnessed`.
     pub max_vote_gap: u64,
@@ -107,7 +111,11 @@ impl Voter {
                 let vote = &mut buffer[..vote_bytes];
                 let checksum = vote_header.write_vote(vote, rng);
                 let refused = sink.send_vote(recipients, vote);
-                self.header.refused_count += refused.len() as u64;
+                for recipient in &refused {
+                    let is_healthy = !workload.is_slow(key) && !workload.is_slow(*recipient);
+                    self.header.refused_count += 1;
+                    self.header.healthy_refused_count += u64::from(is_healthy);
+                }
                 for (recipient, tally) in recipients.iter().zip(tallies) {
                     if refused.is_empty() || !refused.contains(recipient) {
                         tally.fold(checksum);

@@ -156,5 +156,7 @@ fn supervise_driver(
     if let Some(fault) = injector.get_pending_fault() {
         bail!("--fault {fault} was not injected: its machine was not running during the run");
     }
-    Ok(Report::new(outcome, &run.monitor.lock_metrics(), injected_faults))
+    let mut metrics = run.monitor.lock_metrics();
+    metrics.discard_uncommitted_samples(outcome.totals.max_latency);
+    Ok(Report::new(outcome, &metrics, injected_faults))
 }

@@ -11,7 +11,7 @@ use seqmail::{Client, ClusterStatus, ShardHealth};
 
 use super::redundancy::RedundancyTimer;
 use super::usage::UsageMeter;
-use crate::mesh::latency::{Histogram, SampleKey};
+use crate::mesh::latency::{Bucket, Histogram, SampleKey};
 use crate::mesh::workload::read_clock;
 
 #[derive(Default)]
@@ -29,6 +29,16 @@ pub struct Metrics {
     pub latency_by_second: BTreeMap<u32, Histogram>,
     pub cluster: ClusterSummary,
     pub poll_count: u64,
+}
+
+impl Metrics {
+    /// Discards the samples above the largest latency in any committed state. They come from turns
+    /// that never committed, such as those of a paused primary that wakes up after its takeover.
+    pub fn discard_uncommitted_samples(&mut self, max_latency: u64) {
+        for histogram in self.latency_by_second.values_mut().chain([&mut self.latency]) {
+            histogram.discard_above(Bucket::from_micros(max_latency));
+        }
+    }
 }
 
 /// The result of the latest status poll.

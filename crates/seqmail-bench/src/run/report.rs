@@ -17,6 +17,7 @@ pub struct Report {
     sent: u64,
     handled: u64,
     refused: u64,
+    refused_between_healthy: u64,
     votes_per_second: f64,
     votes_per_cpu_second: Option<f64>,
     latency_ms: Latency,
@@ -44,7 +45,7 @@ struct Latency {
     p99: Option<f64>,
     p9999: Option<f64>,
     worst_second_p99: Option<f64>,
-    max: Option<f64>,
+    max: f64,
     sample_count: u64,
 }
 
@@ -63,6 +64,7 @@ impl Report {
             sent: totals.sent,
             handled: totals.handled,
             refused: totals.refused,
+            refused_between_healthy: totals.healthy_refused,
             votes_per_second: measured_votes / duration_seconds,
             votes_per_cpu_second: compute_ratio(measured_votes, usage.cpu_seconds),
             latency_ms: Latency {
@@ -70,7 +72,7 @@ impl Report {
                 p99: metrics.latency.get_quantile_millis(0.99),
                 p9999: metrics.latency.get_quantile_millis(0.9999),
                 worst_second_p99: second_p99s.reduce(f64::max),
-                max: metrics.latency.get_quantile_millis(1.0),
+                max: totals.max_latency as f64 / 1000.0,
                 sample_count: metrics.latency.count_samples(),
             },
             max_stall_ms: totals.max_vote_gap as f64 / 1000.0,

@@ -15,15 +15,16 @@ pub struct LedgerAudit {
     violations: Violations,
 }
 
-/// Sums over all actors.
+/// Sums and maxima of the actors' counters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Totals {
     pub sent: u64,
     pub handled: u64,
     pub refused: u64,
+    pub healthy_refused: u64,
     /// Votes that were handled during the measured window.
     pub measured: u64,
-    /// Not a sum: the largest `Header::max_vote_gap`.
+    pub max_latency: u64,
     pub max_vote_gap: u64,
 }
 
@@ -41,6 +42,8 @@ impl LedgerAudit {
         self.totals.sent += voter.sent.count_votes();
         self.totals.handled += voter.received.count_votes();
         self.totals.refused += voter.header.refused_count;
+        self.totals.healthy_refused += voter.header.healthy_refused_count;
+        self.totals.max_latency = self.totals.max_latency.max(voter.header.max_latency);
         self.totals.measured += voter.header.measured_count;
         self.totals.max_vote_gap = self.totals.max_vote_gap.max(voter.header.max_vote_gap);
         self.ledgers.push(ActorLedgers { sent: voter.sent, received: voter.received });

@@ -37,11 +37,21 @@ fn recovery_from_the_latest_state_is_verified() {
 #[test]
 fn refused_votes_are_counted_and_stay_out_of_the_ledger() {
     for mut mesh in build_meshes() {
-        mesh.network.refused_key = Some(mesh.voters[0].sent.keys[0]);
+        let is_healthy = |key: &u32| !mesh.workload.is_slow(*key);
+        let key = mesh.voters[0].sent.keys.iter().copied().find(is_healthy).unwrap();
+        let senders = mesh.voters.iter().filter(|voter| voter.sent.get(key).is_some());
+        let (healthy, slow): (Vec<_>, Vec<_>) =
+            senders.map(|voter| voter.header.key).partition(is_healthy);
+        let count_votes = |keys: Vec<u32>| -> u64 {
+            keys.iter().map(|key| u64::from(mesh.workload.get_votes_per_neighbor(*key, 3))).sum()
+        };
+        let (healthy_count, slow_count) = (count_votes(healthy), count_votes(slow));
+        mesh.network.refused_key = Some(key);
         mesh.run_tick();
         mesh.network.refused_key = None;
         assert_eq!(mesh.finish(), []);
-        assert!(mesh.audit().0.refused > 0);
+        let Totals { refused, healthy_refused, .. } = mesh.audit().0;
+        assert_eq!((refused, healthy_refused), (healthy_count + slow_count, healthy_count));
     }
 }
 
