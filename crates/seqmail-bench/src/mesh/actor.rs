@@ -123,6 +123,8 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         context: &mut Context,
         messages: impl Iterator<Item = (ActorId, &'a [u8])>,
     ) {
+        self.0.received.prefetch();
+        self.0.witnessed.prefetch();
         SCRATCH.with_borrow_mut(|scratch| {
             scratch.tick_runs.clear();
             scratch.witnessed_senders.clear();

@@ -40,6 +40,14 @@ impl<V: Copy + Default> PeerMap<V> {
         &mut self.values[index]
     }
 
+    /// Starts to load a small map into the cache. An actor is usually cold when its turn begins,
+    /// and a lookup would otherwise wait for each cache line in turn.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch_start(&self.keys);
+        prefetch_start(&self.values);
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = (u32, V)> {
         self.keys.iter().copied().zip(self.values.iter().copied())
     }
@@ -55,5 +63,14 @@ impl<V: Copy + Default> PeerMap<V> {
 impl PeerMap<Tally> {
     pub fn count_votes(&self) -> u64 {
         self.values.iter().map(|tally| u64::from(tally.count)).sum()
+    }
+}
+
+/// Reads one item from each cache line of the first 256 bytes, or the last item.
+#[inline(always)]
+fn prefetch_start<T: Copy>(items: &[T]) {
+    let Some(last_index) = items.len().checked_sub(1) else { return };
+    for offset in [0, 64, 128, 192, 256] {
+        std::hint::black_box(items[last_index.min(offset / size_of::<T>())]);
     }
 }

@@ -9,6 +9,7 @@
 //! | 13 | Nonce: random bytes to the end |
 
 use fastrand::Rng;
+use rapidhash::v3::{DEFAULT_RAPID_SECRETS, rapidhash_v3_micro_inline};
 
 pub const MIN_VOTE_BYTES: usize = 16;
 
@@ -22,7 +23,7 @@ pub struct VoteHeader {
 
 impl VoteHeader {
     /// Fills `vote`, which has at least `MIN_VOTE_BYTES`, and returns its checksum.
-    #[inline]
+    #[inline(always)]
     pub fn write_vote(self, vote: &mut [u8], rng: &mut Rng) -> u32 {
         let (words, tail) = vote[8..].as_chunks_mut();
         // A copy stays in a register, where `Rng::fill` would store the generator for each word.
@@ -41,7 +42,7 @@ impl VoteHeader {
     }
 
     /// Returns the header and the checksum, or `None` unless `vote` is intact.
-    #[inline]
+    #[inline(always)]
     pub fn read_vote(vote: &[u8]) -> Option<(Self, u32)> {
         let header: &[u8; MIN_VOTE_BYTES] = vote.first_chunk()?;
         let read_word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
@@ -51,9 +52,9 @@ impl VoteHeader {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn compute_checksum(vote: &[u8]) -> u32 {
-    rapidhash::v3::rapidhash_v3(&vote[4..]) as u32
+    rapidhash_v3_micro_inline::<true, false>(&vote[4..], &DEFAULT_RAPID_SECRETS) as u32
 }
 
 #[cfg(test)]

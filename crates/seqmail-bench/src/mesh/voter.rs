@@ -95,6 +95,7 @@ impl Voter {
     #[inline]
     pub fn run_tick(&mut self, sink: &mut impl VoteSink, rng: &mut Rng, buffer: &mut Vec<u8>) {
         let Header { workload, key, tick_count: tick, witness_tag, .. } = self.header;
+        self.sent.prefetch();
         let model_change = update_model(&mut self.model, rng);
         self.header.model_checksum = self.header.model_checksum.wrapping_add(model_change);
         self.header.tick_count += 1;
@@ -127,7 +128,7 @@ impl Voter {
 
     /// Enters `message` in the ledger. Returns `None`, and changes nothing, unless it is an intact
     /// vote of `sender`.
-    #[inline]
+    #[inline(always)]
     pub fn receive_vote(&mut self, sender: u64, message: &[u8]) -> Option<VoteHeader> {
         let (vote, checksum) = VoteHeader::read_vote(message)?;
         if u64::from(vote.sender) != sender {
