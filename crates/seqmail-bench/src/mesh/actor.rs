@@ -205,7 +205,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                 } else if workload.is_cancelled == 0 {
                     self.0.record_corrupt_message();
                 }
-                self.0.header.workload.is_cancelled = workload.is_cancelled;
+                self.0.header.workload.is_cancelled |= workload.is_cancelled;
                 self.0.header.pending_children = u64::MAX;
                 self.schedule_tick(context);
                 self.forward_workload(context);

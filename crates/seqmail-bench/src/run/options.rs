@@ -27,7 +27,7 @@ pub struct BenchOptions {
     /// Chooses the graph and the machines that fail
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// Ticks a second
+    /// Ticks per second
     #[arg(long, default_value_t = 10.0)]
     pub rate: f64,
     /// Model state of each actor, rounded up to a multiple of 8
