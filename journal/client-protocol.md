@@ -80,10 +80,19 @@ it fires, because a 128 MiB state on a slow link looks like silence and would ot
 ## Replies
 
 Taking "the next message from the actor" at the time of the call hands a redelivered or late reply to
-the wrong request, and lets two threads swap replies. A request instead joins a per-actor queue when its
-acceptance arrives, which always precedes its reply. A request that times out keeps its entry and absorbs
-its late reply. What remains is a reply to an earlier client of the name that is still in transit; only
-an id in the message resolves that.
+the wrong request, and lets two threads swap replies. The second design queued requests per actor in
+order of acceptance. That was wrong too: one skipped reply shifted every later one, an `emit` from the
+same actor was taken for a reply, and so was a reply to the name's previous client.
+
+A request now carries a `ReplyTo` handle with a 128-bit id, and `Context::reply` puts a fixed 128-bit
+marker and that id before the value. The nodes know nothing about it.
+
+| Option | Why not |
+|-|-|
+| The id alone, without a marker | A restarted client could not tell its predecessor's replies from outputs, and `receive` would return them with the header. |
+| A tag on every message to a client | It changes the stored form of raw `[u8]` outputs, and costs every `emit` a copy. |
+| A second inbox for replies | A second session, connection and fencing step for each client. |
+| Passing orphaned replies to `receive` | A client that only makes requests would never acknowledge them, and would stall after 4 MiB. |
 
 ## Stale tables and graphs
 

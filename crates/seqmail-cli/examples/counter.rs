@@ -1,7 +1,7 @@
 //! A durable counter for each key. This program is the node and its administration tool.
 //! `docs/actors.md` shows how to run it, and `counter_client.rs` sends to it.
 
-use seqmail::{Actor, ActorId, App, Context};
+use seqmail::{Actor, ActorId, App, Context, ReplyTo};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -11,15 +11,20 @@ pub struct Counter {
 
 impl Actor for Counter {
     const GROUP: u16 = 1;
-    type Message = u64;
+    type Message = (u64, ReplyTo<u64>);
 
     fn create(_key: u64) -> Self {
         Self { total: 0 }
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, amount: &u64) {
+    fn handle(
+        &mut self,
+        context: &mut Context,
+        sender: ActorId,
+        &(amount, reply_to): &Self::Message,
+    ) {
         self.total += amount;
-        if let Err(refusal) = context.send_to(sender, &self.total) {
+        if let Err(refusal) = context.reply(reply_to, &self.total) {
             eprintln!("no reply to {sender}: {refusal}");
         }
     }

@@ -12,8 +12,7 @@ fn main() -> Result<()> {
     let path = std::env::args_os().nth(1).context("usage: counter_client CLUSTER_FILE")?;
     let cluster = ClusterFile::load(path.as_ref())?;
     let client = Client::connect(&cluster, &counter::build_app(), "example")?;
-    let reply = client.request(Address::<counter::Counter>::new(42), &5)?;
-    println!("total: {}", reply.decode::<u64>()?);
-    client.acknowledge(reply.number)?;
+    let total = client.request(Address::<counter::Counter>::new(42), |reply_to| (5, reply_to))?;
+    println!("total: {total}");
     Ok(())
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant, SystemTime};
 use std::{panic, thread};
 
 use bytes::Bytes;
-use seqmail::{Actor, ActorId, Address, App, Context, Timer, TimerId};
+use seqmail::{Actor, ActorId, Address, App, Context, ReplyTo, Timer, TimerId};
 use serde::{Deserialize, Serialize};
 
 /// Keys below it are ordinary workers. The rest sleep in their handlers, which causes refusals.
@@ -58,6 +58,8 @@ pub struct Message {
     /// How many more times it is relayed.
     pub hop_count: u8,
     pub needs_reply: bool,
+    /// Without it, a reply is an ordinary message to the sender.
+    pub reply_to: Option<ReplyTo<Output>>,
     /// A function of `nonce`.
     padding: Bytes,
 }
@@ -119,7 +121,7 @@ impl Fingerprint {
 impl Message {
     pub fn new(nonce: u64, hop_count: u8, needs_reply: bool, padding_bytes: usize) -> Self {
         let padding = generate_padding(nonce, padding_bytes).into();
-        Self { nonce, hop_count, needs_reply, padding }
+        Self { nonce, hop_count, needs_reply, reply_to: None, padding }
     }
 }
 
@@ -151,7 +153,11 @@ impl Actor for Worker {
         }
         if message.needs_reply {
             let reply = Output::Reply { nonce: event.nonce, request_nonce: message.nonce };
-            let is_refused = !self.send_output(context, sender, &reply);
+            let is_refused = match message.reply_to {
+                Some(reply_to) => context.reply(reply_to, &reply).is_err(),
+                None => context.send_to(sender, &reply).is_err(),
+            };
+            *self.client_send_counts.entry(sender).or_default() += u64::from(!is_refused);
             event.effects.push(Effect::Send { recipient: sender, is_refused });
         }
         if let Some(hop_count) = message.hop_count.checked_sub(1) {
@@ -251,12 +257,6 @@ impl Worker {
             // Unlike `panic!`, this prints nothing, so a panic in a node's log is always a bug.
             panic::resume_unwind(Box::new("injected handler failure"));
         }
-    }
-
-    fn send_output(&mut self, context: &mut Context, client: ActorId, output: &Output) -> bool {
-        let is_sent = context.send_to(client, output).is_ok();
-        *self.client_send_counts.entry(client).or_default() += u64::from(is_sent);
-        is_sent
     }
 }
 

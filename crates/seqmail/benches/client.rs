@@ -6,7 +6,9 @@ mod test_cluster;
 use std::collections::VecDeque;
 use std::time::Instant;
 
-use seqmail::{Actor, ActorId, Address, App, Client, Context, PendingSend, SendFailure};
+use seqmail::{
+    Actor, ActorId, Address, App, Client, Context, Payload, PendingSend, ReplyTo, SendFailure,
+};
 use serde::{Deserialize, Serialize};
 use test_cluster::{TestCluster, wait_until};
 
@@ -26,10 +28,11 @@ impl Actor for Counter {
         Self(0)
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, message: &[u8]) {
-        match message {
-            [] => context.send_to(sender, &self.0).unwrap(),
-            _ => self.0 += 1,
+    fn handle(&mut self, context: &mut Context, _: ActorId, message: &[u8]) {
+        if message.len() == PAYLOAD.len() {
+            self.0 += 1;
+        } else {
+            context.reply(ReplyTo::decode(message).unwrap(), &self.0).unwrap();
         }
     }
 }
@@ -41,8 +44,8 @@ fn main() {
         let counter = Address::<Counter>::new(u64::MAX);
         measure_latency("send", || client.send(counter, &PAYLOAD).unwrap());
         measure_latency("request", || {
-            let reply = client.request(counter, &[]).unwrap();
-            assert_eq!(reply.decode::<usize>(), Ok(CALL_COUNT));
+            let encode = |reply_to: ReplyTo<u64>| reply_to.encode_with(<[u8]>::to_vec).unwrap();
+            assert_eq!(client.request(counter, encode).unwrap(), CALL_COUNT as u64);
         });
         measure_latency("read", || assert!(client.read(counter).unwrap().is_some()));
         measure_throughput(&client, actor_count);

@@ -14,6 +14,7 @@ mod data_directory;
 mod disk;
 mod node;
 mod query;
+mod reply;
 mod transport;
 
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
@@ -30,8 +31,8 @@ pub use actor::{Actor, Batch};
 pub use address::Address;
 pub use app::App;
 pub use client::{
-    Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingSend, Received,
-    RequestError, SendFailure,
+    Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest, PendingSend,
+    Received, RequestError, SendFailure,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use codec::{CodecError, Payload, State};
@@ -39,3 +40,4 @@ pub use context::{Context, Refusals, Timer};
 pub use data_directory::{DataDirectoryError, verify_journal};
 pub use node::{Node, NodeError, NodeOptions};
 pub use query::Usage;
+pub use reply::ReplyTo;

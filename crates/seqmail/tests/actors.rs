@@ -199,7 +199,8 @@ fn raw_messages_arrive_unchanged_and_get_a_reply() {
     let recorder = Address::<Recorder>::new(u64::MAX);
     let payloads = [vec![0], Vec::from_iter((0..=255).cycle().take(100_000))];
     payloads.iter().for_each(|payload| client.send(recorder, payload).unwrap());
-    assert_eq!(client.request(recorder, &[]).unwrap().decode::<usize>(), Ok(2));
+    client.send(recorder, &[]).unwrap();
+    assert_eq!(client.receive().unwrap().decode::<usize>(), Ok(2));
     let expected = Recorder(payloads.map(|payload| (ActorId::for_client(CLIENT), payload)).into());
     assert_eq!(client.read(recorder).unwrap(), Some(expected));
 }
@@ -334,7 +335,8 @@ fn blocked_handlers_delay_neither_other_actors_nor_a_stop() {
     }
     wait_until("every handler blocks", || (BLOCKED_COUNT.load(SeqCst) >= 100).then_some(()));
     for recorder in (0..100).map(Address::<Recorder>::new) {
-        assert_eq!(client.request(recorder, &[]).unwrap().decode::<usize>(), Ok(0));
+        client.send(recorder, &[]).unwrap();
+        assert_eq!(client.receive().unwrap().decode::<usize>(), Ok(0));
     }
 
     cluster.stop_all();

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use seqmail::{
     Actor, ActorId, Address, App, Client, ClientError, ClusterFile, Context, CreationError,
-    GraphError, Limits, Node, NodeFailure, NodeOptions, PendingSend, Placement, SendError,
+    GraphError, Limits, Node, NodeFailure, NodeOptions, PendingSend, Placement, ReplyTo, SendError,
     SendFailure, SessionError, ShardHealth, Table,
 };
 use serde::{Deserialize, Serialize};
@@ -26,7 +26,7 @@ struct Log(Vec<u32>);
 #[derive(Serialize, Deserialize)]
 enum Command {
     Append(u32),
-    Echo(u32),
+    Echo(u32, ReplyTo<u32>),
     Emit(u32),
 }
 
@@ -38,10 +38,10 @@ impl Actor for Log {
         Self::default()
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, command: &Command) {
+    fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
         match command {
             Command::Append(value) => self.0.push(*value),
-            Command::Echo(value) => context.send_to(sender, value).unwrap(),
+            Command::Echo(value, reply_to) => context.reply(*reply_to, value).unwrap(),
             Command::Emit(value) => context.emit(NAME, value).unwrap(),
         }
     }
@@ -90,7 +90,7 @@ fn find_primary(cluster: &TestCluster, client: &Client, actor: ActorId) -> usize
 /// Asserts that the log holds `0..count` once it has handled this client's earlier messages.
 #[track_caller]
 fn assert_log(client: &Client, log: Address<Log>, count: u32) {
-    client.request(log, &Command::Echo(0)).unwrap();
+    client.request(log, |reply_to| Command::Echo(0, reply_to)).unwrap();
     assert_eq!(client.read(log).unwrap().unwrap().0, Vec::from_iter(0..count));
 }
 
@@ -223,8 +223,8 @@ fn concurrent_requests_get_their_own_replies_beside_other_messages() {
             let client = &client;
             scope.spawn(move || {
                 for value in (0..25).map(|index| thread_index * 100 + index) {
-                    let reply = client.request(LOG, &Command::Echo(value)).unwrap();
-                    assert_eq!(reply.decode::<u32>(), Ok(value));
+                    let reply = client.request(LOG, |reply_to| Command::Echo(value, reply_to));
+                    assert_eq!(reply.unwrap(), value);
                 }
             });
         }

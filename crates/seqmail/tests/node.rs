@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use seqmail::{
-    Actor, ActorId, Address, App, Client, Context, Limits, Node, NodeError, NodeOptions,
+    Actor, ActorId, Address, App, Client, Context, Limits, Node, NodeError, NodeOptions, ReplyTo,
 };
 use serde::{Deserialize, Serialize};
 use test_cluster::{TIMEOUT, TestCluster, wait_until};
@@ -19,15 +19,15 @@ struct Counter(u64);
 
 impl Actor for Counter {
     const GROUP: u16 = 1;
-    type Message = ();
+    type Message = ReplyTo<u64>;
 
     fn create(_: u64) -> Self {
         Self(0)
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, (): &()) {
+    fn handle(&mut self, context: &mut Context, _: ActorId, reply_to: &ReplyTo<u64>) {
         self.0 += 1;
-        context.send_to(sender, &self.0).unwrap();
+        context.reply(*reply_to, &self.0).unwrap();
     }
 }
 
@@ -38,7 +38,7 @@ fn build_app() -> App {
 /// Sends to actors on every shard, and checks that each has handled `expected` messages.
 fn increment_counters(client: &Client, expected: u64) {
     for address in (0..100).map(Address::<Counter>::new) {
-        assert_eq!(client.request(address, &()).unwrap().decode::<u64>(), Ok(expected));
+        assert_eq!(client.request(address, |reply_to| reply_to).unwrap(), expected);
     }
 }
 

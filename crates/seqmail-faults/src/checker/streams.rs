@@ -33,7 +33,10 @@ fn check_stream<'a>(name: &str, entries: &'a [Entry], report: &mut Report) -> St
             Record::Acknowledged { number } => acknowledged = acknowledged.max(*number),
             &Record::Received { number, sender, ref output, request_nonce } => {
                 let is_expected = match previous_number.replace(number) {
-                    Some(previous) if request_nonce.is_some() => number > previous,
+                    // Discarded replies take numbers too.
+                    Some(previous) if request_nonce.is_some() || maybe_acknowledged == u64::MAX => {
+                        number > previous
+                    }
                     Some(previous) => number == previous + 1,
                     None => number > 0 && number - 1 <= maybe_acknowledged,
                 };

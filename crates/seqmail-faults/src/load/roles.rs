@@ -11,7 +11,7 @@ use seqmail::{Address, Client, ClientError, ClusterFile, RequestError, SendFailu
 use super::sender::Sender;
 use super::session::{CALL_TIMEOUT, Session, record_reads};
 use crate::history::{HistoryWriter, Record};
-use crate::worker::{Message, Output, WORKER_COUNT, Worker, choose_worker, generate_nonce};
+use crate::worker::{Message, WORKER_COUNT, Worker, choose_worker, generate_nonce};
 
 #[derive(clap::Args)]
 pub struct ClientOptions {
@@ -98,15 +98,20 @@ fn run_reader(client: &Client, writer: &mut HistoryWriter) -> Result<()> {
 }
 
 fn run_requester(mut session: Session) -> Result<()> {
-    receive_earlier_replies(&mut session)?;
     // `request` acknowledges by itself.
     session.writer.append(Record::AcknowledgeStarted { number: u64::MAX });
     while !is_stopping() {
         let (key, nonce) = (fastrand::u64(..REQUESTED_WORKER_COUNT), generate_nonce());
         session.writer.append(Record::SendStarted { key, nonce });
         session.writer.flush()?;
-        let message = Message::new(nonce, fastrand::u8(..2), true, 100);
-        match session.client.request(Address::<Worker>::new(key), &message) {
+        let build_message = |reply_to| {
+            let mut message = Message::new(nonce, fastrand::u8(..2), true, 100);
+            message.reply_to = Some(reply_to);
+            message
+        };
+        let recipient = Address::<Worker>::new(key);
+        let result = session.client.start_request(recipient, build_message).wait_for_message();
+        match result {
             Ok(reply) => {
                 session.record_outcome(key, nonce, Ok(()))?;
                 session.record_message(&reply, Some(nonce))?;
@@ -126,14 +131,4 @@ fn run_requester(mut session: Session) -> Result<()> {
         thread::sleep(CALL_INTERVAL);
     }
     Ok(())
-}
-
-/// Replies are matched by order, so those to the name's earlier sessions must be received first.
-fn receive_earlier_replies(session: &mut Session) -> Result<()> {
-    for key in 0..REQUESTED_WORKER_COUNT {
-        let nonce = session.send_probe(key, None)?;
-        let is_reply = |output: &Output| matches!(output, Output::Reply { request_nonce, .. } if *request_nonce == nonce);
-        while !session.receive_messages(CALL_TIMEOUT)?.iter().any(is_reply) {}
-    }
-    session.acknowledge_messages(false)
 }

@@ -11,14 +11,16 @@ use mio::Waker;
 use rustc_hash::FxHashMap;
 use seqmail_core::client::{
     ClientConfig, ClientCore, Event, OperationError, OperationId, Output, Reply, SendId,
-    SendOutcome, SessionError,
+    SessionError,
 };
 use seqmail_core::time;
 
 use super::diagnosis::describe_shards;
 use super::inbox::Inbox;
+use super::request::Replies;
 use super::send::SendSlot;
 use super::{Client, ClientError};
+use crate::reply::RequestId;
 use crate::transport::Transport;
 use crate::{ActorId, ClusterFile};
 
@@ -37,6 +39,7 @@ pub(super) struct State {
     pub timeout: Duration,
     pub pending_sends: FxHashMap<SendId, Arc<SendSlot>>,
     pub inbox: Inbox,
+    pub replies: Replies,
     /// Whether the session has ever been opened.
     pub is_open: bool,
     session_error: Option<SessionError>,
@@ -80,6 +83,7 @@ pub(super) fn start_driver(
         timeout: Client::DEFAULT_TIMEOUT,
         pending_sends: FxHashMap::default(),
         inbox: Inbox::default(),
+        replies: Replies::new(RequestId::generate()?),
         is_open: false,
         session_error: None,
         stop_reason: None,
@@ -275,20 +279,15 @@ impl Shared {
 impl State {
     fn handle_event(&mut self, event: Event) {
         match event {
-            Event::SendResolved { send_id, recipient, outcome } => {
+            Event::SendResolved { send_id, outcome, .. } => {
                 let slot = self.pending_sends.remove(&send_id).expect("each send has a slot");
                 slot.outcome.set(outcome).expect("a send is resolved once");
-                if outcome == SendOutcome::Accepted
-                    && let Some(reply) = &slot.reply
-                {
-                    self.inbox.expect_reply(recipient, reply.clone());
-                }
             }
             Event::Completed { operation_id, result } => {
                 self.results.insert(operation_id, result);
             }
             Event::Message(message) => {
-                self.inbox.push(message);
+                self.inbox.push(message, &mut self.replies);
                 self.core.consume(self.inbox.get_consumable_count());
             }
             Event::Consumed { count } => self.inbox.consumed_count = count,

@@ -69,7 +69,7 @@ pub enum SendFailure {
 pub enum RequestError {
     #[error(transparent)]
     Send(#[from] SendFailure),
-    #[error("the request was accepted, and its reply has not arrived: {0}")]
+    #[error("the request was accepted, and has no usable reply: {0}")]
     Reply(ClientError),
 }
 

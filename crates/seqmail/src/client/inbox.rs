@@ -1,17 +1,16 @@
 //! Incoming messages: replies and the outputs of `Context::emit`.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use rustc_hash::FxHashMap;
 use seqmail_core::client::IncomingMessage;
 
 use super::diagnosis::describe_shards;
 use super::driver::Deadline;
+use super::request::Replies;
 use super::{Client, ClientError};
+use crate::reply::split_reply;
 use crate::{ActorId, CodecError, Payload};
 
 /// A message to this client's name.
@@ -93,8 +92,6 @@ impl Client {
     }
 }
 
-pub(super) type ReplySlot = Arc<OnceLock<Received>>;
-
 /// Divides the incoming stream between `request` and `receive`.
 #[derive(Default)]
 pub(super) struct Inbox {
@@ -104,8 +101,6 @@ pub(super) struct Inbox {
     queue: VecDeque<Received>,
     /// The numbers of the unacknowledged messages that are not replies.
     unacknowledged: VecDeque<u64>,
-    /// The accepted requests without a reply. A reply cannot precede its request's acceptance.
-    awaited_replies: FxHashMap<ActorId, VecDeque<ReplySlot>>,
 }
 
 impl Inbox {
@@ -113,22 +108,15 @@ impl Inbox {
         Self { consumed_count, last_number: consumed_count, ..Self::default() }
     }
 
-    pub fn expect_reply(&mut self, sender: ActorId, slot: ReplySlot) {
-        self.awaited_replies.entry(sender).or_default().push_back(slot);
-    }
-
-    pub fn push(&mut self, IncomingMessage { number, sender, payload }: IncomingMessage) {
+    pub fn push(&mut self, message: IncomingMessage, replies: &mut Replies) {
+        let IncomingMessage { number, sender, payload } = message;
         self.last_number = number;
-        let message = Received { number, sender, payload };
-        if let Entry::Occupied(mut slots) = self.awaited_replies.entry(sender) {
-            let slot = slots.get_mut().pop_front().expect("empty queues are removed");
-            slot.set(message).expect("a request has one reply");
-            if slots.get().is_empty() {
-                slots.remove();
-            }
+        if let Some((request_id, body)) = split_reply(&payload) {
+            let payload = payload.slice_ref(body);
+            replies.handle_reply(request_id, Received { number, sender, payload });
         } else {
             self.unacknowledged.push_back(number);
-            self.queue.push_back(message);
+            self.queue.push_back(Received { number, sender, payload });
         }
     }
 

@@ -7,6 +7,7 @@ mod error;
 mod graph;
 mod inbox;
 mod partition;
+mod request;
 mod send;
 mod status;
 
@@ -24,6 +25,7 @@ use self::driver::{Deadline, Shared};
 pub use self::error::{ClientError, RequestError, SendFailure};
 pub use self::graph::GraphError;
 pub use self::inbox::Received;
+pub use self::request::PendingRequest;
 pub use self::send::PendingSend;
 pub use self::status::{ClusterStatus, NodeReport};
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, Placement};

@@ -1,4 +1,4 @@
-//! Sends and requests.
+//! Sends.
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
@@ -7,8 +7,7 @@ use std::time::Duration;
 use seqmail_core::client::{SendId, SendOutcome};
 
 use super::driver::{Deadline, Shared};
-use super::inbox::ReplySlot;
-use super::{Client, ClientError, Received, RequestError, SendFailure};
+use super::{Client, ClientError, SendFailure};
 use crate::{Actor, ActorId, Address, Payload};
 
 /// A send that has been started. Dropping it does not cancel the send.
@@ -52,37 +51,8 @@ impl Client {
         recipient: ActorId,
         message: &M,
     ) -> PendingSend {
-        self.queue_send(recipient, message, None)
-    }
-
-    /// Sends `message` and returns the next message from `recipient`, already acknowledged.
-    ///
-    /// Replies are matched by order, so the actor must send this client exactly one message for
-    /// each request, and no others. The late reply to a request that timed out is discarded.
-    ///
-    /// # Panics
-    ///
-    /// If `message` cannot be encoded.
-    pub fn request<A: Actor>(
-        &self,
-        recipient: Address<A>,
-        message: &A::Message,
-    ) -> Result<Received, RequestError> {
-        let deadline = self.shared.start_deadline("request");
-        let (recipient, reply) = (recipient.into(), ReplySlot::default());
-        self.queue_send(recipient, message, Some(reply.clone())).wait_until(deadline)?;
-        let result = self.shared.wait_on_session(deadline, |_| reply.get().cloned());
-        result.map_err(|error| RequestError::Reply(self.explain_missing_message(error, recipient)))
-    }
-
-    fn queue_send<M: Payload + ?Sized>(
-        &self,
-        recipient: ActorId,
-        message: &M,
-        reply: Option<ReplySlot>,
-    ) -> PendingSend {
         let payload = message.encode_with(<[u8]>::to_vec).unwrap_or_else(|error| panic!("{error}"));
-        let slot = Arc::new(SendSlot { outcome: OnceLock::new(), reply });
+        let slot = Arc::new(SendSlot { outcome: OnceLock::new() });
         PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
             let send_id = self.shared.update(state, |state| {
                 let send_id = state.core.send(recipient, payload);
@@ -114,7 +84,7 @@ impl PendingSend {
         self.0.as_ref().map_or(true, |send| send.slot.outcome.get().is_some())
     }
 
-    fn wait_until(&self, deadline: Deadline) -> Result<(), SendFailure> {
+    pub(super) fn wait_until(&self, deadline: Deadline) -> Result<(), SendFailure> {
         let send = self.0.as_ref().map_err(|error| SendFailure::NotSent(*error.clone()))?;
         // An unknown outcome comes with a session error, which ends the wait.
         let result =
@@ -140,8 +110,6 @@ impl fmt::Debug for PendingSend {
 /// Where the network thread reports on one send.
 pub(super) struct SendSlot {
     pub outcome: OnceLock<SendOutcome>,
-    /// Only for a request.
-    pub reply: Option<ReplySlot>,
 }
 
 #[derive(Clone)]

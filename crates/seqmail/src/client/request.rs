@@ -1,0 +1,114 @@
+//! Requests: sends that carry a [`ReplyTo`].
+
+use std::borrow::Borrow;
+use std::fmt;
+use std::marker::PhantomData;
+
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::{Client, ClientError, PendingSend, Received, RequestError};
+use crate::reply::RequestId;
+use crate::{Actor, ActorId, Address, ReplyTo};
+
+/// A request that has been started. Dropping it discards the reply, and does not cancel the send.
+#[must_use = "the reply and a refusal are reported only by `wait`"]
+pub struct PendingRequest<'a, R> {
+    client: &'a Client,
+    recipient: ActorId,
+    request_id: RequestId,
+    send: PendingSend,
+    reply_type: PhantomData<fn() -> R>,
+}
+
+impl Client {
+    /// Sends the message that `build_message` makes from a reply handle, and returns what an actor
+    /// passes to `Context::reply` with that handle. After a timeout the reply is discarded.
+    ///
+    /// An enum variant that holds only the handle serves as `build_message`.
+    ///
+    /// # Panics
+    ///
+    /// If the message cannot be encoded.
+    pub fn request<A: Actor, R: Serialize + DeserializeOwned, M: Borrow<A::Message>>(
+        &self,
+        recipient: Address<A>,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> Result<R, RequestError> {
+        self.start_request(recipient, build_message).wait()
+    }
+
+    /// Like [`Client::request`], without waiting. The send behaves as in [`Client::start_send`].
+    pub fn start_request<A: Actor, R, M: Borrow<A::Message>>(
+        &self,
+        recipient: Address<A>,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> PendingRequest<'_, R> {
+        let request_id = self.shared.lock().replies.register_request();
+        // An anonymous client has no address, and `start_send` reports that.
+        let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
+        let send = self.start_send(recipient, message.borrow());
+        let recipient = recipient.into();
+        PendingRequest { client: self, recipient, request_id, send, reply_type: PhantomData }
+    }
+}
+
+impl<R: Serialize + DeserializeOwned> PendingRequest<'_, R> {
+    /// Waits up to the client's timeout for the reply. It can be called again.
+    pub fn wait(&self) -> Result<R, RequestError> {
+        let reply = self.wait_for_message()?;
+        let decode_error = |error| ClientError::Decode { actor: reply.sender, error };
+        reply.decode::<R>().map_err(|error| RequestError::Reply(decode_error(error)))
+    }
+
+    /// Like [`PendingRequest::wait`], but returns the encoded reply with its sender and number.
+    pub fn wait_for_message(&self) -> Result<Received, RequestError> {
+        let Self { client, recipient, request_id, .. } = *self;
+        let deadline = client.shared.start_deadline("request");
+        self.send.wait_until(deadline)?;
+        (client.shared.wait_on_session(deadline, |state| state.replies.get_reply(request_id)))
+            .map_err(|error| RequestError::Reply(client.explain_missing_message(error, recipient)))
+    }
+}
+
+impl<R> Drop for PendingRequest<'_, R> {
+    fn drop(&mut self) {
+        self.client.shared.lock().replies.awaited.remove(&self.request_id);
+    }
+}
+
+impl<R> fmt::Debug for PendingRequest<'_, R> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("PendingRequest").field(&self.send).finish()
+    }
+}
+
+/// The replies of the requests that a caller still holds.
+pub(super) struct Replies {
+    last_id: RequestId,
+    awaited: FxHashMap<RequestId, Option<Received>>,
+}
+
+impl Replies {
+    pub fn new(initial_id: RequestId) -> Self {
+        Self { last_id: initial_id, awaited: FxHashMap::default() }
+    }
+
+    /// Keeps the first reply to an awaited request, and discards any other.
+    pub fn handle_reply(&mut self, request_id: RequestId, reply: Received) {
+        if let Some(slot) = self.awaited.get_mut(&request_id) {
+            slot.get_or_insert(reply);
+        }
+    }
+
+    fn register_request(&mut self) -> RequestId {
+        self.last_id = self.last_id.get_successor();
+        self.awaited.insert(self.last_id, None);
+        self.last_id
+    }
+
+    fn get_reply(&self, request_id: RequestId) -> Option<Received> {
+        self.awaited.get(&request_id)?.clone()
+    }
+}

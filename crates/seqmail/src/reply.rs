@@ -1,0 +1,91 @@
+//! Request and reply by correlation. The handle travels inside the request, and the reply starts
+//! with a header that repeats the request's id.
+
+use std::fmt;
+use std::marker::PhantomData;
+
+use seqmail_core::id::{ActorId, CLIENT_GROUP};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Context, Payload, SendError};
+
+/// Where to send the reply of type `R` to one `Client::request`.
+///
+/// Put it in the message. The actor can answer at once, keep the handle in its state and answer in
+/// a later turn, or pass it to another actor.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct ReplyTo<R> {
+    client_key: u64,
+    request_id: RequestId,
+    #[serde(skip)]
+    reply_type: PhantomData<fn(R)>,
+}
+
+impl Context<'_> {
+    /// Answers a request. The client takes the first reply, and discards it if nothing waits for it
+    /// any more. Use [`Context::emit`] for an output that must outlive the client's process.
+    pub fn reply<R: Serialize + DeserializeOwned>(
+        &mut self,
+        reply_to: ReplyTo<R>,
+        reply: &R,
+    ) -> Result<(), SendError> {
+        let id = reply_to.request_id.0;
+        let payload = reply.encode_with(|body| [&REPLY_MARKER, &id, body].concat());
+        self.send_to(reply_to.get_client(), &*payload.unwrap_or_else(|error| panic!("{error}")))
+    }
+}
+
+impl<R> ReplyTo<R> {
+    /// Returns the address of the client that made the request.
+    pub fn get_client(self) -> ActorId {
+        ActorId { group: CLIENT_GROUP, key: self.client_key }
+    }
+
+    pub(crate) fn new(client: ActorId, request_id: RequestId) -> Self {
+        Self { client_key: client.key, request_id, reply_type: PhantomData }
+    }
+}
+
+/// 128 random bits for each client object, plus the number of its earlier requests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct RequestId([u8; 16]);
+
+impl RequestId {
+    pub fn generate() -> Result<Self, getrandom::Error> {
+        let mut bytes = [0; 16];
+        getrandom::fill(&mut bytes).map(|()| Self(bytes))
+    }
+
+    pub fn get_successor(self) -> Self {
+        Self(u128::from_le_bytes(self.0).wrapping_add(1).to_le_bytes())
+    }
+}
+
+/// Returns the request id and the body if `payload` is a reply.
+pub(crate) fn split_reply(payload: &[u8]) -> Option<(RequestId, &[u8])> {
+    let (id, body) = payload.strip_prefix(&REPLY_MARKER)?.split_first_chunk()?;
+    Some((RequestId(*id), body))
+}
+
+/// Random, and part of the stored format. It marks a reply also for a later client of the name,
+/// which does not know the request id.
+const REPLY_MARKER: [u8; 16] = 0x9f3c_71d8_e45a_4b06_a2c9_5e17_d06b_83f4_u128.to_be_bytes();
+
+// Derived implementations would require the same traits of `R`.
+
+impl<R> Clone for ReplyTo<R> {
+    fn clone(&self) -> Self {
+        *self
+    }
+}
+
+impl<R> Copy for ReplyTo<R> {}
+
+impl<R> fmt::Debug for ReplyTo<R> {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let id = u128::from_le_bytes(self.request_id.0);
+        write!(formatter, "ReplyTo({}, {id:032x})", self.get_client())
+    }
+}
