@@ -418,3 +418,21 @@ fn a_node_drains_once_another_machine_has_joined() {
     client.send(LOG, &Command::Append(1)).unwrap();
     assert_log(&client, LOG, 2);
 }
+
+#[test]
+fn a_redundant_cluster_survives_the_loss_of_the_next_disk_at_once() {
+    let (mut cluster, client) = start_cluster();
+    for value in 0..12 {
+        client.send(LOG, &Command::Append(value)).unwrap();
+        client.wait_until_redundant().unwrap();
+        let index = value as usize % 3;
+        cluster.stop_node(index);
+        std::fs::remove_dir_all(cluster.get_data_directory(index)).unwrap();
+        cluster.start_node(index);
+        wait_until("the new disk has joined", || {
+            let status = client.get_status().unwrap().nodes.swap_remove(index).status?;
+            status.is_joined.then_some(())
+        });
+    }
+    assert_log(&client, LOG, 12);
+}

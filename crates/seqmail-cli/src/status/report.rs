@@ -17,6 +17,8 @@ pub(super) struct Report {
     pub table_version: Option<u64>,
     /// An address.
     pub controller_leader: Option<String>,
+    /// False while a controller member is unreachable or its seat is moving.
+    pub is_controller_settled: bool,
     pub nodes: Vec<NodeRow>,
     pub shard_counts: BTreeMap<ShardState, usize>,
     /// The shards that do not commit.
@@ -102,7 +104,8 @@ pub(super) struct SequenceGap {
 }
 
 impl Report {
-    pub fn build(ClusterStatus { table, nodes }: &ClusterStatus) -> Self {
+    pub fn build(cluster: &ClusterStatus) -> Self {
+        let ClusterStatus { table, nodes } = cluster;
         let table = table.as_ref();
         let statuses: BTreeMap<NodeId, &NodeStatus> =
             nodes.iter().flat_map(|node| &node.status).map(|node| (node.node_id, node)).collect();
@@ -114,6 +117,7 @@ impl Report {
             is_serving: false,
             table_version: table.map(|table| table.version),
             controller_leader: leader.map(|(address, _)| address.to_string()),
+            is_controller_settled: cluster.is_controller_settled(),
             nodes: nodes.iter().map(|node| build_row(table, node)).collect(),
             shard_counts: BTreeMap::new(),
             unavailable_shards: Vec::new(),

@@ -60,7 +60,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         node_id,
         is_joined: true,
         is_controller_leader: node_id == NodeId(2),
-        controller_voters: Vec::new(),
+        controller_voters: table.controllers.clone(),
         table_version: 1,
         journal_bytes: 3 << 20,
         retransmitted_count: 0,
@@ -82,6 +82,14 @@ b:1      0000000000000002  host2    up          8     800       16  0.5 MiB  3.0
 c:1      0000000000000003  host3    up          8     800       16  0.5 MiB  3.0 MiB
 ";
     assert_eq!(Fixture::new().build_report().to_string(), expected);
+}
+
+#[test]
+fn a_controller_seat_that_is_moving_is_shown() {
+    let mut fixture = Fixture::new();
+    fixture.statuses[0].as_mut().unwrap().controller_voters[2] = NodeId(9);
+    let text = fixture.build_report().to_string();
+    assert!(text.contains("controller leader:  b:1 (seats not settled)\n"), "{text}");
 }
 
 #[test]

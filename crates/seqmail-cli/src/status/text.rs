@@ -20,7 +20,8 @@ impl Display for Report {
                 .map(|(state, count)| format!("{count} {}", format_state(state)))
                 .collect();
             writeln!(formatter, "shards:             {}", counts.join(", "))?;
-            writeln!(formatter, "controller leader:  {leader}")?;
+            let note = if self.is_controller_settled { "" } else { " (seats not settled)" };
+            writeln!(formatter, "controller leader:  {leader}{note}")?;
             writeln!(formatter, "table version:      {version}")?;
         }
         writeln!(formatter)?;

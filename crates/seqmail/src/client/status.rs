@@ -36,6 +36,15 @@ pub struct NodeReport {
     pub failure: Option<NodeFailure>,
 }
 
+impl ClusterStatus {
+    /// Whether the controller's Raft group has caught up with the table's seats. Until it has, the
+    /// loss of one more disk can cost the quorum for good.
+    pub fn is_controller_settled(&self) -> bool {
+        let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
+        self.table.as_ref().is_some_and(|table| is_controller_settled(table, statuses))
+    }
+}
+
 impl Client {
     /// Asks all nodes in parallel, and waits a second for silent ones. An unreachable node is not
     /// an error; a mismatch of key or handshake is one if no node accepts this client.
@@ -63,7 +72,8 @@ impl Client {
     }
 
     /// Waits until every shard has all of its replicas and each of their nodes answers, so that a
-    /// failure that the controller has not noticed yet does not pass.
+    /// failure that the controller has not noticed yet does not pass, and until no controller seat
+    /// is moving. The cluster then tolerates the loss of another disk.
     pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("wait_until_redundant");
         self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
@@ -199,7 +209,8 @@ impl Client {
         }
         let mut absent: BTreeSet<_> =
             table.assignments.iter().flat_map(|assignment| assignment.iter_replicas()).collect();
-        for status in answers.iter().filter_map(|answer| answer.status.as_ref().ok()) {
+        let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+        for status in statuses.clone() {
             if status.is_joined && status.table_version <= table.version {
                 absent.remove(&status.node_id);
             }
@@ -208,10 +219,28 @@ impl Client {
             Some(member) => member.address.clone(),
             None => node_id.to_string(),
         });
-        (!absent.is_empty()).then(|| {
-            format!("nodes with replicas are unreachable or not joined: {}", join_limited(names))
-        })
+        if !absent.is_empty() {
+            let names = join_limited(names);
+            return Some(format!("nodes with replicas are unreachable or not joined: {names}"));
+        }
+        (!is_controller_settled(table, statuses))
+            .then(|| "a controller member is unreachable, or its seat is moving".to_owned())
     }
+}
+
+/// A seat whose node is down stays in the table only while no machine can take it, and the voter
+/// that fills it may be an earlier disk.
+fn is_controller_settled<'a>(
+    table: &Table,
+    statuses: impl Iterator<Item = &'a NodeStatus>,
+) -> bool {
+    let members: Vec<_> = table.controllers.iter().filter(|id| table.is_up(**id)).collect();
+    let settled = statuses.filter(|NodeStatus { node_id, controller_voters: voters, .. }| {
+        members.contains(&node_id)
+            && voters.len() == table.controllers.len()
+            && members.iter().all(|member| voters.contains(member))
+    });
+    settled.count() == members.len()
 }
 
 struct Call<'a> {
