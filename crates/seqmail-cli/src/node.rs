@@ -28,6 +28,9 @@ pub struct NodeArguments {
     /// name]
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
+    /// Change a buffer limit, as in actor_backlog_bytes=1MiB. Can be repeated
+    #[arg(long = "limit", value_name = "NAME=SIZE", value_parser = parse_limit)]
+    limits: Vec<(String, usize)>,
     /// Exit when standard input closes, so that a launcher that dies leaves no process
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -43,12 +46,23 @@ impl NodeArguments {
                 process::exit(0)
             })?;
         }
-        let options = NodeOptions {
+        let mut options = NodeOptions {
             address: self.address.as_deref().map(add_default_port),
             listen: self.listen,
             machine: self.machine,
             ..NodeOptions::new(self.data_directory)
         };
+        for (name, bytes) in &self.limits {
+            options.set_limit(name, *bytes)?;
+        }
         Ok(Node::start(app, &self.cluster.load()?, options)?.wait()?)
     }
+}
+
+fn parse_limit(text: &str) -> Result<(String, usize), String> {
+    let (name, size) = text.split_once('=').ok_or("expected NAME=SIZE")?;
+    let bytes = parse_size::parse_size(size.trim()).ok().and_then(|bytes| bytes.try_into().ok());
+    let bytes =
+        bytes.ok_or_else(|| format!("expected a size such as 4096 or 1MiB, not {size:?}"))?;
+    Ok((name.to_owned(), bytes))
 }

@@ -1,12 +1,14 @@
 //! The actor trait, and its adapter to the core's type-erased turns.
 
 use std::borrow::Borrow;
-use std::cell::Cell;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
-use seqmail_core::id::ActorId;
+use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::turn::{self, Behavior, Messages, Placement, SaveFormat, TurnContext};
 
+use crate::state::{StateSaver, load_state};
+use crate::step::StepFunction;
 use crate::{CodecError, Context, Payload, State, Timer};
 
 /// An actor type. The value is the actor's durable state.
@@ -22,8 +24,8 @@ pub trait Actor: State + Send + Sized + 'static {
     const PLACEMENT: Placement = Placement::Hash;
 
     /// Whether every saved state is loaded again before it commits, so that a state that could not
-    /// be recovered fails its turn instead. The first save of each activation always is. Turn it
-    /// off for a large `serde` state that is known to round-trip.
+    /// be recovered fails its turn instead. The first save of a new actor always is. The check
+    /// does not copy a large [`TrackedBuffer`](crate::TrackedBuffer), which reads as zeros.
     const SHOULD_VERIFY_EVERY_SAVE: bool = Self::HAS_FALLIBLE_ROUND_TRIP;
 
     type Message: Payload + ?Sized;
@@ -76,21 +78,33 @@ impl<'a, M: Payload + ?Sized> Iterator for Batch<'a, M> {
     }
 }
 
+/// What the application knows about an actor type beyond its `Actor` implementation.
+pub(crate) struct Role<A> {
+    /// `None` unless the type is registered as a step actor.
+    pub run_step: Option<StepFunction<A>>,
+    /// The groups of step actors for which this type's messages are votes.
+    pub voted_groups: Box<[GroupId]>,
+}
+
 /// Builds the actor `key` from its saved state, or a new one if it has none.
 pub(crate) fn load_behavior<A: Actor>(
+    role: Arc<Role<A>>,
     key: u64,
     saved_state: Option<&[u8]>,
 ) -> Result<Box<dyn Behavior>, String> {
-    let actor = match saved_state {
-        Some(bytes) => A::load(bytes).map_err(|error| format!("invalid saved state: {error}"))?,
-        None => A::create(key),
+    let (actor, saver) = match saved_state {
+        Some(bytes) => {
+            load_state(bytes).map_err(|error| format!("invalid saved state: {error}"))?
+        }
+        None => (A::create(key), StateSaver::default()),
     };
-    Ok(Box::new(Activation { actor, has_saved: Cell::new(false) }))
+    Ok(Box::new(Activation { actor, saver, role }))
 }
 
 struct Activation<A> {
     actor: A,
-    has_saved: Cell<bool>,
+    saver: StateSaver,
+    role: Arc<Role<A>>,
 }
 
 impl<A: Actor> Behavior for Activation<A> {
@@ -102,24 +116,29 @@ impl<A: Actor> Behavior for Activation<A> {
         // A copy of the cursor instead of a reference to it leaves `Batch` with one lifetime.
         let mut batch =
             Batch { messages: messages.clone(), error: None, message_type: PhantomData };
-        self.actor.handle_batch(&mut Context { turn }, &mut batch);
+        let mut context = Context { turn, voted_groups: &self.role.voted_groups };
+        self.actor.handle_batch(&mut context, &mut batch);
         *messages = batch.messages;
         batch.error.map_or(Ok(()), Err)
     }
 
     fn handle_timer(&mut self, turn: &mut TurnContext, timer: turn::Timer) -> Result<(), String> {
-        self.actor.handle_timer(&mut Context { turn }, timer.into());
+        let mut context = Context { turn, voted_groups: &self.role.voted_groups };
+        self.actor.handle_timer(&mut context, timer.into());
         Ok(())
     }
 
+    fn handle_step(
+        &mut self,
+        turn: &mut TurnContext,
+        votes: &mut Messages<'_>,
+    ) -> Result<(), String> {
+        let run_step = self.role.run_step.ok_or("the type is not registered as a step actor")?;
+        run_step(&mut self.actor, turn, &self.role.voted_groups, votes.clone())
+    }
+
     fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
-        self.actor.save(buffer).map_err(|error| format!("the state was not saved: {error}"))?;
-        if !self.has_saved.replace(true) || A::SHOULD_VERIFY_EVERY_SAVE {
-            A::load(buffer).map_err(|error| {
-                format!("the state was not saved, because it would not load again: {error}")
-            })?;
-        }
-        Ok(SaveFormat::Whole)
+        self.saver.save_state(&self.actor, A::SHOULD_VERIFY_EVERY_SAVE, buffer)
     }
 }
 

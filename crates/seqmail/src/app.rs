@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
-use seqmail_core::turn::{Application, Behavior, Group, Placement};
+use seqmail_core::turn::{Application, Group};
 
-use crate::Actor;
-use crate::actor::load_behavior;
+use crate::actor::{Role, load_behavior};
+use crate::step::{StepFunction, run_step};
+use crate::{Actor, StepActor};
 
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
@@ -31,14 +32,27 @@ impl App {
     /// If a type with the same `GROUP` is registered.
     #[must_use]
     #[track_caller]
-    pub fn register<A: Actor>(mut self) -> Self {
-        const { assert!(A::GROUP != CLIENT_GROUP, "Actor::GROUP must not be 0, the client group") };
-        let type_name = type_name::<A>();
-        let entry = Registration { type_name, placement: A::PLACEMENT, load: load_behavior::<A> };
-        if let Some(other) = self.groups.insert(A::GROUP, entry) {
-            panic!("{} and {type_name} both have Actor::GROUP {}", other.type_name, A::GROUP);
-        }
-        self
+    pub fn register<A: Actor>(self) -> Self {
+        self.add_group::<A>(None, &[])
+    }
+
+    /// Adds a step actor type. A type whose `VOTER_GROUPS` is empty or contains 0 does not compile.
+    ///
+    /// # Panics
+    ///
+    /// If a type with the same `GROUP` is registered.
+    #[must_use]
+    #[track_caller]
+    pub fn register_step_actor<A: StepActor>(self) -> Self {
+        const {
+            let mut groups = A::VOTER_GROUPS;
+            assert!(!groups.is_empty(), "StepActor::VOTER_GROUPS must not be empty");
+            while let [group, rest @ ..] = groups {
+                assert!(*group != CLIENT_GROUP, "StepActor::VOTER_GROUPS must not contain 0");
+                groups = rest;
+            }
+        };
+        self.add_group::<A>(Some(run_step::<A>), A::VOTER_GROUPS)
     }
 
     /// Sets the function that answers `Client::query_nodes`, for node-local diagnostics. It runs
@@ -56,27 +70,43 @@ impl App {
 
     /// Returns the type-erased form that the core runs, for a driver such as a simulator.
     pub fn build_application(&self) -> Application {
-        let groups = self.groups.iter().map(|(group, entry)| {
-            (
-                *group,
-                Group {
-                    placement: entry.placement,
-                    voter_groups: vec![],
-                    load: Box::new(entry.load),
-                },
-            )
+        let groups = self.groups.iter().map(|(id, entry)| {
+            let voted = self.groups.iter().filter(|(_, other)| other.voter_groups.contains(id));
+            (*id, (entry.build_group)(voted.map(|(voted_id, _)| *voted_id).collect()))
         });
         Application { version: self.identity.clone(), groups: groups.collect() }
+    }
+
+    #[track_caller]
+    fn add_group<A: Actor>(
+        mut self,
+        run_step: Option<StepFunction<A>>,
+        voter_groups: &'static [GroupId],
+    ) -> Self {
+        const { assert!(A::GROUP != CLIENT_GROUP, "Actor::GROUP must not be 0, the client group") };
+        let build_group = Arc::new(move |voted_groups| {
+            let role = Arc::new(Role { run_step, voted_groups });
+            Group {
+                placement: A::PLACEMENT,
+                voter_groups: voter_groups.to_vec(),
+                load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
+            }
+        });
+        let type_name = type_name::<A>();
+        let entry = Registration { type_name, voter_groups, build_group };
+        if let Some(other) = self.groups.insert(A::GROUP, entry) {
+            panic!("{} and {type_name} both have Actor::GROUP {}", other.type_name, A::GROUP);
+        }
+        self
     }
 }
 
 pub(crate) type QueryHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 
-type LoadFunction = fn(u64, Option<&[u8]>) -> Result<Box<dyn Behavior>, String>;
-
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Registration {
     type_name: &'static str,
-    placement: Placement,
-    load: LoadFunction,
+    voter_groups: &'static [GroupId],
+    /// Takes the groups that the type votes for, which are known once every type is registered.
+    build_group: Arc<dyn Fn(Box<[GroupId]>) -> Group + Send + Sync>,
 }

@@ -24,7 +24,8 @@ pub trait Payload {
 /// An actor's durable state. Every `serde` type has it, encoded with `postcard`.
 ///
 /// Implement it by hand, on a type without `serde` implementations, to control the layout. A
-/// commit records the bytes that changed, so a layout with fixed offsets is the cheapest.
+/// commit records the bytes that changed, so a layout with fixed offsets is the cheapest. Keep
+/// large arrays in a [`TrackedBuffer`](crate::TrackedBuffer), which is not copied or compared.
 pub trait State: Sized {
     /// Whether the value decides if a saved state loads again. It does for `serde` types: an
     /// untagged enum in a list fails to load only once the list has an element.
@@ -96,7 +97,7 @@ impl<T: Serialize + DeserializeOwned> State for T {
 }
 
 /// A larger scratch buffer is freed after use, so that one large message does not pin memory.
-const MAX_SCRATCH_BYTES: usize = 1 << 20;
+pub(crate) const MAX_SCRATCH_BYTES: usize = 1 << 20;
 
 thread_local! {
     static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };

@@ -3,11 +3,12 @@
 use std::fmt;
 use std::time::{Duration, SystemTime};
 
-use seqmail_core::id::ActorId;
+use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::time::WallTime;
-use seqmail_core::turn::{SendError, TimerId, TurnContext};
+use seqmail_core::turn::{Pacing, SendError, TimerId, TurnContext};
 
-use crate::{Actor, Address, CodecError, Payload};
+use crate::step::VOTE_PREFIX;
+use crate::{Actor, Address, CodecError, Payload, StepActor};
 
 /// Collects a turn's sends and timer changes. They commit together with the actor's state and the
 /// receipts of its messages, or not at all.
@@ -15,6 +16,8 @@ use crate::{Actor, Address, CodecError, Payload};
 /// Sends never block. A message that cannot be encoded panics, which fails the turn.
 pub struct Context<'a> {
     pub(crate) turn: &'a mut TurnContext,
+    /// The groups that take every message of the running actor as a vote.
+    pub(crate) voted_groups: &'a [GroupId],
 }
 
 /// A timer that is due.
@@ -53,12 +56,40 @@ impl Context<'_> {
         recipients: impl IntoIterator<Item = Address<A>>,
         message: &A::Message,
     ) -> Result<(), Refusals> {
-        let recipients = recipients.into_iter().map(ActorId::from);
-        let mut refusals = Vec::new();
-        expect_encoded(message.encode_with(|payload| {
-            self.turn.multicast(recipients, payload, |actor, error| refusals.push((actor, error)));
-        }));
-        if refusals.is_empty() { Ok(()) } else { Err(Refusals(refusals)) }
+        expect_encoded(
+            message.encode_with(|payload| self.multicast_bytes(recipients, false, &[], payload)),
+        )
+    }
+
+    /// Sends the running actor's next vote to each of the step actors `recipients`. A refused vote
+    /// must be sent again, or that recipient takes the following vote in its place.
+    #[inline]
+    pub fn send_vote<A: StepActor>(
+        &mut self,
+        recipients: impl IntoIterator<Item = Address<A>>,
+        vote: &A::Vote,
+    ) -> Result<(), Refusals> {
+        expect_encoded(
+            vote.encode_with(|payload| {
+                self.multicast_bytes(recipients, true, VOTE_PREFIX, payload)
+            }),
+        )
+    }
+
+    /// Like [`Context::send_vote`], for a step in which the running actor has nothing to say. The
+    /// recipients get `None`.
+    #[inline]
+    pub fn send_empty_vote<A: StepActor>(
+        &mut self,
+        recipients: impl IntoIterator<Item = Address<A>>,
+    ) -> Result<(), Refusals> {
+        self.multicast_bytes(recipients, true, &[], &[])
+    }
+
+    /// Replaces the actors whose votes make the running step actor's next steps. Votes of other
+    /// actors wait until they are named. A voter outside `VOTER_GROUPS` fails the turn.
+    pub fn set_voters(&mut self, voters: impl IntoIterator<Item = impl Into<ActorId>>) {
+        self.turn.set_voters(voters.into_iter().map(Into::into));
     }
 
     /// Sends to an untyped address, such as the sender of a request. `message` must have the type
@@ -69,6 +100,7 @@ impl Context<'_> {
         recipient: ActorId,
         message: &(impl Payload + ?Sized),
     ) -> Result<(), SendError> {
+        self.check_kind(recipient.group, false)?;
         expect_encoded(message.encode_with(|payload| self.turn.send(recipient, payload)))
     }
 
@@ -85,8 +117,7 @@ impl Context<'_> {
 
     /// Sets or replaces the durable timer `id`. It fires once, after at least `delay`.
     pub fn set_timer(&mut self, id: TimerId, delay: Duration) {
-        let due = to_wall_time(SystemTime::now()).saturating_add(to_microseconds(delay));
-        self.turn.set_timer(id, due);
+        self.turn.set_timer(id, compute_due_time(delay));
     }
 
     /// Sets or replaces the durable timer `id`. It fires once, at `due` or later.
@@ -95,10 +126,60 @@ impl Context<'_> {
         self.turn.set_timer(id, to_wall_time(due));
     }
 
+    /// Like [`Context::set_timer`], but once due the timer also waits until each of the actor's
+    /// recent recipients has room. The sends of its turn are then not refused for a backlog.
+    pub fn set_paced_timer(&mut self, id: TimerId, delay: Duration) {
+        self.turn.set_paced_timer(id, compute_due_time(delay), Pacing::AllRecipients);
+    }
+
+    /// Like [`Context::set_paced_timer`], with the time at which the timer is due.
+    #[inline]
+    pub fn set_paced_timer_at(&mut self, id: TimerId, due: SystemTime) {
+        self.turn.set_paced_timer(id, to_wall_time(due), Pacing::AllRecipients);
+    }
+
+    /// Sets or replaces the durable timer `id`. It fires once, as soon as a send to `recipient`
+    /// would not be refused for lack of room.
+    pub fn wake_when_room(&mut self, id: TimerId, recipient: impl Into<ActorId>) {
+        let pacing = Pacing::Recipient(recipient.into());
+        self.turn.set_paced_timer(id, compute_due_time(Duration::ZERO), pacing);
+    }
+
     /// Does nothing if the timer `id` is not set.
     #[inline]
     pub fn cancel_timer(&mut self, id: TimerId) {
         self.turn.cancel_timer(id);
+    }
+
+    #[inline]
+    fn multicast_bytes<A: Actor>(
+        &mut self,
+        recipients: impl IntoIterator<Item = Address<A>>,
+        is_vote: bool,
+        prefix: &[u8],
+        payload: &[u8],
+    ) -> Result<(), Refusals> {
+        let recipients = recipients.into_iter().map(ActorId::from);
+        let mut refusals = Vec::new();
+        match self.check_kind(A::GROUP, is_vote) {
+            Ok(()) => {
+                self.turn.multicast_with_prefix(recipients, prefix, payload, |actor, error| {
+                    refusals.push((actor, error));
+                })
+            }
+            Err(error) => refusals.extend(recipients.map(|actor| (actor, error))),
+        }
+        if refusals.is_empty() { Ok(()) } else { Err(Refusals(refusals)) }
+    }
+
+    /// A recipient tells votes from other messages by the sender's group alone.
+    #[inline]
+    fn check_kind(&self, recipient_group: GroupId, is_vote: bool) -> Result<(), SendError> {
+        match (self.voted_groups.contains(&recipient_group), is_vote) {
+            (true, false) => Err(SendError::VoteExpected(recipient_group)),
+            (false, true) => Err(SendError::NotAVoter(recipient_group)),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -117,6 +198,10 @@ impl fmt::Display for Refusals {
             None => Ok(()),
         }
     }
+}
+
+fn compute_due_time(delay: Duration) -> WallTime {
+    to_wall_time(SystemTime::now()).saturating_add(to_microseconds(delay))
 }
 
 /// Saturates at both ends.

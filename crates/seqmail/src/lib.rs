@@ -15,6 +15,8 @@ mod disk;
 mod node;
 mod query;
 mod reply;
+mod state;
+mod step;
 mod transport;
 
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
@@ -41,3 +43,5 @@ pub use data_directory::{DataDirectoryError, verify_journal};
 pub use node::{Node, NodeError, NodeOptions};
 pub use query::Usage;
 pub use reply::ReplyTo;
+pub use state::TrackedBuffer;
+pub use step::{StepActor, Votes};

@@ -309,6 +309,9 @@ fn is_covered_by(error: SendError, recipient: ActorId, routing: &Routing) -> boo
         SendError::UnknownGroup(group) | SendError::GraphNotPlaced(group) => {
             recipient.group == group
         }
-        SendError::RecipientBacklogged | SendError::TooLarge(_) => false,
+        SendError::RecipientBacklogged
+        | SendError::TooLarge(_)
+        | SendError::VoteExpected(_)
+        | SendError::NotAVoter(_) => false,
     }
 }

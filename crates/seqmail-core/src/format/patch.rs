@@ -59,10 +59,7 @@ impl<'a> PatchWriter<'a> {
 }
 
 /// Applies patches that may be malformed. After an error the content of `state` is unspecified.
-pub(crate) fn apply_patches(
-    state: &mut Vec<u8>,
-    reader: &mut Reader<'_>,
-) -> Result<(), DecodeError> {
+pub fn apply_patches(state: &mut Vec<u8>, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
     let length = visit_patches(state.len(), reader, |length, offset, bytes| {
         match state.get_mut(offset..offset + bytes.len()) {
             Some(range) => range.copy_from_slice(bytes),

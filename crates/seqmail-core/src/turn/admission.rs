@@ -28,6 +28,12 @@ pub enum SendError {
     /// Retry after a client has declared the group's graph.
     #[error("group {0} is placed by a graph, and no graph has been declared")]
     GraphNotPlaced(GroupId),
+    /// Retrying does not help.
+    #[error("the sender's type votes for group {0}, so it can send that group only votes")]
+    VoteExpected(GroupId),
+    /// Retrying does not help.
+    #[error("group {0} is not registered as a step actor with the sender's type as a voter")]
+    NotAVoter(GroupId),
 }
 
 /// A snapshot of what the node accepts, so that a handler gets its refusal without a lock.

@@ -28,6 +28,7 @@ pub use self::inbox::Received;
 pub use self::request::PendingRequest;
 pub use self::send::PendingSend;
 pub use self::status::{ClusterStatus, NodeReport};
+use crate::state::load_state;
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, Placement};
 
 const MAX_NAME_BYTES: usize = 255;
@@ -104,7 +105,7 @@ impl Client {
         let actors = addresses.iter().map(|address| ActorId::from(*address));
         let values = self.read_values(actors.clone().collect(), ReadKind::State)?;
         let load = |(actor, value): (ActorId, Option<Bytes>)| {
-            let state = value.map(|bytes| A::load(&bytes)).transpose();
+            let state = value.map(|bytes| load_state(&bytes).map(|(state, _)| state)).transpose();
             state.map_err(|error| ClientError::Decode { actor, error })
         };
         actors.zip(values).map(load).collect()

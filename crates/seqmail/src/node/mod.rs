@@ -4,6 +4,7 @@
 //! when there are more.
 
 mod io_pass;
+mod limits;
 mod options;
 mod queries;
 mod runtime;
@@ -45,6 +46,8 @@ pub struct Node {
 pub enum NodeError {
     #[error("invalid {name} {value}: {reason}")]
     InvalidOption { name: &'static str, value: String, reason: &'static str },
+    #[error("unknown limit {name:?}; expected one of {}", limits::format_limit_names())]
+    UnknownLimit { name: String },
     #[error("no address in the cluster file belongs to this host; set the node's address")]
     NoLocalAddress,
     #[error(

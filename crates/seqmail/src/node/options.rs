@@ -5,9 +5,9 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddr
 use std::path::PathBuf;
 
 use seqmail_core::config::{Limits, Timeouts};
-use seqmail_core::journal::BLOCK_BYTES;
 
 use super::NodeError;
+use super::limits::list_limits;
 use crate::ClusterFile;
 use crate::cluster_file::canonicalize_address;
 use crate::transport::bind_listener;
@@ -42,6 +42,17 @@ impl NodeOptions {
         }
     }
 
+    /// Sets the field of `limits` that is called `name`, with `-` or `_` between its words.
+    pub fn set_limit(&mut self, name: &str, bytes: usize) -> Result<(), NodeError> {
+        let full_name = format!("limits.{}", name.trim().to_lowercase().replace('-', "_"));
+        let (name, value, rule) = (list_limits(&mut self.limits).into_iter())
+            .find(|(name, ..)| *name == full_name)
+            .ok_or_else(|| NodeError::UnknownLimit { name: name.to_owned() })?;
+        rule.check_value(name, bytes)?;
+        *value = bytes;
+        Ok(())
+    }
+
     pub(super) fn resolve_address(&self, cluster: &ClusterFile) -> Result<String, NodeError> {
         let Some(address) = &self.address else {
             let mut listed = cluster.get_addresses().iter();
@@ -66,26 +77,13 @@ impl NodeOptions {
     }
 
     pub(super) fn validate_limits(&self) -> Result<(), NodeError> {
-        let Self { limits, timeouts, .. } = self;
-        let sizes = [
-            ("limits.shard_outbox_bytes", limits.shard_outbox_bytes),
-            ("limits.lane_queue_bytes", limits.lane_queue_bytes),
-            ("limits.receive_window_bytes", limits.receive_window_bytes),
-            ("limits.shard_inbox_bytes", limits.shard_inbox_bytes),
-            ("limits.uncommitted_bytes", limits.uncommitted_bytes),
-            ("limits.part_bytes", limits.part_bytes),
-            ("limits.repair_bytes_per_second", limits.repair_bytes_per_second),
-            ("limits.journal_segment_bytes", limits.journal_segment_bytes),
-        ];
-        if let Some((name, _)) = sizes.into_iter().find(|(_, size)| *size == 0) {
-            return Err(build_option_error(name, 0, "expected at least 1"));
-        }
-        if !limits.journal_segment_bytes.is_multiple_of(BLOCK_BYTES) {
-            let (name, value) = ("limits.journal_segment_bytes", limits.journal_segment_bytes);
-            return Err(build_option_error(name, value, "expected a multiple of 4096"));
+        let (mut limits, timeouts) = (self.limits.clone(), &self.timeouts);
+        for (name, value, rule) in list_limits(&mut limits) {
+            rule.check_value(name, *value)?;
         }
         let intervals = [
             ("timeouts.failure", timeouts.failure),
+            ("timeouts.idle_pair", timeouts.idle_pair),
             ("timeouts.standby_interval", timeouts.standby_interval),
         ];
         match intervals.into_iter().find(|(_, interval)| interval.as_millis() == 0) {
@@ -127,6 +125,10 @@ fn find_local_socket(address: &str) -> io::Result<Option<SocketAddr>> {
     Ok(address.to_socket_addrs()?.filter(is_local).min_by_key(SocketAddr::is_ipv6))
 }
 
-fn build_option_error(name: &'static str, value: impl ToString, reason: &'static str) -> NodeError {
+pub(super) fn build_option_error(
+    name: &'static str,
+    value: impl ToString,
+    reason: &'static str,
+) -> NodeError {
     NodeError::InvalidOption { name, value: value.to_string(), reason }
 }

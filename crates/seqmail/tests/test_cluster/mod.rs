@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
-use seqmail::{App, Client, ClusterFile, Limits, Node, NodeOptions};
+use seqmail::{ActorId, App, Client, ClusterFile, Limits, Node, NodeOptions};
 use tempfile::TempDir;
 
 /// Only a failing test waits this long.
@@ -49,6 +49,15 @@ impl TestCluster {
 
     pub fn connect(&self, name: &str) -> Client {
         Client::connect_with_timeout(&self.file, &self.app, name, TIMEOUT).unwrap()
+    }
+
+    /// Returns the index of the node that runs `actor`.
+    pub fn find_primary(&self, client: &Client, actor: ActorId) -> usize {
+        let table = client.get_status().unwrap().table.unwrap();
+        let primary =
+            table.get_assignment(table.shard_map.get_shard(actor)).unwrap().primary.unwrap();
+        let address = &table.members[&primary].address;
+        self.file.get_addresses().iter().position(|listed| listed == address).unwrap()
     }
 
     pub fn get_data_directory(&self, index: usize) -> PathBuf {

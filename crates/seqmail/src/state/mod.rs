@@ -1,0 +1,86 @@
+//! An actor's saved form: its `State` encoding, and its large [`TrackedBuffer`]s apart from it.
+//!
+//! While the runtime saves an actor, each large buffer hands its changed bytes to a thread-local
+//! collector and leaves only its index in the encoding. So buffers work at any depth of any type.
+
+mod buffer;
+mod collector;
+mod dirty_ranges;
+mod layout;
+mod source;
+
+use seqmail_core::config::MAX_STATE_BYTES;
+use seqmail_core::turn::SaveFormat;
+
+pub use buffer::TrackedBuffer;
+use collector::Collector;
+use layout::{Layout, PLAIN_FORMAT};
+
+use crate::{CodecError, State};
+
+/// Saves one activation of an actor, each time relative to its previous save or to its load.
+#[derive(Default)]
+pub(crate) struct StateSaver {
+    /// `None` while the saved form has no large buffer.
+    layout: Option<Box<Layout>>,
+    has_saved: bool,
+}
+
+/// Loads an actor's saved form.
+pub(crate) fn load_state<S: State>(bytes: &[u8]) -> Result<(S, StateSaver), CodecError> {
+    if let Some((&PLAIN_FORMAT, encoding)) = bytes.split_last() {
+        return Ok((source::load_with_buffers(encoding, None, &[])?, StateSaver::default()));
+    }
+    let (layout, encoding) = Layout::decode(bytes)?;
+    let state = source::load_with_buffers(encoding, Some(layout.id), &layout.get_contents(bytes))?;
+    Ok((state, StateSaver { layout: Some(Box::new(layout)), has_saved: false }))
+}
+
+impl StateSaver {
+    /// Writes `state` to the empty `output`. After an error, `self` must not be used again.
+    #[inline]
+    pub fn save_state<S: State>(
+        &mut self,
+        state: &S,
+        should_verify_every_save: bool,
+        output: &mut Vec<u8>,
+    ) -> Result<SaveFormat, String> {
+        let is_first_save = !std::mem::replace(&mut self.has_saved, true);
+        Collector::with_thread_local(|collector| {
+            collector.collect(state, self.layout.take(), output)?;
+            if !collector.assign_regions(output.len()) {
+                // Without a previous layout, every buffer is written again, with no gaps.
+                collector.collect(state, None, output)?;
+                collector.assign_regions(output.len());
+            }
+            let length = collector.get_state_length(output.len());
+            if length > MAX_STATE_BYTES {
+                return Err(format!(
+                    "the state has {length} bytes; the limit is {MAX_STATE_BYTES}"
+                ));
+            }
+            if should_verify_every_save || (is_first_save && collector.has_all_contents()) {
+                verify_encoding::<S>(output, collector)?;
+            }
+            self.layout = collector.write_state(output);
+            Ok(if self.layout.is_some() { SaveFormat::Patches } else { SaveFormat::Whole })
+        })
+    }
+}
+
+fn verify_encoding<S: State>(encoding: &[u8], collector: &Collector) -> Result<(), String> {
+    let Err(error) = source::load_with_buffers::<S>(encoding, None, &collector.get_contents())
+    else {
+        return Ok(());
+    };
+    let hint = if collector.has_all_contents() {
+        ""
+    } else {
+        " (in this check a large TrackedBuffer reads as zeros; if loading depends on its elements, \
+         set SHOULD_VERIFY_EVERY_SAVE to false)"
+    };
+    Err(format!("the state was not saved, because it would not load again: {error}{hint}"))
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,79 @@
+//! Step actors: one turn for each step, with one vote from every voter.
+
+use std::marker::PhantomData;
+
+use seqmail_core::id::{ActorId, GroupId};
+use seqmail_core::turn::{Messages, TurnContext};
+
+use crate::{Actor, CodecError, Context, Payload};
+
+/// An actor that runs in lock-step with its voters. Register it with
+/// [`App::register_step_actor`](crate::App::register_step_actor).
+///
+/// Step `n` runs once the `n`th vote of each actor named in [`Context::set_voters`] has arrived.
+/// Its input therefore does not depend on placement, timing or faults.
+pub trait StepActor: Actor {
+    type Vote: Payload + ?Sized;
+
+    /// The `GROUP` of each actor type that may vote. Those types can send it nothing but votes.
+    /// Messages from clients and from other types go to [`Actor::handle`].
+    const VOTER_GROUPS: &'static [GroupId] = &[Self::GROUP];
+
+    /// Runs one step. The step waits until its sends have room, so they are not refused for a
+    /// backlog. It consumes all of `votes`, whether it reads them or not.
+    fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, Self::Vote>);
+}
+
+/// One step's voters and their votes, sorted by voter. `None` is an empty vote.
+///
+/// A vote that does not decode ends the iteration and fails the turn.
+pub struct Votes<'a, V: ?Sized> {
+    messages: Messages<'a>,
+    error: Option<String>,
+    vote_type: PhantomData<fn(&V)>,
+}
+
+impl<'a, V: Payload + ?Sized> Iterator for Votes<'a, V> {
+    type Item = (ActorId, Option<V::Decoded<'a>>);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        if self.error.is_some() {
+            return None;
+        }
+        let message = self.messages.next()?;
+        match message.payload.get(VOTE_PREFIX.len()..).map(V::decode).transpose() {
+            Ok(vote) => Some((message.actor, vote)),
+            Err(error) => {
+                self.error = Some(describe_bad_vote(message.actor, &error));
+                None
+            }
+        }
+    }
+
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        self.messages.size_hint()
+    }
+}
+
+/// Precedes a vote's encoding. An empty vote has no bytes, unlike a vote of `()` or `&[]`.
+pub(crate) const VOTE_PREFIX: &[u8] = &[1];
+
+pub(crate) type StepFunction<A> =
+    fn(&mut A, &mut TurnContext, &[GroupId], Messages<'_>) -> Result<(), String>;
+
+pub(crate) fn run_step<A: StepActor>(
+    actor: &mut A,
+    turn: &mut TurnContext,
+    voted_groups: &[GroupId],
+    messages: Messages<'_>,
+) -> Result<(), String> {
+    let mut votes = Votes { messages, error: None, vote_type: PhantomData };
+    actor.handle_step(&mut Context { turn, voted_groups }, &mut votes);
+    votes.error.map_or(Ok(()), Err)
+}
+
+#[cold]
+fn describe_bad_vote(voter: ActorId, error: &CodecError) -> String {
+    format!("invalid vote from {voter}: {error}")
+}
