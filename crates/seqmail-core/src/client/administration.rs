@@ -7,6 +7,7 @@ use super::links::Links;
 use super::routing::Routing;
 use super::{Event, OperationId, Reply};
 use crate::format::client::{Administration, Request};
+use crate::id::ConnectionId;
 use crate::placement::Table;
 use crate::time::Instant;
 
@@ -24,6 +25,7 @@ struct Change {
     administration: Administration,
     repeat_time: Instant,
     repeat_delay: Duration,
+    connection: Option<ConnectionId>,
 }
 
 impl Administrations {
@@ -32,6 +34,7 @@ impl Administrations {
             administration,
             repeat_time: Instant::default(),
             repeat_delay: MIN_REPEAT_DELAY,
+            connection: None,
         });
         self.operations.insert(operation_id, change);
     }
@@ -52,10 +55,12 @@ impl Administrations {
                 events.push_back(Event::Completed { operation_id, result: Ok(Reply::Done) });
                 return false;
             }
-            // Any node forwards the request to all controller members.
+            // Any node forwards the request to all controller members. Each repeat goes through
+            // another node, because one may have a bad link to the leader.
             if links.now >= change.repeat_time
-                && let Some(connection) = links.find_responsive()
+                && let Some(connection) = links.find_responsive(change.connection)
             {
+                change.connection = Some(connection);
                 change.repeat_time = links.now + change.repeat_delay;
                 change.repeat_delay = (change.repeat_delay * 2).min(MAX_REPEAT_DELAY);
                 links.send(connection, &Request::Administer(change.administration.clone()));

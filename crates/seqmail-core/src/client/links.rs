@@ -141,14 +141,13 @@ impl Links {
             .map(|(id, _)| *id)
     }
 
-    /// Returns the connection that answered last, among those whose node has shown the newest
-    /// table. A node that is cut off from the cluster answers too, but its table stays old.
-    pub fn find_responsive(&self) -> Option<ConnectionId> {
-        let idle = self.links.iter().filter(|(_, link)| link.probe_time.is_none());
-        let ranked = idle.filter_map(|(id, link)| {
-            Some((link.node.as_ref()?.table_version, link.progress_time, *id))
-        });
-        ranked.max().filter(|(table_version, ..)| *table_version > 0).map(|(.., id)| id)
+    /// Returns the next connection after `previous`, cyclically, of those that answer and whose node
+    /// has shown a table.
+    pub fn find_responsive(&self, previous: Option<ConnectionId>) -> Option<ConnectionId> {
+        let has_table = |link: &Link| link.node.as_ref().is_some_and(|node| node.table_version > 0);
+        let links =
+            self.links.iter().filter(|(_, link)| link.probe_time.is_none() && has_table(link));
+        links.map(|(id, _)| *id).min_by_key(|id| (Some(*id) <= previous, *id))
     }
 
     pub fn get_node(&self, connection: ConnectionId) -> Option<&NodeHello> {
