@@ -132,17 +132,33 @@ fn creation_survives_power_loss_before_the_first_table_is_durable() {
 }
 
 #[test]
-fn administration_reaches_the_controller_past_an_isolated_node() {
-    for isolated in 0..3 {
+fn new_cluster_survives_the_loss_of_a_machine_although_a_founder_missed_the_first_table() {
+    assert_scenario(build_config, |world| {
+        world.inject(Fault::Disk(1, DiskCondition::Hung))?;
+        world.start_creation()?;
+        world.run_for(millis(50))?;
+        world.inject(Fault::PowerLoss(1))?;
+
+        world.run_for(seconds(2))?;
+        world.lift_all()?;
+        world.finish_creation()?;
+        world.destroy_machine(0)?;
+        (1..3).try_for_each(|machine| world.inject(Fault::PowerLoss(machine)))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn administration_reaches_the_leader_past_a_node_that_cannot() {
+    for (offset, is_isolated) in [(1, false), (2, false), (1, true), (2, true)] {
         assert_scenario(build_config, |world| {
             world.create_cluster()?;
-            let sources = vec![world.get_node_host(isolated)];
-            let destinations: Vec<_> = (0..3).map(|node| world.get_node_host(node)).collect();
-            world.inject(Fault::Block {
-                sources: sources.clone(),
-                destinations: destinations.clone(),
-            })?;
-            world.inject(Fault::Block { sources: destinations, destinations: sources })?;
+            let leader = world.find_leader().unwrap();
+            let sources = vec![world.get_node_host((leader + offset) % 3)];
+            let peers = (0..3).filter(|node| is_isolated || *node == leader);
+            let destinations = peers.map(|node| world.get_node_host(node)).collect();
+            world.inject(Fault::Block { sources, destinations })?;
+            world.run_for(seconds(4))?;
             world.place_graph();
             world.run_until("the graph is placed", has_graph)
         });

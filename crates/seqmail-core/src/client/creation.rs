@@ -1,5 +1,6 @@
 //! Explicit creation of a cluster. A second table must never be built while a first may exist.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::links::Links;
@@ -7,8 +8,9 @@ use super::routing::Routing;
 use super::{CreationError, OperationError, OperationId};
 use crate::format::client::Request;
 use crate::format::handshake::NodeHello;
-use crate::id::ConnectionId;
+use crate::id::{ConnectionId, NodeId};
 use crate::placement::{Table, build_genesis_table};
+use crate::status::NodeStatus;
 use crate::time::Instant;
 
 const REPEAT_DELAY: Duration = Duration::from_millis(250);
@@ -20,6 +22,8 @@ pub(super) struct Creation {
     genesis: Option<Table>,
     repeat_time: Instant,
     poll_time: Instant,
+    /// The durable Raft voters that each controller member last reported.
+    voters: BTreeMap<NodeId, Vec<NodeId>>,
 }
 
 /// A seed node that has completed its handshake.
@@ -36,6 +40,7 @@ impl Creation {
             genesis: None,
             repeat_time: Instant::default(),
             poll_time: Instant::default(),
+            voters: BTreeMap::new(),
         }
     }
 
@@ -64,13 +69,12 @@ impl Creation {
         }
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
-            // A node shows the first table before it is on disk. A second one has been committed.
-            if seeds.iter().any(|seed| seed.node.table_version > 1) {
+            if self.is_controller_durable() {
                 return Some(Ok(()));
             }
             if links.now >= self.poll_time {
                 self.poll_time = links.now + POLL_INTERVAL;
-                links.request_table(seeds.first()?.connection, 1);
+                self.request_statuses(&seeds, links);
             }
         }
         if links.now >= self.repeat_time {
@@ -87,6 +91,30 @@ impl Creation {
             }
         }
         None
+    }
+
+    pub fn handle_status(&mut self, status: &NodeStatus) {
+        if !status.controller_voters.is_empty() {
+            self.voters.insert(status.node_id, status.controller_voters.clone());
+        }
+    }
+
+    /// Whether every voter has the group on disk. A node shows a table before that, and a voter
+    /// without state cannot vote, so until then the loss of one machine could take the quorum.
+    fn is_controller_durable(&self) -> bool {
+        let is_agreed = |voters: &Vec<NodeId>| {
+            voters.iter().all(|voter| self.voters.get(voter) == Some(voters))
+        };
+        self.voters.values().any(is_agreed)
+    }
+
+    fn request_statuses(&self, seeds: &[Seed], links: &mut Links) {
+        let founders = self.genesis.iter().flat_map(|genesis| &genesis.controllers);
+        let candidates: BTreeSet<_> = founders.chain(self.voters.values().flatten()).collect();
+        for seed in seeds.iter().filter(|seed| candidates.contains(&seed.node.node_id)) {
+            let request_id = links.allocate_request_id();
+            links.send(seed.connection, &Request::GetStatus { request_id });
+        }
     }
 }
 

@@ -226,7 +226,7 @@ impl ClientCore {
     }
 
     /// Creates a cluster of the seed nodes once all of them answer, or finishes an interrupted
-    /// creation. Completes with `Reply::Done` once each has a table and the controller runs.
+    /// creation. Completes with `Reply::Done` once each has a table and the controller is durable.
     ///
     /// # Panics
     /// If another creation is outstanding.
@@ -377,6 +377,9 @@ impl ClientCore {
                 }
             }
             Response::Status { request_id, status } => {
+                if let Some(creation) = &mut self.creation {
+                    creation.handle_status(&status);
+                }
                 self.node_calls.handle_reply(request_id, Reply::Status(status), events);
             }
             Response::Query { request_id, body } => {

@@ -36,6 +36,29 @@ impl Script {
         };
         requests.map(answer).collect()
     }
+
+    /// Answers status requests as if the first `durable_count` nodes had the Raft group on disk.
+    fn answer_statuses(&mut self, durable_count: usize) {
+        self.advance(20);
+        for (connection, request) in self.take_requests() {
+            let Request::GetStatus { request_id } = request else {
+                panic!("unexpected {request:?}")
+            };
+            let index = self.connections[&connection];
+            let voters = (index < durable_count).then(|| self.get_table().controllers.clone());
+            let status = NodeStatus {
+                node_id: self.nodes[index].hello.node_id,
+                is_joined: true,
+                is_controller_leader: false,
+                controller_voters: voters.unwrap_or_default(),
+                table_version: 1,
+                journal_bytes: 0,
+                retransmitted_count: 0,
+                shards: Vec::new(),
+            };
+            self.respond(connection, Response::Status { request_id, status });
+        }
+    }
 }
 
 fn encode_key(key: u64) -> Option<Bytes> {
@@ -178,10 +201,9 @@ fn creation_waits_for_every_node() {
     }
     assert_eq!(script.answer_creations(), [0, 1, 2]);
     assert_eq!(*script.get_table(), script.build_genesis());
-    script.advance(100);
-    assert!(script.take_result(operation_id).is_none(), "the first table may not be durable");
-    script.change_table(|_| {});
-    script.advance(20);
+    script.answer_statuses(2);
+    assert!(script.take_result(operation_id).is_none(), "a voter has no durable state");
+    script.answer_statuses(3);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
 }
 
@@ -194,8 +216,7 @@ fn interrupted_creation_is_finished_with_the_same_table() {
     let operation_id = script.client.create_cluster();
     assert_eq!(script.answer_creations(), [0, 2]);
     assert!(script.nodes.iter().all(|node| node.table.as_ref() == Some(&genesis)));
-    script.change_table(|_| {});
-    script.advance(20);
+    script.answer_statuses(3);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
 }
 
