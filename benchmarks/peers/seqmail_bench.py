@@ -1,0 +1,109 @@
+"""Runs `seqmail bench`: at a fixed load, or in a search for the highest sustained load."""
+
+import dataclasses
+import json
+import math
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+
+from measurement import TIMEOUT_MARGIN_SECONDS, Measurement, Settings
+from processes import Command, RunError, create_workspace
+
+_LAB_ACTORS_PER_NODE = 1500
+_LAB_TICK_RATE = 10.0
+_MIN_TICK_RATE = 2.0
+_WARMUP_SECONDS = 2
+_PROBE_SECONDS = 2
+# The search ends when a sustained and an unsustained tick rate differ by at most this factor.
+_RATE_RESOLUTION = 1.1
+_MAX_PROBE_COUNT = 8
+_MAX_CONFIRMATION_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Seqmail:
+    profile: str
+    actors_per_node: int = _LAB_ACTORS_PER_NODE
+    tick_rate: float = _LAB_TICK_RATE
+
+    def list_required_files(self, settings: Settings) -> tuple[Path]:
+        return (settings.seqmail_program,)
+
+    def run_benchmark(self, settings: Settings) -> Measurement:
+        actor_count = self.actors_per_node * settings.node_count
+        command: Command = [
+            *(settings.seqmail_program, "bench", "--json", f"--profile={self.profile}"),
+            *(f"--nodes={settings.node_count}", f"--actors={actor_count}"),
+            *(f"--rate={self.tick_rate}", f"--seed={settings.seed}", "--data-dir=."),
+            *(f"--warmup={_WARMUP_SECONDS}", f"--duration={settings.duration_seconds}"),
+        ]
+        timeout_seconds = _WARMUP_SECONDS + settings.duration_seconds + TIMEOUT_MARGIN_SECONDS
+        with create_workspace(settings.data_directory) as workspace:
+            report = None
+            for line in workspace.run_client(command, {}, timeout_seconds):
+                report = json.loads(line)
+                if not report["verified"]:
+                    raise RunError(f"verification failed: {report['errors']}")
+            if report is None or not 0 < report["handled"] == report["sent"]:
+                raise RunError(f"expected 0 < handled = sent: {report}")
+        p99_ms = report["latency_ms"]["p99"]
+        return Measurement(
+            votes_per_second=report["votes_per_second"],
+            votes_per_cpu_second=report["votes_per_cpu_second"],
+            p99_ms=p99_ms,
+            is_sustained=report["refused"] == 0 and p99_ms <= settings.p99_limit_ms,
+            details=report,
+        )
+
+
+@dataclass
+class SeqmailPeak:
+    """Raises the tick rate of a fixed number of actors, as the peers' closed loops do."""
+
+    profile: str
+    # Where the next search starts: an estimate at first, then the previous result.
+    tick_rate: float
+    step_factor: float = 2.0
+
+    def list_required_files(self, settings: Settings) -> tuple[Path]:
+        return (settings.seqmail_program,)
+
+    def run_benchmark(self, settings: Settings) -> Measurement:
+        """Search with short runs, then lower the rate until a full-length run sustains it."""
+        self.tick_rate = self._search_rate(settings)
+        self.step_factor = _RATE_RESOLUTION
+        measurement = self._run_at_rate(settings, self.tick_rate)
+        for _ in range(_MAX_CONFIRMATION_COUNT - 1):
+            if measurement.is_sustained:
+                break
+            self.tick_rate /= _RATE_RESOLUTION
+            measurement = self._run_at_rate(settings, self.tick_rate)
+        return measurement
+
+    def _search_rate(self, settings: Settings) -> float:
+        probe_settings = dataclasses.replace(settings, duration_seconds=_PROBE_SECONDS)
+        rate, sustained_rate, unsustained_rate = self.tick_rate, 0.0, math.inf
+        for _ in range(_MAX_PROBE_COUNT):
+            if self._run_at_rate(probe_settings, rate).is_sustained:
+                sustained_rate = rate
+            else:
+                unsustained_rate = rate
+            if unsustained_rate == math.inf:
+                rate *= self.step_factor
+            elif sustained_rate == 0 and rate > _MIN_TICK_RATE:
+                rate /= self.step_factor
+            elif sustained_rate and round(unsustained_rate / sustained_rate, 6) > _RATE_RESOLUTION:
+                rate = math.sqrt(sustained_rate * unsustained_rate)
+            else:
+                break
+        return sustained_rate or rate
+
+    def _run_at_rate(self, settings: Settings, tick_rate: float) -> Measurement:
+        measurement = Seqmail(self.profile, tick_rate=tick_rate).run_benchmark(settings)
+        print(
+            f"{self.profile} at {tick_rate:.1f} Hz for {settings.duration_seconds} s: "
+            f"p99 {measurement.p99_ms:.0f} ms, {measurement.details['refused']} refused",
+            file=sys.stderr,
+        )
+        return measurement
