@@ -57,8 +57,10 @@ The largest shard was at most 1.3% above the mean. The price is about 2 s more f
   and no other user of `rand`, so recomputing cannot tell whether a graph is the one already declared.
   The map instead ends with 16 entries that spell a 64-bit digest of the edges. Declaring a graph again
   then also skips the partitioning.
-- It replaces the `SIGTERM` and `SIGABRT` handlers while it runs, and restores them with `signal`, which
-  drops their flags. The client saves and restores the whole actions. A `SIGTERM` during a call still
-  reaches METIS's handler; only a separate process or a patched library would avoid that.
+- Its public entry points replace the `SIGTERM` and `SIGABRT` handlers with one that calls `longjmp`, so a
+  `SIGTERM` failed the call or crashed the process. Saving and restoring the actions only repaired them
+  afterwards, blocking the signal does not cover other threads, and a child process would have to
+  `fork` a threaded program. `client/metis.rs` instead makes the five internal calls that the entry point
+  wraps, against a pinned source.
 - It prints to standard output when a part would be empty. Graphs with under 4 vertices for each part are
   split by key instead.

@@ -33,8 +33,6 @@ pub enum GraphError {
     AlreadyPlaced(&'static str),
     #[error("{0} is placed by a graph, and no reachable node has one: call Client::place_graph")]
     NotPlaced(&'static str),
-    #[error("the graph partitioner failed: {0}")]
-    Partitioner(String),
 }
 
 impl Client {
@@ -44,7 +42,7 @@ impl Client {
     /// The direction, order and repetition of `edges` do not matter. A self-loop declares a key
     /// without neighbors. Keys outside the graph are spread over all shards. Declaring the same
     /// graph again does nothing, and a different one is an error. The timeout does not include the
-    /// partitioning, during which the process must not get `SIGTERM`: METIS traps it.
+    /// partitioning.
     pub fn place_graph<A: Actor>(
         &self,
         edges: impl IntoIterator<Item = (u64, u64)>,
@@ -56,7 +54,7 @@ impl Client {
         let digest = compute_digest(&edges);
         let mut table = self.wait_for_table(self.shared.start_deadline("place_graph"), 1)?;
         if !table.shard_map.graphs.contains_key(&A::GROUP) {
-            let mut shards = build_map(&edges, table.shard_map.shard_count)?;
+            let mut shards = build_map(&edges, table.shard_map.shard_count);
             shards.extend(&digest);
             let deadline = self.shared.start_deadline("place_graph");
             self.administer(Administration::PlaceGraph { group: A::GROUP, shards }, deadline)?;
@@ -118,7 +116,7 @@ fn compute_digest(edges: &[(u32, u32)]) -> Vec<ShardId> {
 }
 
 /// Returns the shard of each key up to the largest in `edges`.
-fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Result<Vec<ShardId>, GraphError> {
+fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Vec<ShardId> {
     let key_count = edges.iter().map(|(_, larger)| *larger as usize + 1).max().unwrap_or_default();
     let mut is_declared = vec![false; key_count];
     for &(left, right) in edges {
@@ -135,12 +133,12 @@ fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Result<Vec<ShardId>, Gra
         edges.iter().map(|&(left, right)| (vertices[left as usize], vertices[right as usize]));
     let graph = Adjacency::from_edges(keys.len(), vertex_edges);
     let node_count = usize::from(shard_count) / SHARDS_PER_NODE;
-    let parts = partition_graph(&graph, node_count, SHARDS_PER_NODE)?;
+    let parts = partition_graph(&graph, node_count, SHARDS_PER_NODE);
     let mut shards: Vec<_> = (0..shard_count).cycle().take(key_count).map(ShardId).collect();
     for (key, part) in keys.into_iter().zip(parts) {
         shards[key] = ShardId(part as u16);
     }
-    Ok(shards)
+    shards
 }
 
 #[cfg(test)]
@@ -151,7 +149,7 @@ mod tests {
     const SHARD_COUNT: usize = NODE_COUNT * SHARDS_PER_NODE;
 
     fn partition(edges: &[(u64, u64)]) -> Vec<ShardId> {
-        build_map(&normalize_edges(edges.iter().copied()).unwrap(), SHARD_COUNT as u16).unwrap()
+        build_map(&normalize_edges(edges.iter().copied()).unwrap(), SHARD_COUNT as u16)
     }
 
     fn get_largest_shard_size(shards: impl IntoIterator<Item = ShardId>) -> usize {

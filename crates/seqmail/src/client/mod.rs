@@ -6,6 +6,7 @@ mod driver;
 mod error;
 mod graph;
 mod inbox;
+mod metis;
 mod partition;
 mod request;
 mod send;

@@ -1,17 +1,11 @@
 //! Balanced two-level graph partitioning with METIS.
 
 use std::hash::BuildHasher;
-use std::sync::{Mutex, PoisonError};
 
-use metis::Idx;
-use metis::option::{Seed, UFactor};
 use rustc_hash::FxBuildHasher;
 
-use super::GraphError;
+use super::metis::{Idx, bisect_recursively};
 
-const SEED: Idx = 1;
-/// The excess of a part over the mean that METIS aims for in each bisection, in thousandths.
-const TARGET_IMBALANCE: Idx = 2;
 /// The excess that is enforced at each level.
 const MAX_IMBALANCE: usize = 20;
 /// With fewer vertices for each part, METIS leaves parts empty and says so on standard output.
@@ -35,20 +29,15 @@ pub(super) fn partition_graph(
     graph: &Adjacency,
     group_count: usize,
     parts_per_group: usize,
-) -> Result<Vec<usize>, GraphError> {
-    // METIS uses the process's `rand` state and signal handlers.
-    static METIS_LOCK: Mutex<()> = Mutex::new(());
-    let _lock = METIS_LOCK.lock().unwrap_or_else(PoisonError::into_inner);
-    let _signal_actions = [libc::SIGTERM, libc::SIGABRT].map(SavedSignalAction::new);
-
+) -> Vec<usize> {
     if graph.neighbors.len() / 2 > MIN_SAMPLED_EDGE_COUNT {
         let sample = graph.sample_edges();
-        let groups = sample.split(group_count)?;
+        let groups = sample.split(group_count);
         if graph.lacks_locality(&groups) {
             return split_groups(&sample, &groups, group_count, parts_per_group);
         }
     }
-    split_groups(graph, &graph.split(group_count)?, group_count, parts_per_group)
+    split_groups(graph, &graph.split(group_count), group_count, parts_per_group)
 }
 
 fn split_groups(
@@ -56,7 +45,7 @@ fn split_groups(
     groups: &[usize],
     group_count: usize,
     parts_per_group: usize,
-) -> Result<Vec<usize>, GraphError> {
+) -> Vec<usize> {
     let mut members = vec![Vec::new(); group_count];
     let mut local_indexes = Vec::with_capacity(groups.len());
     for (vertex, group) in groups.iter().enumerate() {
@@ -70,11 +59,11 @@ fn split_groups(
             let internal = graph.iter_neighbors(*vertex).filter(|other| groups[*other] == group);
             subgraph.push_vertex(internal.map(|other| local_indexes[other]));
         }
-        for (vertex, part) in vertices.iter().zip(subgraph.split(parts_per_group)?) {
+        for (vertex, part) in vertices.iter().zip(subgraph.split(parts_per_group)) {
             parts[*vertex] = group * parts_per_group + part;
         }
     }
-    Ok(parts)
+    parts
 }
 
 impl Adjacency {
@@ -138,26 +127,18 @@ impl Adjacency {
     }
 
     /// Returns the part of each vertex.
-    fn split(&self, part_count: usize) -> Result<Vec<usize>, GraphError> {
+    fn split(&self, part_count: usize) -> Vec<usize> {
         let vertex_count = self.get_vertex_count();
         if self.neighbors.is_empty() || vertex_count < MIN_VERTICES_PER_PART * part_count {
-            return Ok((0..vertex_count)
-                .map(|vertex| vertex * part_count / vertex_count)
-                .collect());
+            return (0..vertex_count).map(|vertex| vertex * part_count / vertex_count).collect();
         }
-        let mut parts = vec![0; vertex_count];
-        metis::Graph::new(1, part_count as Idx, &self.offsets, &self.neighbors)
-            .map_err(metis::Error::from)
-            .and_then(|graph| {
-                graph
-                    .set_option(Seed(SEED))
-                    .set_option(UFactor(TARGET_IMBALANCE))
-                    .part_recursive(&mut parts)
-            })
-            .map_err(|error| GraphError::Partitioner(error.to_string()))?;
+        #[allow(unsafe_code)]
+        // SAFETY: `from_edges` lists each edge at both ends and leaves out self-loops, and samples
+        // and subgraphs keep or drop both entries of an edge.
+        let parts = unsafe { bisect_recursively(&self.offsets, &self.neighbors, part_count) };
         let mut parts: Vec<_> = parts.into_iter().map(|part| part as usize).collect();
         enforce_balance(&mut parts, part_count);
-        Ok(parts)
+        parts
     }
 }
 
@@ -175,32 +156,5 @@ fn enforce_balance(parts: &mut [usize], part_count: usize) {
             *part = (0..part_count).min_by_key(|other| sizes[*other]).expect("there is a part");
             sizes[*part] += 1;
         }
-    }
-}
-
-/// Restores a signal's action when dropped. METIS restores only the handler, with `signal`, which
-/// loses flags such as `SA_SIGINFO` that the application's handler depends on.
-struct SavedSignalAction {
-    signal: libc::c_int,
-    action: libc::sigaction,
-}
-
-#[allow(unsafe_code)]
-impl SavedSignalAction {
-    fn new(signal: libc::c_int) -> Self {
-        // SAFETY: zeros are a valid `sigaction`, and with a null new action the call only fills it.
-        unsafe {
-            let mut action = std::mem::zeroed();
-            libc::sigaction(signal, std::ptr::null(), &mut action);
-            Self { signal, action }
-        }
-    }
-}
-
-#[allow(unsafe_code)]
-impl Drop for SavedSignalAction {
-    fn drop(&mut self) {
-        // SAFETY: the action is the one that the kernel reported for this signal.
-        unsafe { libc::sigaction(self.signal, &self.action, std::ptr::null_mut()) };
     }
 }
