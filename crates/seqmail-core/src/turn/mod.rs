@@ -6,6 +6,7 @@
 mod admission;
 mod application;
 mod context;
+mod unwinding;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
