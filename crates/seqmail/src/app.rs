@@ -14,15 +14,22 @@ use crate::{Actor, StepActor};
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
 pub struct App {
+    pub(crate) name: String,
     identity: String,
     groups: BTreeMap<GroupId, Registration>,
     pub(crate) query_handler: Option<QueryHandler>,
 }
 
 impl App {
-    /// Nodes and named clients connect only if their `name` and `version` are equal.
+    /// Nodes and named clients connect only if their `name` and `version` are equal. A data
+    /// directory belongs to one `name`, and any `version` can start on it.
     pub fn new(name: &str, version: impl std::fmt::Display) -> Self {
-        Self { identity: format!("{name} {version}"), groups: BTreeMap::new(), query_handler: None }
+        Self {
+            name: name.to_owned(),
+            identity: format!("{name} {version}"),
+            groups: BTreeMap::new(),
+            query_handler: None,
+        }
     }
 
     /// Adds an actor type. A type whose `GROUP` is 0 does not compile.

@@ -6,9 +6,11 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use seqmail::{
-    Actor, ActorId, Address, App, Client, Context, Limits, Node, NodeError, NodeOptions, ReplyTo,
+    Actor, ActorId, Address, App, Client, ClientError, Context, Limits, Node, NodeError,
+    NodeOptions, Placement, ReplyTo,
 };
 use serde::{Deserialize, Serialize};
 use test_cluster::{TIMEOUT, TestCluster, wait_until};
@@ -29,6 +31,22 @@ impl Actor for Counter {
         self.0 += 1;
         context.reply(*reply_to, &self.0).unwrap();
     }
+}
+
+/// Has the group of `Counter`, with another placement.
+#[derive(Serialize, Deserialize)]
+struct Vertex;
+
+impl Actor for Vertex {
+    const GROUP: u16 = Counter::GROUP;
+    const PLACEMENT: Placement = Placement::Graph;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, (): &()) {}
 }
 
 fn build_app() -> App {
@@ -145,4 +163,49 @@ fn usage_is_reported() {
     let usage = wait_until("the node answers", get_usage);
     assert!(!usage.cpu_time.is_zero() && usage.peak_rss_bytes > 1 << 20, "{usage:?}");
     assert!(usage.network_bytes_sent > 0 && usage.disk_bytes_written > 0, "{usage:?}");
+}
+
+#[test]
+fn a_data_directory_takes_a_new_version_and_refuses_another_application() {
+    let mut cluster = TestCluster::start(build_app());
+    increment_counters(&cluster.connect("test"), 1);
+    cluster.stop_all();
+    let start_node = |app: App| Node::start(&app, &cluster.file, cluster.build_options(0));
+    // A version without the group must not make the directory forget its placement.
+    start_node(App::new("node", 2)).unwrap().stop().unwrap();
+    let identity_path = cluster.get_data_directory(0).join("identity");
+    let identity = fs::read(&identity_path).unwrap();
+    for (app, expected) in [
+        (App::new("other", 1).register::<Counter>(), r#"application "node", not to "other""#),
+        (App::new("node", 3).register::<Vertex>(), "has group 1 with Placement::Hash"),
+    ] {
+        let error = start_node(app).err().unwrap().to_string();
+        assert!(error.contains(expected), "{expected:?} is not in {error:?}");
+        assert_eq!(fs::read(&identity_path).unwrap(), identity);
+    }
+    cluster.app = App::new("node", 4).register::<Counter>();
+    cluster.start_all();
+    increment_counters(&cluster.connect("test"), 2);
+}
+
+#[test]
+fn a_data_directory_without_data_takes_any_application() {
+    let mut cluster = TestCluster::prepare(App::new("other", 1), Limits::default());
+    cluster.start_all();
+    cluster.stop_all();
+    cluster.app = build_app();
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    increment_counters(&cluster.connect("test"), 1);
+}
+
+#[test]
+fn a_graph_for_a_hashed_group_moves_no_actor() {
+    let cluster = TestCluster::start(build_app());
+    increment_counters(&cluster.connect("test"), 1);
+    let client = Client::connect_anonymous(&cluster.file).unwrap();
+    client.set_timeout(Duration::from_millis(500));
+    let result = client.place_graph::<Vertex>((0..99).map(|key| (key, key + 1)));
+    assert!(matches!(result, Err(ClientError::Timeout { .. })), "{result:?}");
+    increment_counters(&cluster.connect("test"), 2);
 }

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 
 use super::{Node, Output};
-use crate::format::client::{Request, RequestId, Response};
+use crate::format::client::{Administration, Request, RequestId, Response};
 use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
-use crate::id::{ActorId, ConnectionId, ShardId};
+use crate::id::{ActorId, ConnectionId, GroupId, ShardId};
 use crate::image::Slot;
 use crate::shard::Room;
 use crate::turn::Placement;
@@ -36,6 +36,12 @@ impl Node {
                     self.apply_table();
                 }
                 self.send_table(connection, 0);
+            }
+            // A map would move the addresses of a hashed group away from its actors' states.
+            Request::Administer(Administration::PlaceGraph { group, .. })
+                if !self.is_graph_placed(group) =>
+            {
+                tracing::warn!(group, "ignored a graph for a group without Placement::Graph");
             }
             Request::Administer(request) => {
                 for &controller in self.tables.table.iter().flat_map(|table| &table.controllers) {
@@ -133,10 +139,12 @@ impl Node {
     /// newer table, so the actor may already have state in another shard than its hashed one.
     fn find_shard(&self, actor: ActorId) -> Option<ShardId> {
         let shard_map = &self.tables.table.as_ref()?.shard_map;
-        let group = self.application.groups.get(&actor.group);
-        let needs_graph = group.is_some_and(|group| group.placement == Placement::Graph);
-        (!needs_graph || shard_map.graphs.contains_key(&actor.group))
+        (!self.is_graph_placed(actor.group) || shard_map.graphs.contains_key(&actor.group))
             .then(|| shard_map.get_shard(actor))
+    }
+
+    fn is_graph_placed(&self, group: GroupId) -> bool {
+        self.application.groups.get(&group).is_some_and(|group| group.placement == Placement::Graph)
     }
 
     fn send_table(&mut self, connection: ConnectionId, known_version: u64) {

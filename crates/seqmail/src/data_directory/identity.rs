@@ -11,24 +11,32 @@ use seqmail_core::id::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::DataDirectoryError;
+use super::application::ApplicationRecord;
 use super::files::{PathContext, write_atomically};
 
 pub(super) const IDENTITY_FILE: &str = "identity";
 
 const MAGIC: &[u8] = b"SQMI";
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Identity {
     pub cluster_id: u64,
     pub node_id: NodeId,
     /// Covers every segment file that has been written to. Without it, a journal that has lost its
     /// last files would look like a valid, shorter one.
     pub segment_count: u32,
+    pub application: ApplicationRecord,
 }
 
 impl Identity {
     pub fn generate(cluster_id: u64) -> std::io::Result<Self> {
-        Ok(Self { cluster_id, node_id: NodeId(getrandom::u64()?.max(1)), segment_count: 0 })
+        let node_id = NodeId(getrandom::u64()?.max(1));
+        Ok(Self {
+            cluster_id,
+            node_id,
+            segment_count: 0,
+            application: ApplicationRecord::default(),
+        })
     }
 
     /// Returns `None` if `directory` has no identity file.

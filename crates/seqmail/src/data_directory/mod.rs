@@ -1,5 +1,6 @@
 //! A node's files: the identity file and the journal's segments. See `docs/journal-format.md`.
 
+mod application;
 mod files;
 mod identity;
 #[cfg(test)]
@@ -14,12 +15,14 @@ use seqmail_core::format::FORMAT_VERSION;
 use seqmail_core::id::NodeId;
 use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 
+use self::application::ApplicationRecord;
 pub(crate) use self::files::PathContext;
 use self::files::{
     TEMPORARY_EXTENSION, allocate_file, create_directory, read_uncached, sync_path,
     write_atomically,
 };
 use self::identity::{IDENTITY_FILE, Identity};
+use crate::{App, Placement};
 
 /// Checks the journal in the data directory `path` as a starting node would, and changes nothing.
 ///
@@ -29,7 +32,7 @@ pub fn verify_journal(path: &Path) -> Result<JournalSummary, DataDirectoryError>
     let identity = Identity::load(path)?
         .ok_or_else(|| DataDirectoryError::MissingIdentity { path: path.into() })?;
     let directory = DataDirectory { path: path.into(), identity, _lock: lock };
-    summarize_journal(identity.node_id, directory.read_files()?)
+    summarize_journal(directory.get_node_id(), directory.read_files()?)
         .map_err(|error| DataDirectoryError::Journal { path: directory.get_journal_path(), error })
 }
 
@@ -40,6 +43,13 @@ pub enum DataDirectoryError {
     Locked { path: PathBuf },
     #[error("data directory {path} belongs to cluster {found:016x}, not to {expected:016x}")]
     OtherCluster { path: PathBuf, found: u64, expected: u64 },
+    #[error("data directory {path} belongs to application {found:?}, not to {expected:?}")]
+    OtherApplication { path: PathBuf, found: String, expected: String },
+    #[error(
+        "data directory {path} has group {group} with Placement::{found:?}; the placement of a \
+         group cannot change, so give the actor type another GROUP"
+    )]
+    OtherPlacement { path: PathBuf, group: u16, found: Placement },
     #[error(
         "{path} has no identity file but contains {entry}; a new data directory must be missing or \
          empty"
@@ -97,6 +107,19 @@ impl DataDirectory {
         Ok(Self { path: path.into(), identity, _lock: lock })
     }
 
+    /// Records `app` as the owner, or refuses it and changes nothing. A directory without a journal
+    /// takes any application, so starting the wrong program on a new one is harmless.
+    pub fn bind_application(&mut self, app: &App) -> Result<(), DataDirectoryError> {
+        let mut application = ApplicationRecord::new(app);
+        if self.identity.segment_count > 0 {
+            application = self.identity.application.merge(application, &self.path)?;
+        }
+        if application != self.identity.application {
+            self.replace_identity(Identity { application, ..self.identity.clone() })?;
+        }
+        Ok(())
+    }
+
     pub fn get_node_id(&self) -> NodeId {
         self.identity.node_id
     }
@@ -119,7 +142,11 @@ impl DataDirectory {
     /// A journal's directory is named after its `NodeId`, so this is one atomic file replacement.
     pub fn quarantine(&mut self) -> Result<PathBuf, DataDirectoryError> {
         let damaged_path = self.get_journal_path();
-        self.replace_identity(Identity::generate(self.identity.cluster_id)?)?;
+        let application = self.identity.application.clone();
+        self.replace_identity(Identity {
+            application,
+            ..Identity::generate(self.identity.cluster_id)?
+        })?;
         Ok(damaged_path)
     }
 
@@ -134,7 +161,7 @@ impl DataDirectory {
                 }
                 write_atomically(&path, |file| allocate_file(file, segment_bytes as u64))?;
             }
-            self.replace_identity(Identity { segment_count: index + 1, ..self.identity })?;
+            self.replace_identity(Identity { segment_count: index + 1, ..self.identity.clone() })?;
         }
         Ok(path)
     }

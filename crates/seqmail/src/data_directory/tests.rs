@@ -107,7 +107,7 @@ fn a_missing_last_segment_or_journal_is_damage() {
 fn a_segment_created_just_before_a_crash_keeps_its_size_and_is_counted_on_first_use() {
     let root = tempdir().unwrap();
     let mut directory = DataDirectory::open(root.path(), CLUSTER_ID).unwrap();
-    let old_identity = directory.identity;
+    let old_identity = directory.identity.clone();
     directory.prepare_segment(0, 2 * BLOCK_BYTES).unwrap();
     old_identity.save(root.path()).unwrap();
     drop(directory);

@@ -94,6 +94,7 @@ impl Node {
         let incarnation = getrandom::u64().map_err(|error| NodeError::Start(error.into()))?;
 
         let mut directory = DataDirectory::open(&options.data_directory, cluster.get_cluster_id())?;
+        directory.bind_application(app)?;
         let config = NodeConfig {
             cluster_id: cluster.get_cluster_id(),
             node_id: directory.get_node_id(),
