@@ -92,7 +92,8 @@ impl Shell {
         wait_until("the status is as expected", || {
             let output = self.run_command("status --json");
             let status: Value = serde_json::from_slice(&output.stdout).unwrap();
-            assert_eq!(status["is_serving"], output.status.success());
+            let has_suspended = !status["suspended_actors"].as_array().unwrap().is_empty();
+            assert_eq!(status["is_serving"] == true && !has_suspended, output.status.success());
             check(&status).then_some(status)
         })
     }

@@ -48,7 +48,7 @@ pub enum Command {
     Node(node::NodeArguments),
     /// Create the cluster from the running nodes, once in its life
     Create(setup::CreateArguments),
-    /// Show the nodes, shards and faults. Fails if the cluster is not serving
+    /// Show the nodes, shards and faults. Fails if a shard, an actor or a pair is stopped
     Status(status::StatusArguments),
     /// Move all data off a node, so that it can stop without a failover
     Drain(administration::DrainArguments),

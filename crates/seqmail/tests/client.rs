@@ -436,3 +436,29 @@ fn a_redundant_cluster_survives_the_loss_of_the_next_disk_at_once() {
     }
     assert_log(&client, LOG, 12);
 }
+
+#[test]
+fn draining_one_of_five_machines_shrinks_the_controller_to_three() {
+    let (cluster, client) = start_cluster();
+    let _added_nodes = [3, 4].map(|index| {
+        let options = NodeOptions {
+            address: Some(allocate_address()),
+            machine: Some(format!("machine-{index}")),
+            data_directory: cluster.get_data_directory(index),
+            ..cluster.build_options(0)
+        };
+        Node::start(&cluster.app, &cluster.file, options).unwrap()
+    });
+    let list_statuses = || client.get_status().unwrap().nodes.into_iter().flat_map(|n| n.status);
+    let leader = wait_until("the leader has five voters", || {
+        list_statuses().find(|node| node.is_controller_leader && node.controller_voters.len() == 5)
+    });
+    client.drain(leader.node_id).unwrap();
+
+    let controllers = get_table(&client).controllers;
+    assert_eq!(controllers.len(), 3);
+    assert!(!controllers.contains(&leader.node_id));
+    let mut members = list_statuses().filter(|node| controllers.contains(&node.node_id));
+    // The list is empty during a write.
+    assert!(members.all(|node| node.controller_voters.iter().all(|id| controllers.contains(id))));
+}

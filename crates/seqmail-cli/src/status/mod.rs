@@ -5,7 +5,7 @@ mod report;
 mod tests;
 mod text;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::Result;
 use seqmail::Client;
 
 use self::report::Report;
@@ -29,13 +29,6 @@ impl StatusArguments {
         } else {
             write_output(&report)?;
         }
-        ensure!(report.nodes.iter().any(|node| node.load.is_some()), "no node is reachable");
-        if report.table_version.is_none() {
-            bail!("no reachable node belongs to a cluster; for a new cluster, run `create`");
-        }
-        let unavailable_count = report.unavailable_shards.len();
-        let shard_count: usize = report.shard_counts.values().sum();
-        ensure!(report.is_serving, "{unavailable_count} of {shard_count} shards are not serving");
-        Ok(())
+        report.check_health()
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use anyhow::{Result, ensure};
 use seqmail::{
     ActorFault, Assignment, ClusterStatus, NodeId, NodeReport, NodeStatus, ShardHealth, ShardId,
     ShardStatus, Table,
@@ -105,8 +106,7 @@ pub(super) struct SequenceGap {
 
 impl Report {
     pub fn build(cluster: &ClusterStatus) -> Self {
-        let ClusterStatus { table, nodes } = cluster;
-        let table = table.as_ref();
+        let (table, nodes) = (cluster.table.as_ref(), &cluster.nodes);
         let statuses: BTreeMap<NodeId, &NodeStatus> =
             nodes.iter().flat_map(|node| &node.status).map(|node| (node.node_id, node)).collect();
         // A deposed leader may not know it yet, and has the older table.
@@ -118,7 +118,7 @@ impl Report {
             table_version: table.map(|table| table.version),
             controller_leader: leader.map(|(address, _)| address.to_string()),
             is_controller_settled: cluster.is_controller_settled(),
-            nodes: nodes.iter().map(|node| build_row(table, node)).collect(),
+            nodes: nodes.iter().map(|node| build_row(cluster, node)).collect(),
             shard_counts: BTreeMap::new(),
             unavailable_shards: Vec::new(),
             suspended_actors: Vec::new(),
@@ -131,6 +131,22 @@ impl Report {
         let shards = statuses.values().flat_map(|status| &status.shards);
         shards.flat_map(|shard| &shard.faults).for_each(|fault| report.add_fault(fault));
         report
+    }
+
+    /// Fails unless every accepted message can be handled without an operator.
+    pub fn check_health(&self) -> Result<()> {
+        ensure!(self.nodes.iter().any(|node| node.load.is_some()), "no node is reachable");
+        ensure!(
+            self.table_version.is_some(),
+            "no reachable node belongs to a cluster; for a new cluster, run `create`"
+        );
+        let unavailable_count = self.unavailable_shards.len();
+        let shard_count: usize = self.shard_counts.values().sum();
+        ensure!(self.is_serving, "{unavailable_count} of {shard_count} shards are not serving");
+        let (gap_count, suspended_count) = (self.sequence_gaps.len(), self.suspended_actors.len());
+        ensure!(gap_count == 0, "data is lost; sequence gaps: {gap_count}");
+        ensure!(suspended_count == 0, "suspended actors: {suspended_count}; see `resume`");
+        Ok(())
     }
 
     fn add_shards(&mut self, table: &Table, statuses: &BTreeMap<NodeId, &NodeStatus>) {
@@ -177,7 +193,8 @@ fn get_shard_state(
     }
 }
 
-fn build_row(table: Option<&Table>, node: &NodeReport) -> NodeRow {
+fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
+    let table = cluster.table.as_ref();
     let (address, status) = (node.address.as_str(), node.status.as_ref());
     // After a disk was replaced, the table can list two nodes at one address.
     let entry = table.and_then(|table| match status {
@@ -190,8 +207,11 @@ fn build_row(table: Option<&Table>, node: &NodeReport) -> NodeRow {
         (None, Some(member)) if !member.is_up => NodeState::Down,
         (None, _) => NodeState::Unreachable,
         (Some(status), Some(member)) if status.is_joined && member.is_draining => {
-            let is_in_use = table.is_some_and(|table| is_node_in_use(table, status.node_id));
-            if is_in_use { NodeState::Draining } else { NodeState::Drained }
+            if cluster.is_drained(status.node_id) {
+                NodeState::Drained
+            } else {
+                NodeState::Draining
+            }
         }
         (Some(status), _) if status.is_joined => NodeState::Up,
         (Some(_), _) => NodeState::Joining,
@@ -205,11 +225,6 @@ fn build_row(table: Option<&Table>, node: &NodeReport) -> NodeRow {
         failure: node.failure.as_ref().map(ToString::to_string),
         load: status.map(sum_load),
     }
-}
-
-fn is_node_in_use(table: &Table, node_id: NodeId) -> bool {
-    table.controllers.contains(&node_id)
-        || table.assignments.iter().flat_map(Assignment::iter_replicas).any(|id| id == node_id)
 }
 
 fn sum_load(status: &NodeStatus) -> NodeLoad {

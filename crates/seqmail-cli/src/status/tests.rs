@@ -129,3 +129,38 @@ fn every_problem_is_named() {
     assert_eq!(json["shard_counts"]["stopped"], 1);
     assert_eq!(json["suspended_actors"][0]["actor"], "1/9");
 }
+
+#[test]
+fn a_suspended_actor_or_a_sequence_gap_fails_the_command() {
+    let mut fixture = Fixture::new();
+    fixture.build_report().check_health().unwrap();
+    let [sender, actor] = [8, 9].map(|key| ActorId { group: 1, key });
+    for (fault, expected) in [
+        (ActorFault::Suspended { actor, error: String::new() }, "suspended actors: 1"),
+        (ActorFault::SequenceGap { sender, recipient: actor, expected: 3, received: 5 }, "gaps: 1"),
+    ] {
+        fixture.statuses[0].as_mut().unwrap().shards[0].faults = vec![fault];
+        let error = fixture.build_report().check_health().unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn a_node_is_draining_until_every_controller_member_has_dropped_its_vote() {
+    let mut fixture = Fixture::new();
+    let [drained, remaining @ ..] = [1, 2, 3].map(NodeId);
+    fixture.table.members.get_mut(&drained).unwrap().is_draining = true;
+    fixture.table.controllers = remaining.to_vec();
+    for entry in &mut fixture.table.assignments {
+        entry.complete = remaining;
+        [entry.primary, entry.backup, entry.standby] =
+            [Some(remaining[0]), Some(remaining[1]), None];
+    }
+    for status in fixture.statuses.iter_mut().flatten() {
+        status.controller_voters = [1, 2, 3].map(NodeId).to_vec();
+    }
+    for (index, expected) in [(1, NodeState::Draining), (2, NodeState::Drained)] {
+        fixture.statuses[index].as_mut().unwrap().controller_voters = remaining.to_vec();
+        assert_eq!(fixture.build_report().nodes[0].state, expected);
+    }
+}

@@ -85,8 +85,8 @@ impl<'a> Ring<'a> {
     }
 
     /// Returns five controller members on different machines, or three if there are fewer
-    /// machines. Eligible members of `current` keep their seats, and the group never shrinks:
-    /// a member that is down stays until there is a replacement.
+    /// machines. Eligible members of `current` keep their seats. A member that is down stays until
+    /// there is a replacement, and only a drain without one shrinks the group, to three.
     pub fn choose_controllers(&self, current: &[NodeId]) -> Vec<NodeId> {
         let mut chosen: Vec<NodeId> = Vec::new();
         // The stride spreads the members over the ring, away from each other's partners.
@@ -100,7 +100,11 @@ impl<'a> Ring<'a> {
                 chosen.push(candidate);
             }
         }
-        let size = current.len().max(if chosen.len() == 4 { 3 } else { chosen.len() });
+        let is_draining =
+            |node_id| self.table.members.get(node_id).is_some_and(|member| member.is_draining);
+        let may_shrink = chosen.len() >= 3 && current.iter().any(is_draining);
+        let min_size = if may_shrink { 0 } else { current.len() };
+        let size = min_size.max(if chosen.len() == 4 { 3 } else { chosen.len() });
         chosen.truncate(size);
         let mut remaining: Vec<_> = current.iter().collect();
         // A second seat on one machine would let the loss of that machine take the quorum.

@@ -7,8 +7,17 @@ use seqmail_core::format::client::Administration;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::Deadline;
-use super::{Client, ClientError};
-use crate::{ActorId, ClusterFile, NodeId, Table};
+use super::status::is_controller_settled;
+use super::{Client, ClientError, ClusterStatus};
+use crate::{ActorId, ClusterFile, NodeId, NodeStatus, Table};
+
+impl ClusterStatus {
+    /// Whether the node holds no replica and no controller vote, so that it can be stopped.
+    pub fn is_drained(&self, node_id: NodeId) -> bool {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        self.table.as_ref().is_some_and(|table| list_duties(table, statuses, node_id).is_empty())
+    }
+}
 
 impl Client {
     /// Creates the cluster once every node of the cluster file answers, or finishes a creation that
@@ -40,15 +49,13 @@ impl Client {
         let deadline = self.shared.start_deadline("drain");
         check_drain(&*self.fetch_newest_table(deadline)?, node_id)?;
         self.administer(Administration::SetDraining { node_id, is_draining: true }, deadline)?;
-        let _watch = self.shared.start_operation(|core| core.watch_table());
-        self.shared.wait_until(
-            deadline,
-            |state| iter_duties(state.core.get_table()?, node_id).next().is_none().then_some(()),
-            |core| {
-                let duties = core.get_table().into_iter().flat_map(|t| iter_duties(t, node_id));
-                format!("node {node_id} still has {}", join_limited(duties))
-            },
-        )
+        self.poll_nodes(deadline, |table, answers| {
+            let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+            let Some(table) = table else { return Some("no node has a table".to_owned()) };
+            let duties = list_duties(table, statuses, node_id);
+            (!duties.is_empty())
+                .then(|| format!("node {node_id} still has {}", join_limited(duties.into_iter())))
+        })
     }
 
     /// Lets a drained node take replicas again.
@@ -81,9 +88,9 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
         .filter(|(other, member)| **other != node_id && member.is_up && !member.is_draining);
     let remaining_count =
         remaining.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
-    // The controller group never shrinks, and has at most one member on each machine.
+    // The controller group shrinks to no fewer than three, and has one member on a machine at most.
     let (required_count, purpose) = if table.controllers.contains(&node_id) {
-        (table.controllers.len().max(2), "the controller needs")
+        (table.controllers.len().clamp(2, 3), "the controller needs")
     } else {
         (2, "each shard needs")
     };
@@ -98,10 +105,24 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
     Ok(())
 }
 
-/// Iterates over what keeps the node from being removed.
-fn iter_duties(table: &Table, node_id: NodeId) -> impl Iterator<Item = String> {
-    let seat = table.controllers.contains(&node_id).then(|| "a controller seat".to_owned());
+/// Lists what keeps the node from being removed.
+fn list_duties<'a>(
+    table: &Table,
+    statuses: impl Iterator<Item = &'a NodeStatus> + Clone,
+    node_id: NodeId,
+) -> Vec<String> {
+    let mut duties = Vec::new();
+    if table.controllers.contains(&node_id) {
+        duties.push("a controller seat".to_owned());
+    } else if !is_controller_settled(table, statuses.clone())
+        || (statuses.filter(|status| table.controllers.contains(&status.node_id)))
+            .any(|status| status.controller_voters.contains(&node_id))
+    {
+        // The table names the members before Raft has moved the votes.
+        duties.push("to wait until the controller's members agree on its voters".to_owned());
+    }
     let shards = (table.iter_assignments())
-        .filter(move |(_, assignment)| assignment.iter_replicas().any(|other| other == node_id));
-    seat.into_iter().chain(shards.map(|(shard, _)| format!("shard {shard}")))
+        .filter(|(_, assignment)| assignment.iter_replicas().any(|other| other == node_id));
+    duties.extend(shards.map(|(shard, _)| format!("shard {shard}")));
+    duties
 }

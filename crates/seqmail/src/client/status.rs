@@ -121,7 +121,7 @@ impl Client {
     }
 
     /// Asks the nodes for their status until `find_obstacle` returns none.
-    fn poll_nodes(
+    pub(super) fn poll_nodes(
         &self,
         deadline: Deadline,
         find_obstacle: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
@@ -230,7 +230,7 @@ impl Client {
 
 /// A seat whose node is down stays in the table only while no machine can take it, and the voter
 /// that fills it may be an earlier disk.
-fn is_controller_settled<'a>(
+pub(super) fn is_controller_settled<'a>(
     table: &Table,
     statuses: impl Iterator<Item = &'a NodeStatus>,
 ) -> bool {
@@ -249,9 +249,9 @@ struct Call<'a> {
     query: Option<Operation<'a>>,
 }
 
-struct Answer {
+pub(super) struct Answer {
     address: String,
-    status: Result<NodeStatus, NodeFailure>,
+    pub status: Result<NodeStatus, NodeFailure>,
     body: Option<Bytes>,
 }
 
