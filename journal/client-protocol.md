@@ -77,6 +77,14 @@ the client, with its old table. A client that only waits for outputs would never
 A silent connection is closed after 2 s, only to replace half-open ones. That timeout doubles each time
 it fires, because a 128 MiB state on a slow link looks like silence and would otherwise never arrive.
 
+## Backpressure
+
+A client that pipelined to 300,000 new actors had up to 1.7% of its sends refused with `OutboxFull`, so
+every caller needed a retry loop. Waiting on the node was rejected: it would have to buffer the batch, or
+stop reading the socket that also carries acknowledgements. Retrying at the head of the client's queue
+would stall every recipient behind one slow actor. The client instead moves the affected sends aside, per
+recipient, and queues them again after 20 ms. The protocol is unchanged.
+
 ## Replies
 
 Taking "the next message from the actor" at the time of the call hands a redelivered or late reply to

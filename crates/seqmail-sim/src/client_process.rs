@@ -93,8 +93,12 @@ impl ClientProcess {
                 instance: rng.u64(..),
                 seed_addresses: environment.seed_addresses.clone(),
             };
+            // Half of the clients hold refused sends and try them again.
+            let backpressure_timeout = millis(config.instance % 2 * 200);
+            let mut core = ClientCore::new(config, scheduler.get_time());
+            core.set_backpressure_timeout(backpressure_timeout);
             self.run = Some(Run {
-                core: ClientCore::new(config, scheduler.get_time()),
+                core,
                 sends: BTreeMap::new(),
                 operations: BTreeMap::new(),
                 received_count: None,

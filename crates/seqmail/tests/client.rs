@@ -178,6 +178,7 @@ fn a_refusal_leaves_no_gap_and_spares_other_recipients() {
     let limits = Limits { client_backlog_bytes: 16 << 10, ..Limits::default() };
     let cluster = TestCluster::start_with_limits(build_app(), limits);
     let client = cluster.connect(NAME);
+    client.set_backpressure_timeout(Duration::ZERO);
     let absent = ActorId::for_client("absent");
     let mut pending = Vec::new();
     // Keeps pipelining to a disconnected client, and looks at no outcome of those sends.
@@ -212,6 +213,22 @@ fn a_refusal_leaves_no_gap_and_spares_other_recipients() {
         client.start_send_to(absent, &accepted_count).wait().ok()
     });
     assert_eq!(receive_value(&receiver).1, accepted_count);
+}
+
+#[test]
+fn a_client_that_outruns_its_recipients_is_slowed_and_not_refused() {
+    const LOG_COUNT: u64 = 4;
+    const VALUE_COUNT: u32 = 1_000;
+    let limits = Limits { shard_outbox_bytes: 8 << 10, ..Limits::default() };
+    let cluster = TestCluster::start_with_limits(build_app(), limits);
+    let client = cluster.connect(NAME);
+    client.set_backpressure_timeout(TIMEOUT);
+    let sends = (0..VALUE_COUNT).flat_map(|value| (0..LOG_COUNT).map(move |key| (key, value)));
+    let start_send =
+        |(key, value)| client.start_send(Address::<Log>::new(key), &Command::Append(value));
+    let pending: Vec<_> = sends.map(start_send).collect();
+    pending.iter().try_for_each(PendingSend::wait).unwrap();
+    (0..LOG_COUNT).for_each(|key| assert_log(&client, Address::new(key), VALUE_COUNT));
 }
 
 #[test]

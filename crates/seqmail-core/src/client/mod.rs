@@ -78,7 +78,7 @@ pub enum Output {
 
 #[derive(Debug)]
 pub enum Event {
-    /// Reported once for each send. Acceptances come in send order.
+    /// Reported once for each send. One recipient's acceptances come in send order.
     SendResolved { send_id: SendId, recipient: ActorId, outcome: SendOutcome },
     /// Reported once for each operation that is not cancelled.
     Completed { operation_id: OperationId, result: Result<Reply, OperationError> },
@@ -161,6 +161,14 @@ impl ClientCore {
     pub fn send(&mut self, recipient: ActorId, payload: Vec<u8>) -> SendId {
         let session = self.session.as_mut().expect("only a client with a name can send");
         session.send(recipient, payload, self.links.now, &mut self.events)
+    }
+
+    /// Sets how long a send that the node refuses for lack of room is tried again before the refusal
+    /// is reported. The default is zero.
+    pub fn set_backpressure_timeout(&mut self, timeout: Duration) {
+        if let Some(session) = &mut self.session {
+            session.sends.backpressure_timeout = timeout;
+        }
     }
 
     pub fn has_send_capacity(&self) -> bool {

@@ -4,16 +4,22 @@
 //! refused sends therefore renumbers the rest. That is safe because a refusal is reported only
 //! after a commit, on the one connection whose sends can still be accepted, and that connection
 //! delivers the discarded batches, all numbered too high, before the renumbered ones.
+//!
+//! A client is outside every cycle of actors, so it may wait for room. Sends that are refused for
+//! lack of it are held aside and tried again, while those to other recipients continue.
 
 use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Event, SendId, SendOutcome};
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::format::client::Request;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::ActorId;
+use crate::time::Instant;
 use crate::turn::SendError;
 
 /// The limit on unresolved sends, by `Message::get_cost`.
@@ -26,9 +32,15 @@ pub(super) const MAX_PARTIAL_BATCHES: usize = 8;
 /// accepted byte. That bounds the discarded bytes by the accepted ones plus this per refusal.
 pub(super) const MIN_WINDOW_BYTES: usize = 16 << 10;
 
+/// How long held sends wait before the next attempt, which costs the node a commit.
+pub(super) const HOLD_DELAY: Duration = Duration::from_millis(20);
+
 pub(super) struct SendQueue {
+    /// How long one send may be refused for lack of room before that is reported.
+    pub backpressure_timeout: Duration,
     sends: VecDeque<QueuedSend>,
     queued_bytes: usize,
+    held: HeldSends,
     accepted_count: u64,
     /// The prefix of `sends` that the current connection carries.
     in_flight_count: usize,
@@ -45,13 +57,26 @@ struct QueuedSend {
     send_id: SendId,
     recipient: ActorId,
     payload: Vec<u8>,
+    /// When the node first refused this very send for lack of room.
+    refusal_time: Option<Instant>,
+}
+
+/// Every unresolved send to `recipients`, so that none overtakes a held one.
+#[derive(Default)]
+struct HeldSends {
+    sends: Vec<QueuedSend>,
+    byte_count: usize,
+    recipients: FxHashSet<ActorId>,
+    retry_time: Instant,
 }
 
 impl SendQueue {
     pub fn new() -> Self {
         Self {
+            backpressure_timeout: Duration::ZERO,
             sends: VecDeque::new(),
             queued_bytes: 0,
+            held: HeldSends::default(),
             accepted_count: 0,
             in_flight_count: 0,
             in_flight_bytes: 0,
@@ -63,11 +88,11 @@ impl SendQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.sends.is_empty()
+        self.sends.is_empty() && self.held.sends.is_empty()
     }
 
     pub fn has_capacity(&self) -> bool {
-        self.queued_bytes < MAX_QUEUE_BYTES
+        self.queued_bytes + self.held.byte_count < MAX_QUEUE_BYTES
     }
 
     /// Returns the least and the most sends that the cluster can have accepted.
@@ -81,8 +106,8 @@ impl SendQueue {
         payload: Vec<u8>,
         events: &mut VecDeque<Event>,
     ) -> SendId {
-        let send = QueuedSend { send_id: SendId(self.next_send_id), recipient, payload };
-        let send_id = send.send_id;
+        let send_id = SendId(self.next_send_id);
+        let send = QueuedSend { send_id, recipient, payload, refusal_time: None };
         self.next_send_id += 1;
         let refusal = if let Some((_, error)) = self.unseen_refusals.get(&recipient) {
             Some(*error)
@@ -94,6 +119,8 @@ impl SendQueue {
         if let Some(error) = refusal {
             self.unseen_refusals.entry(recipient).or_insert((send_id, error));
             events.push_back(send.resolve(SendOutcome::Refused(error)));
+        } else if self.held.recipients.contains(&recipient) {
+            self.held.push(send);
         } else {
             self.queued_bytes += send.get_cost();
             self.sends.push_back(send);
@@ -130,26 +157,47 @@ impl SendQueue {
         }
     }
 
-    /// Refuses the first send, and every other one to its recipient or to one for which
+    /// Holds or refuses the first send, and every other one to its recipient or to one for which
     /// `is_affected`. The rest will be transmitted again.
     pub fn refuse_first(
         &mut self,
+        now: Instant,
         error: SendError,
         is_affected: impl Fn(ActorId) -> bool,
         events: &mut VecDeque<Event>,
     ) {
         let first_recipient = self.sends[0].recipient;
-        self.sends.retain(|send| {
-            let is_refused = send.recipient == first_recipient || is_affected(send.recipient);
-            if is_refused {
-                self.queued_bytes -= send.get_cost();
+        let wait_time = now - *self.sends[0].refusal_time.get_or_insert(now);
+        let should_hold = is_lack_of_room(error) && wait_time < self.backpressure_timeout;
+        if should_hold && self.held.sends.is_empty() {
+            self.held.retry_time = now + HOLD_DELAY;
+        }
+        for send in mem::take(&mut self.sends) {
+            if send.recipient != first_recipient && !is_affected(send.recipient) {
+                self.sends.push_back(send);
+                continue;
+            }
+            self.queued_bytes -= send.get_cost();
+            if should_hold {
+                self.held.push(send);
+            } else {
                 self.unseen_refusals.entry(send.recipient).or_insert((send.send_id, error));
                 events.push_back(send.resolve(SendOutcome::Refused(error)));
             }
-            !is_refused
-        });
+        }
         self.rewind();
         self.window_bytes = MIN_WINDOW_BYTES;
+    }
+
+    /// Queues the held sends again once they are due, oldest first and behind all others, which
+    /// therefore never wait for a recipient that has no room.
+    pub fn release_held(&mut self, now: Instant) {
+        if !self.held.sends.is_empty() && now >= self.held.retry_time {
+            let mut held = mem::take(&mut self.held);
+            held.sends.sort_by_key(|send| send.send_id);
+            self.queued_bytes += held.byte_count;
+            self.sends.extend(held.sends);
+        }
     }
 
     /// Records that nothing in flight can be accepted any more.
@@ -160,6 +208,7 @@ impl SendQueue {
     }
 
     pub fn abandon_all(&mut self, events: &mut VecDeque<Event>) {
+        self.release_held(Instant::NEVER);
         events.extend(self.sends.drain(..).map(|send| send.resolve(SendOutcome::Unknown)));
         self.queued_bytes = 0;
         self.rewind();
@@ -193,6 +242,14 @@ impl SendQueue {
     }
 }
 
+impl HeldSends {
+    fn push(&mut self, send: QueuedSend) {
+        self.byte_count += send.get_cost();
+        self.recipients.insert(send.recipient);
+        self.sends.push(send);
+    }
+}
+
 impl QueuedSend {
     fn get_cost(&self) -> usize {
         self.payload.len() + DELIVERY_OVERHEAD_BYTES
@@ -201,4 +258,11 @@ impl QueuedSend {
     fn resolve(&self, outcome: SendOutcome) -> Event {
         Event::SendResolved { send_id: self.send_id, recipient: self.recipient, outcome }
     }
+}
+
+fn is_lack_of_room(error: SendError) -> bool {
+    matches!(
+        error,
+        SendError::OutboxFull | SendError::ShardBacklogged(_) | SendError::RecipientBacklogged
+    )
 }

@@ -145,6 +145,7 @@ impl Session {
                 links.send(*connection, &request);
             }
             Phase::Open { is_consuming } => {
+                self.sends.release_held(links.now);
                 while let Some(request) = self.sends.poll_batch() {
                     links.send(*connection, &request);
                 }
@@ -210,7 +211,7 @@ impl Session {
                 self.progress_time = now;
                 self.sends.accept(number - 1, events);
                 let is_affected = |recipient| is_covered_by(error, recipient, routing);
-                self.sends.refuse_first(error, is_affected, events);
+                self.sends.refuse_first(now, error, is_affected, events);
             }
             (Response::Messages { first_number, messages }, Phase::Open { .. }) => {
                 self.handle_messages(first_number, &messages, events)?;

@@ -37,6 +37,7 @@ pub(super) struct Shared {
 pub(super) struct State {
     pub core: ClientCore,
     pub timeout: Duration,
+    pub backpressure_timeout: Duration,
     pub pending_sends: FxHashMap<SendId, Arc<SendSlot>>,
     pub inbox: Inbox,
     pub replies: Replies,
@@ -81,6 +82,7 @@ pub(super) fn start_driver(
     let state = State {
         core: ClientCore::new(config, time::Instant::default()),
         timeout: Client::DEFAULT_TIMEOUT,
+        backpressure_timeout: Client::DEFAULT_BACKPRESSURE_TIMEOUT,
         pending_sends: FxHashMap::default(),
         inbox: Inbox::default(),
         replies: Replies::new(RequestId::generate()?),
@@ -277,6 +279,11 @@ impl Shared {
 }
 
 impl State {
+    /// A caller should get a refusal, which is final, before its call times out as unknown.
+    pub fn apply_timeouts(&mut self) {
+        self.core.set_backpressure_timeout(self.backpressure_timeout.min(self.timeout / 2));
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::SendResolved { send_id, outcome, .. } => {

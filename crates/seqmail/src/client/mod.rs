@@ -49,6 +49,9 @@ impl Client {
     /// The timeout of blocking calls until [`Client::set_timeout`].
     pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 
+    /// See [`Client::set_backpressure_timeout`].
+    pub const DEFAULT_BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(5);
+
     /// Connects under the durable `name`, and fences any earlier client of that name.
     pub fn connect(cluster: &ClusterFile, app: &App, name: &str) -> Result<Self, ClientError> {
         Self::connect_with_timeout(cluster, app, name, Self::DEFAULT_TIMEOUT)
@@ -79,7 +82,17 @@ impl Client {
 
     /// Sets the timeout of each blocking call that starts from now on.
     pub fn set_timeout(&self, timeout: Duration) {
-        self.shared.lock().timeout = timeout;
+        let mut state = self.shared.lock();
+        state.timeout = timeout;
+        state.apply_timeouts();
+    }
+
+    /// Sets how long a send waits for room in the cluster before it is refused. It never waits for
+    /// more than half the client's timeout. Zero reports each refusal at once.
+    pub fn set_backpressure_timeout(&self, timeout: Duration) {
+        let mut state = self.shared.lock();
+        state.backpressure_timeout = timeout;
+        state.apply_timeouts();
     }
 
     /// Returns the address that handlers see as the sender, or `None` if the client is anonymous.

@@ -160,6 +160,37 @@ fn refusal_of_a_group_covers_all_its_recipients() {
 }
 
 #[test]
+fn held_sends_keep_their_order_and_delay_no_other_recipient() {
+    let (mut script, connection) = Script::with_session(0);
+    script.client.set_backpressure_timeout(Duration::from_secs(1));
+    script.send_all(&[(1, 10), (2, 20), (1, 11)]);
+    script.take_batches();
+    script.respond(connection, Response::Refused { number: 1, error: BACKLOGGED });
+    assert_eq!(script.take_batches(), [(1, vec![20])]);
+    script.send_all(&[(1, 12), (2, 21)]);
+    assert_eq!(script.take_batches(), [(2, vec![21])]);
+    script.advance(30);
+    assert_eq!(script.take_batches(), [(3, vec![10, 11, 12])]);
+    script.respond(connection, Response::Accepted { count: 5 });
+    assert_eq!(script.take_outcomes(), [1, 4, 0, 2, 3].map(|id| (id, Accepted)));
+}
+
+#[test]
+fn held_sends_are_refused_after_the_backpressure_timeout() {
+    let (mut script, connection) = Script::with_session(0);
+    script.client.set_backpressure_timeout(Duration::from_millis(100));
+    script.send_all(&[(1, 10), (1, 11)]);
+    for _ in 0..3 {
+        assert_eq!(script.take_outcomes(), []);
+        assert_eq!(script.take_batches(), [(1, vec![10, 11])]);
+        script.respond(connection, Response::Refused { number: 1, error: BACKLOGGED });
+        script.advance(60);
+    }
+    assert_eq!(script.take_outcomes(), [0, 1].map(|id| (id, Refused(BACKLOGGED))));
+    assert_eq!(script.take_batches(), []);
+}
+
+#[test]
 fn refusal_shrinks_the_window() {
     let (mut script, connection) = Script::with_session(0);
     for key in 0..1000 {
