@@ -21,6 +21,12 @@ use seqmail::App;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
+/// It keeps the heap in huge pages and reuses large buffers. An application with its own global
+/// allocator turns off this crate's default features.
+#[cfg(feature = "mimalloc")]
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Runs the subcommand on the command line, with `app` as the nodes' application.
 ///
 /// The exit status is 0 on success, 1 after an error, and 2 after invalid arguments.

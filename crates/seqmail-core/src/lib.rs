@@ -22,6 +22,7 @@ mod image;
 mod link;
 mod outbox;
 mod pair;
+mod prefetch;
 mod rate_limit;
 mod replication;
 mod shard;

@@ -9,6 +9,7 @@ use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 
 use crate::id::ActorId;
+use crate::prefetch::prefetch;
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
@@ -63,6 +64,11 @@ impl<T: Copy + Default> PairTable<T> {
     #[inline(always)]
     pub fn get_length(&self) -> usize {
         self.entries.len()
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        prefetch(&self.entries[..self.entries.len().min(MAX_SCANNED_PAIRS)]);
     }
 
     #[inline(always)]

@@ -22,6 +22,7 @@ use crate::format::DecodeError;
 use crate::format::chunk::visit_deliveries;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
+use crate::prefetch::prefetch;
 use crate::turn::Timer;
 
 /// An actor's index in its shard. The same on every replica.
@@ -70,6 +71,22 @@ pub(crate) struct ChunkId {
 struct Chunk {
     bytes: Bytes,
     modified_index: u64,
+}
+
+impl ActorImage {
+    /// Loads what a record of the actor changes, up to the pointer to its state.
+    #[inline]
+    pub fn prefetch_tables(&self) {
+        self.inbound.prefetch();
+        self.outbound.prefetch();
+        prefetch(self.timers.as_slice());
+        self.state.iter().for_each(SavedState::prefetch_header);
+    }
+
+    #[inline]
+    pub fn prefetch_state(&self) {
+        self.state.iter().for_each(SavedState::prefetch_content);
+    }
 }
 
 impl ChunkId {

@@ -10,6 +10,7 @@ use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
 use crate::id::Position;
 use crate::pair::PairTable;
+use crate::prefetch::prefetch;
 
 /// A smaller chunk is copied, so that it does not pin the much larger frame that carried it.
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
@@ -154,6 +155,15 @@ impl ShardImage {
         result
     }
 
+    /// Turns run in slot order, so the next actors are the likely subjects of a record.
+    #[inline]
+    pub(super) fn prefetch_actors_after(&self, slot: Slot) {
+        let find_actor = |distance: usize| self.actors.get(slot as usize + distance).into_iter();
+        find_actor(3).for_each(prefetch);
+        find_actor(2).for_each(ActorImage::prefetch_tables);
+        find_actor(1).for_each(ActorImage::prefetch_state);
+    }
+
     pub(super) fn apply_operations(
         &mut self,
         end: Position,
@@ -165,7 +175,9 @@ impl ShardImage {
             match reader.read_byte()? {
                 tag @ ..=STATE => {
                     let slot: Slot = reader.read_integer()?;
-                    if tag == RESET_ACTOR && slot as usize == self.actors.len() {
+                    if tag == STATE {
+                        self.prefetch_actors_after(slot);
+                    } else if tag == RESET_ACTOR && slot as usize == self.actors.len() {
                         self.actors.push(ActorImage::default());
                     }
                     let actor =

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{apply_patches, validate_patches};
+use crate::prefetch::{prefetch, prefetch_range};
 
 /// A smaller state is patched at once, and is copied whole into a delta.
 pub(super) const MIN_LOGGED_STATE_BYTES: usize = 4 << 10;
@@ -40,6 +41,23 @@ pub(super) struct IndexRange {
 }
 
 impl SavedState {
+    #[inline]
+    pub(super) fn prefetch_header(&self) {
+        match &self.log {
+            // The reference counts precede the vector.
+            None => prefetch_range(Arc::as_ptr(&self.bytes).cast::<u8>().wrapping_sub(16), 40),
+            Some(log) => prefetch(&**log),
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch_content(&self) {
+        match &self.log {
+            None => prefetch(self.bytes.as_slice()),
+            Some(log) => prefetch_range(log.patches.as_ptr_range().end, 256),
+        }
+    }
+
     pub fn get_length(&self) -> usize {
         self.log.as_ref().map_or(self.bytes.len(), |log| log.state_length)
     }

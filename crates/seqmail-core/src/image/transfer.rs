@@ -50,6 +50,7 @@ impl ShardImage {
         let mut writer = TransferWriter::default();
         for (slot, actor) in self.actors.iter().enumerate() {
             if is_changed(actor.modified_index) {
+                self.prefetch_actors_after(slot as Slot);
                 writer.write_actor(slot as Slot, actor, base);
             }
         }

@@ -8,17 +8,15 @@ use super::{Node, Output};
 use crate::outbox::ChunkChange;
 use crate::shard::{Room, ShardHost};
 use crate::storage::Owner;
-use crate::time::{Instant, Now};
+use crate::time::{Instant, WallTime};
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// While turns keep coming, a record collects them for this long. An idle node seals at once.
-const MAX_SEAL_DELAY: Duration = Duration::from_millis(5);
+/// While turns keep coming, a record collects them for this long, or for the batching delay. An
+/// idle node seals at once.
+const MIN_BUSY_SEAL_DELAY: Duration = Duration::from_millis(5);
 /// A record that holds only cleanup waits this long for a turn to share it with.
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
-/// Data waits this long for the commits that started before it was ready, so that one frame per
-/// link carries a whole round of turns.
-const MAX_TRANSMIT_DELAY: Duration = Duration::from_millis(10);
 /// A commit older than this is stalled, and other shards' data does not wait for it.
 const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
 
@@ -51,7 +49,7 @@ impl Node {
         if self.outbox.is_admission_changed {
             self.update_admission();
         }
-        self.wake_room_waiters();
+        self.wake_actors();
         self.truncate_journal();
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
@@ -80,11 +78,14 @@ impl Node {
             self.reporter.contact_seed(environment);
         }
         self.controller.handle_tick(now);
+        self.batching.handle_tick(now, self.received_count + self.outbox.routed_count);
         self.is_report_due = true;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
             if is_committing && let Some(admission) = &self.admission {
+                // If no thread is free for turns, messages must still reach parking.
+                host.deliver_arrivals(log);
                 host.reclaim_idle_pairs(now, &environment.config, admission, log);
                 host.wake_overdue_actors(now, &environment.config);
                 host.park_stalled_mailboxes(now, &environment.config, log);
@@ -116,22 +117,21 @@ impl Node {
         let is_busy = self.has_ready_turn();
         let Some(table) = &self.tables.table else { return };
         let environment = &mut self.environment;
-        let now = Now { monotonic: environment.now, wall: self.wall_time };
+        let now = environment.now;
         for local in self.shards.iter_mut() {
             let limits = &environment.config.limits;
             if let Some((host, log)) = local.get_host() {
-                host.park_client_mailboxes(now.monotonic, &environment.config, log);
+                host.park_client_mailboxes(now, &environment.config, log);
             }
             let log = &local.replica.copy.log;
-            local.open_since =
-                log.has_open_record().then(|| local.open_since.unwrap_or(now.monotonic));
+            local.open_since = log.has_open_record().then(|| local.open_since.unwrap_or(now));
             if let Some(open_since) = local.open_since {
                 let delay = match (log.is_awaited(), is_busy) {
                     (true, false) => Duration::ZERO,
-                    (true, true) => MAX_SEAL_DELAY,
+                    (true, true) => MIN_BUSY_SEAL_DELAY.max(self.batching.get_delay()),
                     (false, _) => CLEANUP_SEAL_DELAY,
                 };
-                if now.monotonic - open_since >= delay || local.is_record_full(limits) {
+                if now - open_since >= delay || local.is_record_full(limits) {
                     local.replica.seal_record(environment);
                     local.open_since = None;
                 } else {
@@ -150,30 +150,46 @@ impl Node {
                     primary_epoch,
                     table.version,
                     self.application.clone(),
-                    now.monotonic,
+                    now,
                     log,
                 ))
             });
             host.set_window(self.window_bytes);
             host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
-            host.wake_actors(now, log);
-            if let Some(due) = host.get_next_timer() {
-                self.deadline = self
-                    .deadline
-                    .min(now.monotonic + Duration::from_micros(due.saturating_sub(now.wall)));
+        }
+    }
+
+    /// Queues the actors that have arrivals, due timers or the room that they waited for.
+    fn wake_actors(&mut self) {
+        let now = self.get_now();
+        let is_congested = (self.shards.iter())
+            .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
+        let should_deliver = is_congested || self.batching.get_arrival_deadline() <= now.monotonic;
+        if should_deliver {
+            self.batching.finish_gathering();
+        }
+        self.deadline = self.deadline.min(self.batching.get_arrival_deadline());
+        let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
+        let mut next_timer = WallTime::MAX;
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            if should_deliver {
+                host.release_arrivals();
+            }
+            if may_fire_timers && host.wake_due_timers(now.wall) {
+                self.batching.handle_timers_fired(now.monotonic);
+            }
+            next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
+            if let Some(admission) = &self.admission {
+                let room = Room::new(admission, &self.environment.config.limits, log);
+                self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
             }
         }
+        let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
+        self.deadline = self.deadline.min(timer_due.max(self.batching.get_timer_start()));
     }
 
-    fn wake_room_waiters(&mut self) {
-        let Some(admission) = &self.admission else { return };
-        let now = Now { monotonic: self.environment.now, wall: self.wall_time };
-        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
-            let room = Room::new(admission, &self.environment.config.limits, log);
-            self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
-        }
-    }
-
+    /// Data waits for the commits that started before it was ready, so that one frame per link
+    /// carries a whole round of turns.
     fn transmit_data(&mut self) {
         let now = self.environment.now;
         if !self.outbox.can_transmit(&self.environment.links) {
@@ -188,8 +204,11 @@ impl Node {
             .filter_map(|local| local.replica.get_uncommitted_since());
         let is_round_incomplete =
             commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
-        let round_end =
-            if is_round_incomplete { pending_since + MAX_TRANSMIT_DELAY } else { Instant(0) };
+        let round_end = if is_round_incomplete {
+            pending_since + self.batching.get_delay()
+        } else {
+            Instant(0)
+        };
         let transmit_at = round_end.max(self.frame_limit.get_ready_at());
         if now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);

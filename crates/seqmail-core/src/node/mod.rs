@@ -3,6 +3,7 @@
 //! Inputs only update state. [`Node::flush`] does the work that benefits from batching, so the
 //! driver decides how much is batched by how often it flushes.
 
+mod batching;
 mod clients;
 mod flush;
 mod peers;
@@ -17,6 +18,7 @@ use bytes::Bytes;
 
 pub use crate::storage::RecoveryError;
 
+use self::batching::Batching;
 use self::shards::Shards;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -75,6 +77,8 @@ pub struct Node {
     /// The window of each inbound lane.
     window_bytes: usize,
     outbox: Outbox,
+    batching: Batching,
+    received_count: u64,
     frame_limit: RateLimit,
     /// Since when the outbox has had something to transmit.
     transmit_pending_since: Option<Instant>,
@@ -135,6 +139,8 @@ impl Node {
             probes: BTreeMap::new(),
             window_bytes: 0,
             outbox: Outbox::new(environment.config.limits.clone()),
+            batching: Batching::default(),
+            received_count: 0,
             frame_limit: RateLimit::new(DATA_FRAMES_PER_SECOND, Duration::from_millis(10)),
             transmit_pending_since: None,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
@@ -200,7 +206,8 @@ impl Node {
         self.admission.is_some() && self.shards.has_ready_turn(&self.environment.config.limits)
     }
 
-    /// Fills `turn` and returns true if an actor is ready. Any number of turns may be in progress.
+    /// Fills `turn` and returns true if an actor is ready. It can return false after
+    /// `has_ready_turn`, if what had arrived needs no turn. Any number of turns may be in progress.
     #[inline]
     pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
         let Some(admission) = &self.admission else { return false };
@@ -210,7 +217,7 @@ impl Node {
     /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
-        self.shards.finish_turn(self.environment.now, &self.environment.config.limits, turn);
+        self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
     }
 
     /// Drain after each [`Node::flush`].
@@ -242,6 +249,11 @@ impl Node {
                 .filter_map(|local| Some(local.host.as_ref()?.get_status(&local.replica.copy.log)))
                 .collect(),
         }
+    }
+
+    #[inline]
+    fn get_now(&self) -> Now {
+        Now { monotonic: self.environment.now, wall: self.wall_time }
     }
 
     fn handle_link_events(&mut self) {

@@ -108,6 +108,7 @@ impl Node {
     }
 
     fn receive_data(&mut self, mut input: DataReader<'_>) -> Result<(), DecodeError> {
+        self.batching.handle_data(self.environment.now, input.peer);
         while !input.reader.is_empty() {
             let (shard, lane_id) =
                 (ShardId(input.reader.read_integer()?), input.reader.read_varint()?);
@@ -116,7 +117,10 @@ impl Node {
                 .get_host(shard)
                 .filter(|(host, _)| host.is_lane_open(input.peer, lane_id))
             {
-                Some((host, log)) => host.receive_section(self.environment.now, &mut input, log)?,
+                Some((host, _)) => {
+                    self.received_count +=
+                        host.receive_section(self.environment.now, &mut input)? as u64
+                }
                 None => input.skip_section()?,
             }
         }

@@ -7,11 +7,11 @@ use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
 use crate::replication::Replica;
 use crate::shard::ShardHost;
-use crate::time::{Instant, WallTime};
+use crate::time::{Instant, Now, WallTime};
 use crate::turn::{Admission, Turn};
 
 /// Turns that one shard takes in a row, while its data is in the cache.
-const TURNS_PER_VISIT: u32 = 256;
+const TURNS_PER_VISIT: u32 = 512;
 
 pub(super) struct LocalShard {
     pub id: ShardId,
@@ -109,23 +109,28 @@ impl Shards {
         admission: &Arc<Admission>,
         turn: &mut Turn,
     ) -> bool {
-        let is_ready = |index: &usize| {
-            self.shards.get(*index).is_some_and(|local| local.has_ready_turn(limits))
-        };
-        if self.visit_turn_count == TURNS_PER_VISIT || !is_ready(&self.current_index) {
-            let mut rotation =
-                (self.current_index + 1..self.shards.len()).chain(0..=self.current_index);
-            let Some(index) = rotation.find(is_ready) else { return false };
-            (self.current_index, self.visit_turn_count) = (index, 0);
+        loop {
+            let is_ready = |index: &usize| {
+                self.shards.get(*index).is_some_and(|local| local.has_ready_turn(limits))
+            };
+            if self.visit_turn_count == TURNS_PER_VISIT || !is_ready(&self.current_index) {
+                let mut rotation =
+                    (self.current_index + 1..self.shards.len()).chain(0..=self.current_index);
+                let Some(index) = rotation.find(is_ready) else { return false };
+                (self.current_index, self.visit_turn_count) = (index, 0);
+            }
+            self.visit_turn_count += 1;
+            let Some((host, log)) = self.shards[self.current_index].get_host() else {
+                return false;
+            };
+            if host.start_turn(now, admission, limits, log, turn) {
+                return true;
+            }
         }
-        self.visit_turn_count += 1;
-        let Some((host, log)) = self.shards[self.current_index].get_host() else { return false };
-        host.start_turn(now, admission, limits, log, turn);
-        true
     }
 
     #[inline]
-    pub fn finish_turn(&mut self, now: Instant, limits: &Limits, turn: &mut Turn) {
+    pub fn finish_turn(&mut self, now: Now, limits: &Limits, turn: &mut Turn) {
         match self.get_host(turn.owner.shard) {
             Some((host, log)) if host.primary_epoch == turn.owner.primary_epoch => {
                 host.finish_turn(now, limits, log, turn)

@@ -11,13 +11,16 @@ use crate::format::chunk::{DeliveryTag, visit_valid_deliveries, write_item};
 use crate::format::codec::Writer;
 use crate::id::ShardId;
 use crate::image::ChunkId;
+use crate::prefetch::prefetch;
 use crate::time::Instant;
+
+pub(super) type ChunkKey = u32;
 
 /// One message for one recipient.
 #[derive(Clone, Copy)]
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
-    chunk: u32,
+    pub chunk: ChunkKey,
     message: u32,
 }
 
@@ -117,12 +120,21 @@ impl ChunkSet {
         message.cost as usize
     }
 
+    /// Loads the delivery's message unless the current data message has it already.
     #[inline(always)]
-    pub fn release(&mut self, delivery: &Delivery) {
-        let chunk = &mut self.chunks[delivery.chunk as usize];
-        chunk.unacked_count -= 1;
+    pub fn prefetch_message(&self, delivery: &Delivery) {
+        let chunk = &self.chunks[delivery.chunk as usize];
+        let message = &chunk.messages[delivery.message as usize];
+        if message.data_stamp != self.data_stamp {
+            prefetch(&chunk.bytes[message.start as usize..message.end as usize]);
+        }
+    }
+
+    pub fn release(&mut self, key: ChunkKey, delivery_count: usize) {
+        let chunk = &mut self.chunks[key as usize];
+        chunk.unacked_count -= delivery_count;
         if chunk.unacked_count == 0 {
-            let chunk = self.chunks.remove(delivery.chunk as usize);
+            let chunk = self.chunks.remove(key as usize);
             self.changes.push(ChunkChange { shard: chunk.source, id: chunk.id, bytes: None });
         }
     }

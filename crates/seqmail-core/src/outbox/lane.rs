@@ -4,12 +4,15 @@
 //! retransmission timer: a lane that reopens starts again from its first unacknowledged delivery.
 
 use std::collections::VecDeque;
-use std::mem;
+use std::{mem, ptr};
 
-use super::chunks::{ChunkSet, Delivery};
+use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use crate::format::codec::Writer;
 use crate::format::peer::LaneId;
 use crate::id::{Epoch, NodeId, ShardId};
+use crate::prefetch::prefetch_line;
+
+const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -23,12 +26,15 @@ pub(super) struct Lane {
     pub queued_bytes: usize,
     sent_count: usize,
     sections: VecDeque<Section>,
+    /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.
+    chunk_runs: VecDeque<(ChunkKey, u32)>,
     acked_section_count: u64,
     in_flight_bytes: usize,
     window_bytes: usize,
 }
 
 struct Section {
+    run_count: usize,
     delivery_count: usize,
     cost: usize,
 }
@@ -56,6 +62,8 @@ impl Lane {
     #[inline(always)]
     pub fn push(&mut self, delivery: Delivery, cost: usize) {
         self.queue.push_back(delivery);
+        // There are more lanes than the hardware prefetcher tracks streams.
+        prefetch_line(self.queue.back().map_or(ptr::null(), ptr::from_ref).wrapping_add(8).cast());
         self.queued_bytes += cost;
     }
 
@@ -69,6 +77,7 @@ impl Lane {
     pub fn close(&mut self) -> usize {
         self.id = None;
         self.sections.clear();
+        self.chunk_runs.clear();
         self.in_flight_bytes = 0;
         mem::take(&mut self.sent_count)
     }
@@ -94,8 +103,19 @@ impl Lane {
         let count_offset = data.len();
         data.extend_from_slice(&[0; 4]);
         let max_cost = self.window_bytes - self.in_flight_bytes;
-        let mut section = Section { delivery_count: 0, cost: 0 };
+        let mut section = Section { run_count: 0, delivery_count: 0, cost: 0 };
+        let mut upcoming = self.queue.range(self.sent_count..).skip(PREFETCH_DISTANCE);
         for delivery in self.queue.range(self.sent_count..) {
+            upcoming.next().into_iter().for_each(|delivery| chunks.prefetch_message(delivery));
+            match self.chunk_runs.back_mut() {
+                Some((chunk, count)) if *chunk == delivery.chunk && section.run_count > 0 => {
+                    *count += 1
+                }
+                _ => {
+                    self.chunk_runs.push_back((delivery.chunk, 1));
+                    section.run_count += 1;
+                }
+            }
             delivery.tag.write(data);
             section.cost += chunks.write_message(delivery, data);
             section.delivery_count += 1;
@@ -118,9 +138,10 @@ impl Lane {
             self.sent_count -= section.delivery_count;
             self.in_flight_bytes -= section.cost;
             self.queued_bytes -= section.cost;
-            self.queue
-                .drain(..section.delivery_count)
-                .for_each(|delivery| chunks.release(&delivery));
+            self.queue.drain(..section.delivery_count);
+            for (chunk, count) in self.chunk_runs.drain(..section.run_count) {
+                chunks.release(chunk, count as usize);
+            }
         }
         if self.queue.capacity() > 1024.max(8 * self.queue.len()) && !self.queue.is_empty() {
             self.queue.shrink_to(4 * self.queue.len());

@@ -49,6 +49,7 @@ pub(crate) struct Outbox {
     held: BTreeMap<(ShardId, ActorId), Vec<Delivery>>,
     /// The set of refused destinations has changed.
     pub is_admission_changed: bool,
+    pub routed_count: u64,
     pub retransmitted_count: u64,
 }
 
@@ -65,6 +66,7 @@ impl Outbox {
             paused_pairs: FxHashMap::default(),
             held: BTreeMap::new(),
             is_admission_changed: false,
+            routed_count: 0,
             retransmitted_count: 0,
         }
     }
@@ -115,6 +117,7 @@ impl Outbox {
         shard_map: &ShardMap,
     ) {
         self.chunks.insert(now, source, id, bytes, |delivery, cost| {
+            self.routed_count += 1;
             let shard = shard_map.get_shard(delivery.tag.get_recipient());
             if !self.held.is_empty()
                 && let Some(held) = self.held.get_mut(&(shard, delivery.tag.get_recipient()))

@@ -182,6 +182,10 @@ impl ShardHost {
         Some(lane.id)
     }
 
+    pub fn is_congested(&self) -> bool {
+        self.inbox.is_congested()
+    }
+
     pub fn is_lane_open(&self, peer: NodeId, lane_id: LaneId) -> bool {
         self.inbox.lanes.get(&peer).is_some_and(|lane| lane.id == lane_id)
     }

@@ -42,6 +42,17 @@ impl Mailbox {
         self.envelopes.len() > self.handled_count as usize
     }
 
+    /// Returns roughly where the next envelope goes.
+    #[inline(always)]
+    pub fn get_tail_address(&self) -> *const u8 {
+        let (front, back) = self.envelopes.as_slices();
+        if back.is_empty() {
+            front.as_ptr_range().end.cast()
+        } else {
+            back.as_ptr_range().end.cast()
+        }
+    }
+
     pub fn get_first_unparked(&self) -> Option<&Envelope> {
         self.envelopes.get(self.parked_count as usize)
     }

@@ -23,6 +23,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::delivery::DataReader;
 pub(crate) use self::pacing::Room;
 
+use self::delivery::Arrivals;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::mailbox::Mailbox;
@@ -52,6 +53,7 @@ pub(crate) struct ShardHost {
     cells: Vec<Cell>,
     scheduler: Scheduler,
     inbox: Inbox,
+    arrivals: Arrivals,
     /// Each effect with the record index that it waits for, in order.
     effects: VecDeque<(u64, Effect)>,
     /// Outbox chunks before this record index are in the node's outbox.
@@ -120,6 +122,7 @@ impl ShardHost {
             cells: Vec::new(),
             scheduler: Scheduler::default(),
             inbox: Inbox::default(),
+            arrivals: Arrivals::default(),
             effects: VecDeque::new(),
             next_routed_index: 0,
             sessions: BTreeMap::new(),
@@ -197,7 +200,8 @@ impl ShardHost {
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
-            mailbox_count: self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum(),
+            mailbox_count: self.arrivals.get_length() as u64
+                + self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum::<u64>(),
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index() - log.commit_index,

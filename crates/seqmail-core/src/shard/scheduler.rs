@@ -5,7 +5,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use super::Cell;
 use crate::id::ActorId;
-use crate::image::{ActorImage, Slot};
+use crate::image::Slot;
 use crate::time::{Instant, WallTime};
 use crate::turn::Timer;
 
@@ -63,6 +63,21 @@ impl Scheduler {
         self.run_queue.pop_front()
     }
 
+    pub fn get_ready_count(&self) -> usize {
+        self.run_queue.len()
+    }
+
+    /// Returns the actor that runs `distance` turns after the next one.
+    #[inline]
+    pub fn peek_ready_actor(&self, distance: usize) -> Option<Slot> {
+        self.run_queue.get(distance).copied()
+    }
+
+    /// Puts the actors after the first `start` in memory order.
+    pub fn sort_ready_actors(&mut self, start: usize) {
+        self.run_queue.make_contiguous()[start..].sort_unstable();
+    }
+
     pub fn get_next_timer(&self) -> Option<WallTime> {
         self.timers.peek().map(|Reverse((due, _))| *due)
     }
@@ -90,23 +105,20 @@ impl Scheduler {
         }
     }
 
-    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell], actors: &[ActorImage]) {
+    /// Returns true if it queued an actor. If the timer has been replaced, the turn does nothing.
+    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> bool {
+        let queued_count = self.run_queue.len();
         while let Some(&Reverse((due, slot))) = self.timers.peek()
             && due <= now
         {
             self.timers.pop();
             let schedule = &mut cells[slot as usize].schedule;
-            if schedule.watched_due.take_if(|watched| *watched == due).is_none() {
-                continue;
-            }
-            let timers = &actors[slot as usize].timers;
-            if timers.iter().any(|timer| timer.due <= now) {
+            if schedule.watched_due.take_if(|watched| *watched == due).is_some() {
                 schedule.is_timer_due = true;
                 self.wake_actor(slot, schedule);
-            } else {
-                self.watch_timers(slot, schedule, timers);
             }
         }
+        self.run_queue.len() > queued_count
     }
 
     #[inline]

@@ -9,14 +9,18 @@ use std::sync::Arc;
 use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::RunState;
-use super::{Room, ShardHost};
+use super::{Cell, Room, ShardHost};
 use crate::config::{Limits, NodeConfig};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::patch::validate_patches;
 use crate::image::{SavedState, ShardLog, Slot};
+use crate::prefetch::prefetch;
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Admission, Pacing, SaveFormat, Timer, Turn, TurnOwner};
+use crate::turn::{
+    Admission, MESSAGE_PREFETCH_DISTANCE, Pacing, SaveFormat, Timer, Turn, TurnOwner,
+    prefetch_message,
+};
 
 /// Bounds a batch, so that one busy actor cannot hold a thread or its own timers for long.
 const MAX_BATCH_LENGTH: usize = 1024;
@@ -35,19 +39,16 @@ pub(super) struct Failures {
 impl ShardHost {
     #[inline]
     pub fn has_ready_turn(&self) -> bool {
-        self.scheduler.has_ready_actor()
+        self.scheduler.has_ready_actor() || self.arrivals.is_released
     }
 
     pub fn get_next_timer(&self) -> Option<WallTime> {
         self.scheduler.get_next_timer()
     }
 
-    /// Queues the actors whose timers are due, or whose receipts a sender is waiting for.
-    pub fn wake_actors(&mut self, now: Now, log: &ShardLog) {
-        self.scheduler.wake_due_timers(now.wall, &mut self.cells, &log.image.actors);
-        if self.inbox.is_congested() {
-            self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.cells);
-        }
+    /// Returns true if it queued an actor.
+    pub fn wake_due_timers(&mut self, now: WallTime) -> bool {
+        self.scheduler.wake_due_timers(now, &mut self.cells)
     }
 
     /// Queues the actors whose receipts have waited long enough.
@@ -57,7 +58,7 @@ impl ShardHost {
         }
     }
 
-    /// Fills `turn` with the next ready actor's work. The shard must have a ready actor.
+    /// Fills `turn` with the next ready actor's work. Returns false if there is none.
     #[inline]
     pub fn start_turn(
         &mut self,
@@ -66,8 +67,10 @@ impl ShardHost {
         limits: &Limits,
         log: &mut ShardLog,
         turn: &mut Turn,
-    ) {
-        let slot = self.scheduler.pop_ready_actor().expect("the shard has a ready actor");
+    ) -> bool {
+        self.deliver_arrivals(log);
+        let Some(slot) = self.scheduler.pop_ready_actor() else { return false };
+        self.prefetch_next_actors(log);
         let room = Room::new(admission, limits, log);
         let cell = &mut self.cells[slot as usize];
         cell.schedule.state = RunState::Running;
@@ -109,16 +112,11 @@ impl ShardHost {
                 turn,
             ),
         }
+        true
     }
 
     #[inline]
-    pub fn finish_turn(
-        &mut self,
-        now: Instant,
-        limits: &Limits,
-        log: &mut ShardLog,
-        turn: &mut Turn,
-    ) {
+    pub fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
         let cell = &mut self.cells[slot as usize];
         cell.schedule.state = RunState::Idle;
@@ -137,9 +135,9 @@ impl ShardHost {
                 failures.record_success(turn);
             }
             if turn.should_save {
-                self.record_turn(slot, limits, log, turn);
+                self.record_turn(now.wall, slot, limits, log, turn);
             } else if turn.handled_count > 0 {
-                self.scheduler.watch_receipts(now, slot, &mut cell.schedule);
+                self.scheduler.watch_receipts(now.monotonic, slot, &mut cell.schedule);
             }
         }
         let cell = &mut self.cells[slot as usize];
@@ -148,6 +146,41 @@ impl ShardHost {
             || cell.has_runnable_message(&log.image.actors[slot as usize])
         {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
+        }
+    }
+
+    /// Loads the next actors in three stages, each following the pointers of the one before.
+    #[inline]
+    fn prefetch_next_actors(&self, log: &ShardLog) {
+        let find_actor = |distance| {
+            let slot = self.scheduler.peek_ready_actor(distance)? as usize;
+            Some((&self.cells[slot], &log.image.actors[slot]))
+        };
+        let will_record = |cell: &Cell| {
+            cell.schedule.is_timer_due || cell.schedule.is_save_due || cell.step.is_some()
+        };
+        if let Some((cell, actor)) = find_actor(2) {
+            prefetch(cell);
+            prefetch(actor);
+        }
+        if let Some((cell, actor)) = find_actor(1) {
+            cell.behavior.as_deref().into_iter().for_each(prefetch);
+            prefetch(cell.mailbox.envelopes.as_slices().0);
+            if will_record(cell) {
+                actor.prefetch_tables();
+            }
+        }
+        if let Some((cell, actor)) = find_actor(0) {
+            if will_record(cell) {
+                actor.prefetch_state();
+            }
+            let unhandled = cell.mailbox.envelopes.range(cell.mailbox.handled_count as usize..);
+            for envelope in unhandled.take(MESSAGE_PREFETCH_DISTANCE) {
+                prefetch_message(
+                    &self.inbox.sections[envelope.section as usize].bytes,
+                    envelope.offset,
+                );
+            }
         }
     }
 
@@ -264,7 +297,14 @@ impl ShardHost {
         }
     }
 
-    fn record_turn(&mut self, slot: Slot, limits: &Limits, log: &mut ShardLog, turn: &Turn) {
+    fn record_turn(
+        &mut self,
+        now: WallTime,
+        slot: Slot,
+        limits: &Limits,
+        log: &mut ShardLog,
+        turn: &Turn,
+    ) {
         match turn.save_format {
             SaveFormat::Whole => log.record_state(slot, &turn.state),
             SaveFormat::Patches => {
@@ -286,7 +326,13 @@ impl ShardHost {
                     timers.extend(timer);
                 }
             });
-            self.scheduler.watch_timers(slot, schedule, &log.image.actors[slot as usize].timers);
+            let timers = &log.image.actors[slot as usize].timers;
+            // An actor that is behind its timer catches up without waiting for the next batch.
+            if timers.iter().any(|timer| timer.due <= now) {
+                schedule.is_timer_due = true;
+            } else {
+                self.scheduler.watch_timers(slot, schedule, timers);
+            }
         }
     }
 

@@ -22,6 +22,10 @@ pub use context::{Pacing, Timer, TimerId, TurnContext};
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
 use crate::id::{ActorId, Epoch, ShardId};
+use crate::prefetch::prefetch_line;
+
+/// How many messages ahead of the handler their payloads are loaded.
+pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 6;
 
 /// A reusable slot for one turn. Keep one for each thread, so that its buffers stay warm.
 #[derive(Default)]
@@ -70,6 +74,11 @@ impl<'a> Iterator for Messages<'a> {
         let &(buffer, offset) = self.inputs.get(self.taken_count)?;
         if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
             return None;
+        }
+        if let Some(&(buffer, offset)) =
+            self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE)
+        {
+            prefetch_message(&self.buffers[buffer as usize], offset);
         }
         self.taken_count += 1;
         Some(Message::read_validated(&self.buffers[buffer as usize], offset))
@@ -153,6 +162,13 @@ impl Turn {
         self.behavior = Some(behavior);
         Ok(())
     }
+}
+
+/// Loads as much as a typical message fills. Its length is not known without a cache miss.
+#[inline(always)]
+pub(crate) fn prefetch_message(buffer: &[u8], offset: u32) {
+    (0..4)
+        .for_each(|line| prefetch_line(buffer.as_ptr().wrapping_add(offset as usize + 64 * line)));
 }
 
 fn describe_panic(panic: &(dyn std::any::Any + Send)) -> String {
