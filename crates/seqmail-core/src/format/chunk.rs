@@ -9,7 +9,7 @@ use super::message::Message;
 use crate::id::ActorId;
 
 /// A delivery's recipient, sequence number and kind, in 16 bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct DeliveryTag {
     key: u64,
     /// The sequence number, the group, then two bits of kind.
@@ -79,11 +79,55 @@ impl DeliveryTag {
     }
 }
 
-/// Starts an item. Exactly `delivery_count` tags must follow.
-#[inline(always)]
-pub(crate) fn write_item(chunk: &mut Vec<u8>, encoded_message: &[u8], delivery_count: usize) {
-    chunk.extend_from_slice(encoded_message);
-    chunk.write_length(delivery_count);
+/// A chunk's content in decoded form, which the outbox routes without reading the chunk.
+#[derive(Default)]
+pub(crate) struct ChunkIndex {
+    /// The start and end of each encoded message.
+    pub messages: Vec<(u32, u32)>,
+    /// The number of deliveries of each message.
+    pub delivery_counts: Vec<u32>,
+    pub tags: Vec<DeliveryTag>,
+}
+
+/// Builds a chunk and its index together.
+#[derive(Default)]
+pub(crate) struct ChunkWriter {
+    pub bytes: Vec<u8>,
+    pub index: ChunkIndex,
+}
+
+impl ChunkWriter {
+    /// Exactly `delivery_count` calls of `write_tag` must follow.
+    #[inline(always)]
+    pub fn write_item(&mut self, encoded_message: &[u8], delivery_count: usize) {
+        let start = self.bytes.len() as u32;
+        self.index.messages.push((start, start + encoded_message.len() as u32));
+        self.index.delivery_counts.push(delivery_count as u32);
+        self.bytes.extend_from_slice(encoded_message);
+        self.bytes.write_length(delivery_count);
+    }
+
+    #[inline(always)]
+    pub fn write_tag(&mut self, tag: DeliveryTag) {
+        self.index.tags.push(tag);
+        tag.write(&mut self.bytes);
+    }
+}
+
+impl ChunkIndex {
+    /// Indexes a chunk that a primary has inherited and checked.
+    pub fn read(chunk: &[u8]) -> Self {
+        let mut index = Self::default();
+        visit_valid_deliveries(chunk, |item, tag| {
+            let range = (item.start as u32, item.end as u32);
+            if index.messages.last() != Some(&range) {
+                index.messages.push(range);
+                index.delivery_counts.push(item.delivery_count as u32);
+            }
+            index.tags.push(tag);
+        });
+        index
+    }
 }
 
 /// Calls `visit` with each delivery of the chunk, in order.

@@ -18,12 +18,17 @@ pub trait Writer {
 
 impl Writer for Vec<u8> {
     #[inline(always)]
-    fn write_varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
+    fn write_varint(&mut self, value: u64) {
+        let get_byte = |index: u32| (value >> (7 * index)) as u8;
+        if value < 1 << 7 {
+            self.push(get_byte(0));
+        } else if value < 1 << 14 {
+            self.extend_from_slice(&[get_byte(0) | 0x80, get_byte(1)]);
+        } else if value < 1 << 21 {
+            self.extend_from_slice(&[get_byte(0) | 0x80, get_byte(1) | 0x80, get_byte(2)]);
+        } else {
+            write_long_varint(self, value);
         }
-        self.push(value as u8);
     }
 
     #[inline(always)]
@@ -42,6 +47,27 @@ impl Writer for Vec<u8> {
         self.write_varint(actor.group.into());
         self.write_varint(actor.key);
     }
+}
+
+fn write_long_varint(buffer: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        buffer.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    buffer.push(value as u8);
+}
+
+/// Returns the value and its length.
+fn read_long_varint(bytes: &[u8]) -> Result<(u64, usize), DecodeError> {
+    let length = 1 + bytes
+        .iter()
+        .take(10)
+        .position(|byte| *byte < 0x80)
+        .ok_or(DecodeError("unterminated varint"))?;
+    Ok((
+        bytes[..length].iter().rev().fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)),
+        length,
+    ))
 }
 
 /// A cursor over untrusted bytes.
@@ -85,19 +111,17 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, DecodeError> {
-        let mut value = 0;
-        let mut shift = 0;
-        loop {
-            let byte = self.read_byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-            shift += 7;
-            if shift > 63 {
-                return Err(DecodeError("varint longer than 64 bits"));
-            }
-        }
+        let (value, length) = match *self.get_remainder() {
+            [first @ ..0x80, ..] => (first.into(), 1),
+            [first, second @ ..0x80, ..] => (u64::from(first & 0x7f) | u64::from(second) << 7, 2),
+            [first, second, third @ ..0x80, ..] => (
+                u64::from(first & 0x7f) | u64::from(second & 0x7f) << 7 | u64::from(third) << 14,
+                3,
+            ),
+            _ => read_long_varint(self.get_remainder())?,
+        };
+        self.offset += length;
+        Ok(value)
     }
 
     /// Reads four little-endian bytes.

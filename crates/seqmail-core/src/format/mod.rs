@@ -6,6 +6,7 @@
 pub(crate) mod chunk;
 pub mod client;
 pub mod codec;
+pub(crate) mod data;
 pub mod handshake;
 pub mod message;
 pub mod patch;

@@ -58,9 +58,7 @@ pub enum LaneMessage {
         primary_epoch: Epoch,
         lane_id: LaneId,
     },
-    /// The body is a series of sections: shard, lane id, a 32-bit count, and that many delivery
-    /// tags. Each tag is followed by 0 and its message, or by the offset of an earlier message.
-    /// The sender ran each source shard as of `table_version`.
+    /// The body is in the format of `data`. The sender ran each source shard as of `table_version`.
     Data {
         table_version: u64,
     },

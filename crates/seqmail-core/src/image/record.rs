@@ -3,6 +3,7 @@
 //! A record is sealed only between turns, so a turn's receipts, state, timers and sends are always
 //! in one record.
 
+use std::collections::VecDeque;
 use std::mem;
 
 use bytes::Bytes;
@@ -14,11 +15,12 @@ use super::operation::{
 };
 use super::state::IndexRange;
 use super::{ActorImage, ChunkId, ShardImage, Slot, Update};
-use crate::format::chunk::{DeliveryKind, DeliveryTag, write_item};
+use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryKind, DeliveryTag};
 use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::id::{ActorId, Epoch, Position};
+use crate::prefetch::prefetch_range;
 use crate::turn::{Timer, TurnContext};
 
 const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
@@ -32,13 +34,23 @@ pub(crate) struct ShardLog {
     pub commit_index: u64,
     operations: Vec<u8>,
     /// The open record's sends.
-    outbox_chunk: Vec<u8>,
+    outbox_chunk: ChunkWriter,
+    /// The indexes of sealed chunks that the outbox has not taken yet, oldest first.
+    chunk_indexes: VecDeque<(ChunkId, ChunkIndex)>,
     inbox_chunk_count: u32,
     /// Something waits for the open record. Cleanup alone can wait for a later one.
     is_awaited: bool,
     /// The last record's sizes, so that the next one's buffers rarely grow.
-    size_hints: (usize, usize),
+    size_hints: SizeHints,
     pair_indexes: Vec<u32>,
+}
+
+#[derive(Default)]
+struct SizeHints {
+    operation_bytes: usize,
+    chunk_bytes: usize,
+    message_count: usize,
+    delivery_count: usize,
 }
 
 impl ShardLog {
@@ -56,12 +68,12 @@ impl ShardLog {
 
     #[inline]
     pub fn get_open_bytes(&self) -> usize {
-        self.operations.len() + self.outbox_chunk.len()
+        self.operations.len() + self.outbox_chunk.bytes.len()
     }
 
     #[inline]
     pub fn get_outbox_bytes(&self) -> usize {
-        self.image.outbox_bytes + self.outbox_chunk.len()
+        self.image.outbox_bytes + self.outbox_chunk.bytes.len()
     }
 
     /// Returns the index whose commit makes every receipt, state and send so far durable.
@@ -73,13 +85,13 @@ impl ShardLog {
     #[inline]
     pub fn request_commit(&mut self) {
         if !mem::replace(&mut self.is_awaited, true) {
-            self.operations.reserve(self.size_hints.0);
+            self.operations.reserve(self.size_hints.operation_bytes);
         }
     }
 
     /// Returns the sends of the open record.
     pub fn get_open_chunk(&self) -> &[u8] {
-        &self.outbox_chunk
+        &self.outbox_chunk.bytes
     }
 
     pub fn create_actor(&mut self, id: ActorId) -> Slot {
@@ -120,12 +132,13 @@ impl ShardLog {
     pub fn remove_recipients(&mut self, slot: Slot, indexes: &[usize], notice: &[u8]) {
         self.request_commit();
         let actor = self.image.modify_actor(slot);
-        Message { actor: actor.id, payload: notice }.write(&mut self.outbox_chunk);
-        self.outbox_chunk.write_length(indexes.len());
+        let mut message = Vec::new();
+        Message { actor: actor.id, payload: notice }.write(&mut message);
+        self.outbox_chunk.write_item(&message, indexes.len());
         for &index in indexes {
             let (recipient, count) =
                 (actor.outbound.get_peer(index), actor.outbound.get_count(index));
-            DeliveryTag::new(recipient, count, DeliveryKind::Close).write(&mut self.outbox_chunk);
+            self.outbox_chunk.write_tag(DeliveryTag::new(recipient, count, DeliveryKind::Close));
             actor.remove_recipient(index);
             write_tag(&mut self.operations, REMOVE_OUTBOUND, slot);
             self.operations.write_length(index);
@@ -151,9 +164,16 @@ impl ShardLog {
             return;
         }
         self.request_commit();
-        if self.outbox_chunk.is_empty() {
-            self.outbox_chunk.reserve(self.size_hints.1);
+        let ChunkWriter { bytes, index } = &mut self.outbox_chunk;
+        if bytes.is_empty() {
+            bytes.reserve(self.size_hints.chunk_bytes);
+            index.messages.reserve(self.size_hints.message_count);
+            index.delivery_counts.reserve(self.size_hints.message_count);
+            index.tags.reserve(self.size_hints.delivery_count);
         }
+        // Stores to new memory stall less when its lines are requested together.
+        prefetch_range(bytes.as_ptr_range().end, context.messages.len());
+        prefetch_range(index.tags.as_ptr_range().end.cast(), size_of_val(&context.recipients[..]));
         let ActorImage { outbound, sequence_floor, accepted_total, .. } =
             self.image.modify_actor(slot);
         *accepted_total += context.recipients.len() as u64;
@@ -165,7 +185,7 @@ impl ShardLog {
             let message = &context.messages[message_start..message_end as usize];
             let recipients = &context.recipients[recipient_start..recipient_end as usize];
             (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
-            write_item(&mut self.outbox_chunk, message, recipients.len());
+            self.outbox_chunk.write_item(message, recipients.len());
             for &recipient in recipients {
                 let mut kind = DeliveryKind::Next;
                 index = index.wrapping_add(1);
@@ -179,8 +199,11 @@ impl ShardLog {
                         index
                     });
                 }
-                DeliveryTag::new(recipient, outbound.increment(index), kind)
-                    .write(&mut self.outbox_chunk);
+                self.outbox_chunk.write_tag(DeliveryTag::new(
+                    recipient,
+                    outbound.increment(index),
+                    kind,
+                ));
                 self.pair_indexes.push(index as u32);
             }
         }
@@ -266,17 +289,37 @@ impl ShardLog {
     pub fn seal_record(&mut self, epoch: Epoch) -> Update {
         let base = self.image.position;
         let end = Position { epoch, index: self.image.get_open_index() };
-        let chunk = take_buffer(&mut self.outbox_chunk, &mut self.size_hints.1);
+        let chunk = take_buffer(&mut self.outbox_chunk.bytes, &mut self.size_hints.chunk_bytes);
         if !chunk.is_empty() {
             let id = ChunkId { index: end.index, ordinal: 0 };
             write_put_chunk(&mut self.operations, id, chunk.len());
             self.image.put_chunk(id, chunk.clone(), end.index);
+            let index = mem::take(&mut self.outbox_chunk.index);
+            update_size_hint(&mut self.size_hints.message_count, index.messages.len());
+            update_size_hint(&mut self.size_hints.delivery_count, index.tags.len());
+            self.chunk_indexes.push_back((id, index));
         }
-        let operations = take_buffer(&mut self.operations, &mut self.size_hints.0);
+        let operations = take_buffer(&mut self.operations, &mut self.size_hints.operation_bytes);
         self.inbox_chunk_count = 0;
         self.is_awaited = false;
         self.image.advance_position(end);
         Update::new(Some(base), end, [operations, chunk])
+    }
+
+    /// Returns the index of an outbox chunk. Chunks must be asked for in order.
+    pub fn take_chunk_index(&mut self, id: ChunkId, bytes: &[u8]) -> ChunkIndex {
+        match self.chunk_indexes.front() {
+            Some((front, _)) if *front == id => {
+                self.chunk_indexes.pop_front().map(|(_, index)| index).unwrap_or_default()
+            }
+            _ => ChunkIndex::read(bytes),
+        }
+    }
+
+    /// Forgets what only the previous primary needed.
+    pub fn reset_primary_state(&mut self) {
+        self.commit_index = 0;
+        self.chunk_indexes.clear();
     }
 
     /// Returns the update that brings a replica at `replica_position` to the last sealed record.
@@ -313,10 +356,14 @@ impl ShardImage {
 /// Freezes `buffer` without much unused capacity, and updates the estimate for its successor.
 fn take_buffer(buffer: &mut Vec<u8>, size_hint: &mut usize) -> Bytes {
     let buffer = mem::take(buffer);
-    *size_hint = (buffer.len() + buffer.len() / 16).max(*size_hint - *size_hint / 8);
+    update_size_hint(size_hint, buffer.len());
     if buffer.len() < buffer.capacity() / 4 {
         Bytes::copy_from_slice(&buffer)
     } else {
         buffer.into()
     }
+}
+
+fn update_size_hint(size_hint: &mut usize, size: usize) {
+    *size_hint = (size + size / 16).max(*size_hint - *size_hint / 8);
 }

@@ -108,6 +108,13 @@ impl Links {
         }
     }
 
+    pub fn close_link(&mut self, peer: NodeId) {
+        if let Some(established) = self.links.get(&peer).and_then(|link| link.established.as_ref())
+        {
+            self.close_connection(established.connection);
+        }
+    }
+
     pub fn handle_closed(&mut self, connection: ConnectionId, reason: &CloseReason) {
         if let CloseReason::Unauthenticated(error) = reason {
             tracing::warn!(%error, "a peer does not hold the cluster key");

@@ -40,6 +40,7 @@ impl Node {
             self.answer_probes();
             self.record_chunk_changes();
             self.flush_shards();
+            self.handle_link_events();
             self.transmit_data();
             self.send_report();
             if self.environment.links.loopback.is_empty() {

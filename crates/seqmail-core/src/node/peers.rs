@@ -4,10 +4,9 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::format::DecodeError;
-use crate::format::codec::Reader;
+use crate::format::data::read_sections;
 use crate::format::peer::{LaneMessage, PeerMessage, ReplicationMessage, decode_frame};
-use crate::id::{NodeId, ShardId};
-use crate::shard::DataReader;
+use crate::id::NodeId;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -43,12 +42,7 @@ impl Node {
         let environment = &mut self.environment;
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {
-                self.receive_data(DataReader {
-                    peer,
-                    table_version,
-                    data: &body,
-                    reader: Reader::new(&body),
-                })?
+                self.receive_data(peer, table_version, &body)?
             }
             PeerMessage::Lane(LaneMessage::Open { shard, primary_epoch, lane_id }) => {
                 if let Some((host, _)) = self
@@ -107,21 +101,20 @@ impl Node {
         });
     }
 
-    fn receive_data(&mut self, mut input: DataReader<'_>) -> Result<(), DecodeError> {
-        self.batching.handle_data(self.environment.now, input.peer);
-        while !input.reader.is_empty() {
-            let (shard, lane_id) =
-                (ShardId(input.reader.read_integer()?), input.reader.read_varint()?);
-            match self
-                .shards
-                .get_host(shard)
-                .filter(|(host, _)| host.is_lane_open(input.peer, lane_id))
+    fn receive_data(
+        &mut self,
+        peer: NodeId,
+        table_version: u64,
+        data: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let now = self.environment.now;
+        self.batching.handle_data(now, peer);
+        for section in read_sections(data)? {
+            if let Some((host, _)) = self.shards.get_host(section.shard)
+                && host.is_lane_open(peer, section.lane_id)
             {
-                Some((host, _)) => {
-                    self.received_count +=
-                        host.receive_section(self.environment.now, &mut input)? as u64
-                }
-                None => input.skip_section()?,
+                self.received_count += u64::from(section.delivery_count);
+                host.receive_section(now, peer, table_version, section);
             }
         }
         Ok(())

@@ -7,12 +7,15 @@ use bytes::Bytes;
 use slab::Slab;
 
 use super::ChunkChange;
-use crate::format::chunk::{DeliveryTag, visit_valid_deliveries, write_item};
-use crate::format::codec::Writer;
+use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
+use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::id::ShardId;
 use crate::image::ChunkId;
 use crate::prefetch::prefetch;
 use crate::time::Instant;
+
+/// How many messages ahead of the copy their bytes are loaded.
+const PREFETCH_DISTANCE: usize = 8;
 
 pub(super) type ChunkKey = u32;
 
@@ -21,15 +24,31 @@ pub(super) type ChunkKey = u32;
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
     pub chunk: ChunkKey,
-    message: u32,
+    pub message: u32,
 }
 
 #[derive(Default)]
 pub(super) struct ChunkSet {
     chunks: Slab<Chunk>,
-    /// Identifies the data message that is being written.
-    data_stamp: u64,
+    layout: MessageLayout,
     pub changes: Vec<ChunkChange>,
+}
+
+/// The messages of the data message that is being written. Offsets count every byte ever laid out,
+/// so a message is in the current data message exactly if it ends after `start_offset`.
+#[derive(Default)]
+struct MessageLayout {
+    start_offset: u64,
+    end_offset: u64,
+    /// By chunk, start and end.
+    ranges: Vec<(ChunkKey, u32, u32)>,
+}
+
+/// Gives one chunk's messages their offsets in the current data message.
+pub(super) struct MessagePlacer<'a> {
+    chunk: ChunkKey,
+    messages: &'a mut [StoredMessage],
+    layout: &'a mut MessageLayout,
 }
 
 struct Chunk {
@@ -46,10 +65,48 @@ struct Chunk {
 struct StoredMessage {
     start: u32,
     end: u32,
-    cost: u32,
-    /// Where the data message `data_stamp` already holds this message.
-    data_offset: u32,
-    data_stamp: u64,
+    /// Where the message ended when it was last laid out.
+    end_offset: u64,
+}
+
+/// Returns what a delivery of the encoded message at `start..end` is charged.
+#[inline(always)]
+pub(super) fn get_delivery_cost(start: u32, end: u32) -> usize {
+    (end - start) as usize + DELIVERY_OVERHEAD_BYTES
+}
+
+impl MessageLayout {
+    #[inline(always)]
+    fn get_length(&self) -> usize {
+        (self.end_offset - self.start_offset) as usize
+    }
+}
+
+impl MessagePlacer<'_> {
+    #[inline(always)]
+    pub fn get_message_bytes(&self) -> usize {
+        self.layout.get_length()
+    }
+
+    /// Adds the message unless it is there already. Returns its offset and the delivery's cost.
+    #[inline(always)]
+    pub fn place_message(&mut self, index: u32) -> (usize, usize) {
+        let (message, layout) = (&mut self.messages[index as usize], &mut *self.layout);
+        let length = u64::from(message.end - message.start);
+        if message.end_offset <= layout.start_offset {
+            layout.end_offset += length;
+            layout.ranges.push((self.chunk, message.start, message.end));
+            message.end_offset = layout.end_offset;
+        }
+        (
+            (message.end_offset - length - layout.start_offset) as usize,
+            get_delivery_cost(message.start, message.end),
+        )
+    }
+}
+
+fn list_messages(index: &ChunkIndex) -> Vec<StoredMessage> {
+    index.messages.iter().map(|&(start, end)| StoredMessage { start, end, end_offset: 0 }).collect()
 }
 
 impl ChunkSet {
@@ -58,76 +115,66 @@ impl ChunkSet {
     }
 
     pub fn get_cost(&self, delivery: &Delivery) -> usize {
-        self.chunks[delivery.chunk as usize].messages[delivery.message as usize].cost as usize
+        let message = &self.chunks[delivery.chunk as usize].messages[delivery.message as usize];
+        get_delivery_cost(message.start, message.end)
     }
 
-    /// Calls `route` with each delivery of the chunk and its cost.
-    #[inline]
     pub fn insert(
         &mut self,
         now: Instant,
         source: ShardId,
         id: ChunkId,
-        bytes: &Bytes,
-        mut route: impl FnMut(Delivery, usize),
-    ) {
-        let chunk = self.chunks.vacant_key() as u32;
-        let mut messages: Vec<StoredMessage> = Vec::new();
-        let mut delivery_count = 0;
-        visit_valid_deliveries(bytes, |item, tag| {
-            let (start, end, cost) = (item.start as u32, item.end as u32, item.message.get_cost());
-            if messages.last().is_none_or(|last| last.start != start) {
-                messages.push(StoredMessage {
-                    start,
-                    end,
-                    cost: cost as u32,
-                    data_offset: 0,
-                    data_stamp: 0,
-                });
-            }
-            route(Delivery { tag, chunk, message: messages.len() as u32 - 1 }, cost);
-            delivery_count += 1;
-        });
-        let (bytes, unacked_count) = (bytes.clone(), delivery_count);
-        self.chunks.insert(Chunk {
+        bytes: Bytes,
+        index: &ChunkIndex,
+    ) -> ChunkKey {
+        let (messages, delivery_count) = (list_messages(index), index.tags.len());
+        let chunk = Chunk {
             source,
             id,
             bytes,
             messages,
             delivery_count,
-            unacked_count,
+            unacked_count: delivery_count,
             written_at: now,
-        });
+        };
+        self.chunks.insert(chunk) as ChunkKey
     }
 
-    pub fn start_data_message(&mut self) {
-        self.data_stamp += 1;
+    pub fn get_message_bytes(&self) -> usize {
+        self.layout.get_length()
     }
 
-    /// Appends the delivery's message to `data`, or a reference if it is there already, so that a
-    /// multicast payload crosses each link once. Returns the delivery's cost.
-    #[inline(always)]
-    pub fn write_message(&mut self, delivery: &Delivery, data: &mut Vec<u8>) -> usize {
-        let chunk = &mut self.chunks[delivery.chunk as usize];
-        let message = &mut chunk.messages[delivery.message as usize];
-        if message.data_stamp == self.data_stamp {
-            data.write_varint(message.data_offset.into());
-        } else {
-            data.push(0);
-            (message.data_stamp, message.data_offset) = (self.data_stamp, data.len() as u32);
-            data.extend_from_slice(&chunk.bytes[message.start as usize..message.end as usize]);
+    #[inline]
+    pub fn start_run(&mut self, chunk: ChunkKey) -> MessagePlacer<'_> {
+        MessagePlacer {
+            chunk,
+            messages: &mut self.chunks[chunk as usize].messages,
+            layout: &mut self.layout,
         }
-        message.cost as usize
     }
 
-    /// Loads the delivery's message unless the current data message has it already.
-    #[inline(always)]
-    pub fn prefetch_message(&self, delivery: &Delivery) {
-        let chunk = &self.chunks[delivery.chunk as usize];
-        let message = &chunk.messages[delivery.message as usize];
-        if message.data_stamp != self.data_stamp {
-            prefetch(&chunk.bytes[message.start as usize..message.end as usize]);
+    /// Returns `sections` followed by the messages that they refer to, if there are any.
+    pub fn finish_data_message(&mut self, sections: &[u8]) -> Option<Vec<u8>> {
+        if self.layout.ranges.is_empty() {
+            return None;
         }
+        let mut data = Vec::with_capacity(sections.len() + self.get_message_bytes());
+        data.extend_from_slice(sections);
+        let get_message = |&(chunk, start, end): &(ChunkKey, u32, u32)| {
+            &self.chunks[chunk as usize].bytes[start as usize..end as usize]
+        };
+        for (index, range) in self.layout.ranges.iter().enumerate() {
+            self.layout
+                .ranges
+                .get(index + PREFETCH_DISTANCE)
+                .map(get_message)
+                .into_iter()
+                .for_each(prefetch);
+            data.extend_from_slice(get_message(range));
+        }
+        self.layout.ranges.clear();
+        self.layout.start_offset = self.layout.end_offset;
+        Some(data)
     }
 
     pub fn release(&mut self, key: ChunkKey, delivery_count: usize) {
@@ -171,22 +218,18 @@ impl ChunkSet {
             let chunk = &mut self.chunks[key as usize];
             // The sort is stable and a pair is in one queue, so each pair stays in order.
             deliveries.sort_by_key(|delivery| delivery.message);
-            let (mut bytes, mut messages) = (Vec::new(), Vec::new());
-            for group in deliveries.chunk_by_mut(|left, right| left.message == right.message) {
+            let mut writer = ChunkWriter::default();
+            for (message, group) in
+                (0..).zip(deliveries.chunk_by_mut(|left, right| left.message == right.message))
+            {
                 let old = chunk.messages[group[0].message as usize];
-                let start = bytes.len() as u32;
-                write_item(
-                    &mut bytes,
-                    &chunk.bytes[old.start as usize..old.end as usize],
-                    group.len(),
-                );
+                writer.write_item(&chunk.bytes[old.start as usize..old.end as usize], group.len());
                 for delivery in group {
-                    delivery.tag.write(&mut bytes);
-                    delivery.message = messages.len() as u32;
+                    writer.write_tag(delivery.tag);
+                    delivery.message = message;
                 }
-                messages.push(StoredMessage { start, end: start + (old.end - old.start), ..old });
             }
-            (chunk.bytes, chunk.messages) = (bytes.into(), messages);
+            (chunk.bytes, chunk.messages) = (writer.bytes.into(), list_messages(&writer.index));
             (chunk.delivery_count, chunk.written_at) = (chunk.unacked_count, now);
             self.changes.push(ChunkChange {
                 shard: chunk.source,

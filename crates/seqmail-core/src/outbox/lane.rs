@@ -8,11 +8,10 @@ use std::{mem, ptr};
 
 use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use crate::format::codec::Writer;
+use crate::format::data::{finish_section, start_section};
 use crate::format::peer::LaneId;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::prefetch::prefetch_line;
-
-const PREFETCH_DISTANCE: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -47,10 +46,6 @@ impl Lane {
     /// Whether the receiver owes an acknowledgement.
     pub fn is_waiting(&self) -> bool {
         !self.sections.is_empty()
-    }
-
-    pub fn get_unsent_bytes(&self) -> usize {
-        self.queued_bytes - self.in_flight_bytes
     }
 
     pub fn can_send(&self) -> bool {
@@ -98,32 +93,43 @@ impl Lane {
         chunks: &mut ChunkSet,
     ) {
         let Some(id) = self.id.filter(|_| self.can_send()) else { return };
-        data.write_varint(shard.0.into());
-        data.write_varint(id);
-        let count_offset = data.len();
-        data.extend_from_slice(&[0; 4]);
-        let max_cost = self.window_bytes - self.in_flight_bytes;
+        let start = start_section(data, shard, id);
+        let max_cost = (self.window_bytes - self.in_flight_bytes).min(i32::MAX as usize);
+        let max_end = data.len() + chunks.get_message_bytes() + max_bytes;
         let mut section = Section { run_count: 0, delivery_count: 0, cost: 0 };
-        let mut upcoming = self.queue.range(self.sent_count..).skip(PREFETCH_DISTANCE);
-        for delivery in self.queue.range(self.sent_count..) {
-            upcoming.next().into_iter().for_each(|delivery| chunks.prefetch_message(delivery));
-            match self.chunk_runs.back_mut() {
-                Some((chunk, count)) if *chunk == delivery.chunk && section.run_count > 0 => {
-                    *count += 1
-                }
-                _ => {
-                    self.chunk_runs.push_back((delivery.chunk, 1));
-                    section.run_count += 1;
+        let (front, back) = self.queue.as_slices();
+        let unsent = [
+            front.get(self.sent_count..).unwrap_or_default(),
+            &back[self.sent_count.saturating_sub(front.len())..],
+        ];
+        for run in unsent
+            .into_iter()
+            .flat_map(|part| part.chunk_by(|left, right| left.chunk == right.chunk))
+        {
+            let mut placer = chunks.start_run(run[0].chunk);
+            let mut is_full = false;
+            let mut count = 0;
+            for delivery in run {
+                prefetch_line(ptr::from_ref(delivery).wrapping_add(32).cast());
+                let (offset, cost) = placer.place_message(delivery.message);
+                delivery.tag.write(data);
+                data.write_length(offset);
+                section.cost += cost;
+                count += 1;
+                is_full =
+                    section.cost >= max_cost || data.len() + placer.get_message_bytes() >= max_end;
+                if is_full {
+                    break;
                 }
             }
-            delivery.tag.write(data);
-            section.cost += chunks.write_message(delivery, data);
-            section.delivery_count += 1;
-            if section.cost >= max_cost || data.len() - count_offset >= max_bytes {
+            self.chunk_runs.push_back((run[0].chunk, count));
+            section.run_count += 1;
+            section.delivery_count += count as usize;
+            if is_full {
                 break;
             }
         }
-        data[count_offset..][..4].copy_from_slice(&(section.delivery_count as u32).to_le_bytes());
+        finish_section(data, start, section.delivery_count, section.cost);
         self.sent_count += section.delivery_count;
         self.in_flight_bytes += section.cost;
         self.sections.push_back(section);

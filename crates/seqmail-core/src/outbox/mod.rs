@@ -14,9 +14,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::chunks::{ChunkSet, Delivery};
+use self::chunks::{ChunkSet, Delivery, get_delivery_cost};
 use self::lane::Lane;
 use crate::config::Limits;
+use crate::format::chunk::ChunkIndex;
+use crate::format::data::{finish_sections, start_sections};
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
 use crate::image::ChunkId;
@@ -39,8 +41,7 @@ pub(crate) struct Outbox {
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
-    /// The usual size of a data message, so that its buffer rarely grows.
-    data_size_hint: usize,
+    section_buffer: Vec<u8>,
     limits: Limits,
     backlogged_shards: FxHashSet<ShardId>,
     /// By (sender, recipient), with the recipient's shard.
@@ -60,7 +61,7 @@ impl Outbox {
             lanes: Vec::new(),
             ready: Vec::new(),
             next_lane_id: 0,
-            data_size_hint: 0,
+            section_buffer: Vec::new(),
             limits,
             backlogged_shards: FxHashSet::default(),
             paused_pairs: FxHashMap::default(),
@@ -111,28 +112,37 @@ impl Outbox {
     pub fn add_chunk(
         &mut self,
         now: Instant,
-        source: ShardId,
-        id: ChunkId,
-        bytes: &Bytes,
+        (source, id): (ShardId, ChunkId),
+        bytes: Bytes,
+        index: &ChunkIndex,
         shard_map: &ShardMap,
     ) {
-        self.chunks.insert(now, source, id, bytes, |delivery, cost| {
-            self.routed_count += 1;
-            let shard = shard_map.get_shard(delivery.tag.get_recipient());
-            if !self.held.is_empty()
-                && let Some(held) = self.held.get_mut(&(shard, delivery.tag.get_recipient()))
-            {
-                return held.push(delivery);
+        let chunk = self.chunks.insert(now, source, id, bytes, index);
+        self.routed_count += index.tags.len() as u64;
+        let mut tags = index.tags.iter();
+        for (message, (&(start, end), &delivery_count)) in
+            (0..).zip(index.messages.iter().zip(&index.delivery_counts))
+        {
+            for &tag in tags.by_ref().take(delivery_count as usize) {
+                let (delivery, shard) =
+                    (Delivery { tag, chunk, message }, shard_map.get_shard(tag.get_recipient()));
+                if !self.held.is_empty()
+                    && let Some(held) = self.held.get_mut(&(shard, tag.get_recipient()))
+                {
+                    held.push(delivery);
+                    continue;
+                }
+                let lane = &mut self.lanes[shard.to_index()];
+                lane.push(delivery, get_delivery_cost(start, end));
+                if !lane.is_ready {
+                    lane.is_ready = true;
+                    self.ready.push(shard);
+                }
+                if lane.queued_bytes > self.limits.lane_queue_bytes {
+                    self.is_admission_changed |= self.backlogged_shards.insert(shard);
+                }
             }
-            let lane = &mut self.lanes[shard.to_index()];
-            lane.push(delivery, cost);
-            if !mem::replace(&mut lane.is_ready, true) {
-                self.ready.push(shard);
-            }
-            if lane.queued_bytes > self.limits.lane_queue_bytes {
-                self.is_admission_changed |= self.backlogged_shards.insert(shard);
-            }
-        });
+        }
     }
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
@@ -210,10 +220,8 @@ impl Outbox {
         if !self.has_link_room(peer, links) {
             return false;
         }
-        let queued_bytes =
-            shards.iter().map(|shard| self.lanes[shard.to_index()].get_unsent_bytes()).sum();
-        let mut data = Vec::with_capacity(self.data_size_hint.min(queued_bytes));
-        self.chunks.start_data_message();
+        self.section_buffer.clear();
+        start_sections(&mut self.section_buffer);
         for &shard in shards {
             let lane = &mut self.lanes[shard.to_index()];
             let Some((_, primary_epoch)) = lane.target.filter(|_| !lane.queue.is_empty()) else {
@@ -225,13 +233,17 @@ impl Outbox {
                 let open = LaneMessage::Open { shard, primary_epoch, lane_id: self.next_lane_id };
                 links.send(peer, PeerMessage::Lane(open), vec![]);
             }
-            lane.write_section(shard, &mut data, self.limits.part_bytes, &mut self.chunks);
+            lane.write_section(
+                shard,
+                &mut self.section_buffer,
+                self.limits.part_bytes,
+                &mut self.chunks,
+            );
         }
-        if data.is_empty() {
+        finish_sections(&mut self.section_buffer);
+        let Some(data) = self.chunks.finish_data_message(&self.section_buffer) else {
             return false;
-        }
-        self.data_size_hint =
-            (data.len() + data.len() / 16).max(self.data_size_hint - self.data_size_hint / 64);
+        };
         links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), vec![data.into()]);
         true
     }

@@ -28,7 +28,7 @@ struct UncommittedRecord {
 
 impl Primary {
     pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
-        copy.log.commit_index = 0;
+        copy.log.reset_primary_state();
         let mut primary = Self::default();
         primary.handle_assignment(copy, environment);
         primary

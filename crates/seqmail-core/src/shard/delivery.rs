@@ -1,7 +1,7 @@
 //! Pair order: takes each received delivery into its recipient's mailbox exactly once.
 //!
-//! Arrivals are first decoded into a list, without touching any actor. The list is delivered just
-//! before the shard's turns, so each actor is loaded into the cache once for many frames.
+//! Received sections are set aside unread, and delivered just before the shard's turns, so each
+//! actor is loaded into the cache once for many frames.
 
 use std::mem;
 
@@ -15,41 +15,24 @@ use super::scheduler::RunState;
 use crate::format::DecodeError;
 use crate::format::chunk::{DeliveryKind, DeliveryTag};
 use crate::format::codec::Reader;
+use crate::format::data::DataSection;
 use crate::format::message::Message;
-use crate::id::{ActorId, CLIENT_GROUP, GroupId, NodeId};
+use crate::id::{ActorId, CLIENT_GROUP, NodeId};
 use crate::image::{ShardLog, Slot};
 use crate::pair::Arrival;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::{prefetch, prefetch_line, prefetch_range};
 use crate::status::ActorFault;
 use crate::time::Instant;
 
-/// A data message, and the position of its next section.
-pub(crate) struct DataReader<'a> {
-    pub peer: NodeId,
-    /// The version of the sender's table.
-    pub table_version: u64,
-    pub data: &'a Bytes,
-    pub reader: Reader<'a>,
-}
+/// Deliveries are decoded this many at a time, so that their cache misses overlap.
+const BLOCK_LENGTH: usize = 64;
 
-/// How many arrivals ahead an actor's tables are loaded. The actor itself is loaded twice as far.
-const PREFETCH_DISTANCE: usize = 8;
-
-/// Decoded deliveries that are not in a mailbox yet.
+/// Received sections whose deliveries are not in a mailbox yet.
 #[derive(Default)]
 pub(super) struct Arrivals {
-    deliveries: Vec<ArrivedDelivery>,
     sections: Vec<ArrivedSection>,
     /// The node has stopped waiting for more.
     pub is_released: bool,
-}
-
-#[derive(Clone, Copy)]
-struct ArrivedDelivery {
-    tag: DeliveryTag,
-    sender_key: u64,
-    offset: u32,
-    sender_group: GroupId,
 }
 
 struct ArrivedSection {
@@ -57,7 +40,16 @@ struct ArrivedSection {
     key: SectionKey,
     lane: LaneSection,
     table_version: u64,
-    delivery_count: usize,
+    deliveries: Bytes,
+    delivery_count: u32,
+}
+
+#[derive(Clone, Copy, Default)]
+struct DecodedDelivery {
+    tag: DeliveryTag,
+    offset: u32,
+    /// `Slot::MAX` if the recipient did not exist yet.
+    slot: Slot,
 }
 
 enum Outcome {
@@ -70,72 +62,31 @@ enum Outcome {
 
 impl Arrivals {
     pub fn get_length(&self) -> usize {
-        self.deliveries.len()
-    }
-}
-
-impl<'a> DataReader<'a> {
-    /// Moves past the section of a lane that is not open here.
-    pub fn skip_section(&mut self) -> Result<(), DecodeError> {
-        (0..self.reader.read_u32()?).try_for_each(|_| self.read_delivery().map(drop))
-    }
-
-    /// Returns the tag, the message and the message's offset.
-    #[inline(always)]
-    fn read_delivery(&mut self) -> Result<(DeliveryTag, Message<'a>, u32), DecodeError> {
-        let tag = DeliveryTag::read(&mut self.reader)?;
-        match self.reader.read_integer::<u32>()? {
-            0 => {
-                let offset = self.reader.get_offset() as u32;
-                Ok((tag, Message::read(&mut self.reader)?, offset))
-            }
-            offset => Ok((
-                tag,
-                Message::read(&mut Reader::with_offset(self.data, offset as usize))?,
-                offset,
-            )),
-        }
+        self.sections.iter().map(|section| section.delivery_count as usize).sum()
     }
 }
 
 impl ShardHost {
-    /// Takes a section of an open lane, and returns its delivery count. After an error the caller
-    /// closes the link.
+    /// Takes a section of an open lane from a peer whose table has `table_version`.
     pub fn receive_section(
         &mut self,
         now: Instant,
-        input: &mut DataReader<'_>,
-    ) -> Result<usize, DecodeError> {
-        let deliveries = &mut self.arrivals.deliveries;
-        let (start, mut cost) = (deliveries.len(), 0);
-        let result = (0..input.reader.read_u32()?).try_for_each(|_| {
-            let (tag, message, offset) = input.read_delivery()?;
-            cost += message.get_cost();
-            deliveries.push(ArrivedDelivery {
-                tag,
-                sender_key: message.actor.key,
-                offset,
-                sender_group: message.actor.group,
-            });
-            Ok(())
-        });
-        result.inspect_err(|_| deliveries.truncate(start))?;
-        let delivery_count = deliveries.len() - start;
-        let lane = self.inbox.extend_lane(input.peer, cost);
-        let section = Section {
-            bytes: input.data.clone(),
-            reference_count: 1,
-            origin: Origin::Lane(lane),
-            received_at: now,
-        };
+        peer: NodeId,
+        table_version: u64,
+        section: DataSection,
+    ) {
+        let DataSection { deliveries, delivery_count, messages: bytes, cost, .. } = section;
+        let lane = self.inbox.extend_lane(peer, cost as usize);
+        let section =
+            Section { bytes, reference_count: 1, origin: Origin::Lane(lane), received_at: now };
         let key = self.inbox.sections.insert(section) as SectionKey;
         self.arrivals.sections.push(ArrivedSection {
             key,
             lane,
-            table_version: input.table_version,
+            table_version,
+            deliveries,
             delivery_count,
         });
-        Ok(delivery_count)
     }
 
     pub fn release_arrivals(&mut self) {
@@ -146,84 +97,89 @@ impl ShardHost {
     }
 
     /// Moves the arrivals into mailboxes, if the node has released them.
+    #[inline]
     pub fn deliver_arrivals(&mut self, log: &mut ShardLog) {
-        if !self.arrivals.is_released {
-            return;
+        if self.arrivals.is_released {
+            let sections = mem::take(&mut self.arrivals).sections;
+            self.deliver_sections(&sections, log);
         }
-        let Arrivals { mut deliveries, mut sections, .. } = mem::take(&mut self.arrivals);
-        let mut slots = mem::take(&mut self.scratch_indexes);
-        slots.clear();
-        slots.extend(deliveries.iter().map(|delivery| {
-            self.slots.get(&delivery.tag.get_recipient()).copied().unwrap_or(Slot::MAX)
-        }));
+    }
+
+    fn deliver_sections(&mut self, sections: &[ArrivedSection], log: &mut ShardLog) {
         let queued_count = self.scheduler.get_ready_count();
-        let mut start = 0;
-        for section in sections.drain(..) {
-            if section.table_version < self.reclamation.min_table_version
-                && self.inbox.is_awaiting_ack(section.lane)
-            {
-                self.rewind_lane(section.lane.peer, None);
-            }
+        for (index, section) in sections.iter().enumerate() {
+            sections.get(index + 1).into_iter().for_each(|next| prefetch(&next.deliveries[..]));
+            let peer = section.lane.peer;
             // A lane that has closed sends its sections again, and may have lost an earlier one.
             if self.inbox.is_awaiting_ack(section.lane) {
-                self.deliver_section(
-                    &section,
-                    &deliveries[start..][..section.delivery_count],
-                    &slots[start..],
-                    log,
-                );
+                if section.table_version < self.reclamation.min_table_version {
+                    self.rewind_lane(peer, None);
+                } else if let Err(error) = self.deliver_section(section, log) {
+                    self.close_lane(peer);
+                    self.flow.reject_peer(peer, error);
+                }
             }
-            start += section.delivery_count;
             self.inbox.release_section(section.key);
         }
         self.retire_sections(log);
         self.scheduler.sort_ready_actors(queued_count);
-        // A burst's buffers are kept only while bursts go on.
-        deliveries.shrink_to(4 * deliveries.len().max(1024));
-        deliveries.clear();
-        (self.arrivals, self.scratch_indexes) =
-            (Arrivals { deliveries, sections, is_released: false }, slots);
     }
 
-    /// `slots` has the recipient of each delivery and of later ones, or `Slot::MAX` for a new one.
     fn deliver_section(
         &mut self,
         section: &ArrivedSection,
-        deliveries: &[ArrivedDelivery],
-        slots: &[Slot],
         log: &mut ShardLog,
-    ) {
-        let mut reference_count = 0;
-        for (index, delivery) in deliveries.iter().enumerate() {
-            let find_actor = |distance: usize| {
-                let slot = *slots.get(index + distance)? as usize;
-                self.cells.get(slot).zip(log.image.actors.get(slot))
-            };
-            if let Some((cell, actor)) = find_actor(2 * PREFETCH_DISTANCE) {
-                prefetch(cell);
-                prefetch(&actor.inbound);
+    ) -> Result<(), DecodeError> {
+        let messages = self.inbox.sections[section.key as usize].bytes.clone();
+        let mut reader = Reader::new(&section.deliveries);
+        let mut block = [DecodedDelivery::default(); BLOCK_LENGTH];
+        while !reader.is_empty() {
+            let mut length = 0;
+            while length < BLOCK_LENGTH && !reader.is_empty() {
+                let (tag, offset) =
+                    (DeliveryTag::read(&mut reader)?, reader.read_integer::<u32>()?);
+                let slot = self.slots.get(&tag.get_recipient()).copied().unwrap_or(Slot::MAX);
+                prefetch_line(messages.as_ptr().wrapping_add(offset as usize));
+                if let Some((cell, actor)) =
+                    self.cells.get(slot as usize).zip(log.image.actors.get(slot as usize))
+                {
+                    prefetch(cell);
+                    prefetch(&actor.inbound);
+                }
+                block[length] = DecodedDelivery { tag, offset, slot };
+                length += 1;
             }
-            if let Some((cell, actor)) = find_actor(PREFETCH_DISTANCE) {
-                prefetch_line(cell.mailbox.get_tail_address());
-                // The table is loaded already if an earlier delivery has queued the actor.
-                if cell.schedule.state == RunState::Idle {
-                    actor.inbound.prefetch();
+            for delivery in &block[..length] {
+                // An actor that an earlier delivery has queued is in the cache already.
+                if let Some(cell) = self
+                    .cells
+                    .get(delivery.slot as usize)
+                    .filter(|cell| cell.schedule.state == RunState::Idle)
+                {
+                    log.image.actors[delivery.slot as usize].inbound.prefetch();
+                    prefetch_range(cell.mailbox.get_tail_address(), 256);
                 }
             }
-            let slot = match slots[index] {
-                Slot::MAX => self.find_or_create_actor(delivery.tag.get_recipient(), log),
-                slot => slot,
-            };
-            match self.deliver(slot, delivery, section.key, log) {
-                Outcome::Referenced => reference_count += 1,
-                Outcome::Done => {}
-                Outcome::Blocked => {
-                    self.rewind_lane(section.lane.peer, Some(slot));
-                    break;
+            for &DecodedDelivery { tag, offset, slot } in &block[..length] {
+                let message = Message::read(&mut Reader::with_offset(&messages, offset as usize))?;
+                let slot = if slot == Slot::MAX {
+                    self.find_or_create_actor(tag.get_recipient(), log)
+                } else {
+                    slot
+                };
+                match self.deliver(slot, tag, message, (section.key, offset), log) {
+                    Outcome::Referenced => {
+                        self.inbox.sections[section.key as usize].reference_count += 1
+                    }
+                    Outcome::Done => {}
+                    Outcome::Blocked => {
+                        self.rewind_lane(section.lane.peer, Some(slot));
+                        return Ok(());
+                    }
                 }
             }
         }
-        self.inbox.sections[section.key as usize].reference_count += reference_count;
+        Ok(())
     }
 
     #[inline(always)]
@@ -247,16 +203,16 @@ impl ShardHost {
     fn deliver(
         &mut self,
         slot: Slot,
-        delivery: &ArrivedDelivery,
-        section: SectionKey,
+        tag: DeliveryTag,
+        message: Message<'_>,
+        (section, offset): (SectionKey, u32),
         log: &mut ShardLog,
     ) -> Outcome {
-        let ArrivedDelivery { tag, offset, .. } = *delivery;
-        let sender = ActorId { group: delivery.sender_group, key: delivery.sender_key };
+        let sender = message.actor;
         let known_index = log.image.actors[slot as usize].inbound.find_index(sender);
         let pair_index = match known_index {
             Some(pair_index) if tag.get_kind() == DeliveryKind::Next => pair_index,
-            _ => match self.open_or_close_pair(slot, known_index, tag, (section, offset), log) {
+            _ => match self.open_or_close_pair(slot, known_index, tag, message, log) {
                 Ok(pair_index) => pair_index,
                 Err(outcome) => return outcome,
             },
@@ -288,10 +244,9 @@ impl ShardHost {
         slot: Slot,
         known_index: Option<usize>,
         tag: DeliveryTag,
-        (section, offset): (SectionKey, u32),
+        message: Message<'_>,
         log: &mut ShardLog,
     ) -> Result<usize, Outcome> {
-        let message = Message::read_validated(&self.inbox.sections[section as usize].bytes, offset);
         let (sender, previous) = (message.actor, tag.get_sequence().saturating_sub(1));
         match (tag.get_kind(), known_index) {
             (DeliveryKind::Close, _) => {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::ShardHost;
 use super::inbox::Origin;
 use crate::config::{Limits, NodeConfig};
+use crate::format::DecodeError;
 use crate::format::peer::{LaneMessage, PeerMessage};
 use crate::id::{ActorId, CLIENT_GROUP, NodeId};
 use crate::image::{ShardLog, Slot};
@@ -26,13 +27,21 @@ pub(super) struct FlowControl {
     /// For each actor, the nodes that hold its messages back.
     holders: BTreeMap<Slot, BTreeSet<NodeId>>,
     messages: Vec<(NodeId, LaneMessage)>,
+    /// Peers that have sent a malformed section.
+    rejected: Vec<NodeId>,
 }
 
 impl FlowControl {
+    pub fn reject_peer(&mut self, peer: NodeId, error: DecodeError) {
+        tracing::warn!(%peer, %error, "closing a link");
+        self.rejected.push(peer);
+    }
+
     pub fn send_messages(&mut self, links: &mut Links) {
         for (peer, message) in self.messages.drain(..) {
             links.send(peer, PeerMessage::Lane(message), vec![]);
         }
+        self.rejected.drain(..).for_each(|peer| links.close_link(peer));
     }
 
     pub fn is_held(&self, slot: Slot) -> bool {
@@ -57,7 +66,7 @@ pub(super) fn get_backlog_limit(actor: ActorId, limits: &Limits) -> usize {
 impl ShardHost {
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         self.close_lane(peer);
-        let FlowControl { paused, holders, messages } = &mut self.flow;
+        let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         paused.values_mut().for_each(|senders| senders.retain(|(_, node_id)| *node_id != peer));
         paused.retain(|_, senders| !senders.is_empty());
         holders.retain(|_, node_ids| !node_ids.remove(&peer) || !node_ids.is_empty());
@@ -105,7 +114,7 @@ impl ShardHost {
         let (actor, mailbox) =
             (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
-        let FlowControl { paused, holders, messages } = &mut self.flow;
+        let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
             let is_backlogged = mailbox.parked_bytes > get_backlog_limit(recipient, limits) / 2;
             senders.retain(|&(sender, peer)| {

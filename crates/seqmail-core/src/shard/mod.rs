@@ -20,7 +20,6 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-pub(crate) use self::delivery::DataReader;
 pub(crate) use self::pacing::Room;
 
 use self::delivery::Arrivals;
@@ -148,7 +147,7 @@ impl ShardHost {
     /// Releases everything that the shard's commit index now covers.
     pub fn release_committed(
         &mut self,
-        log: &ShardLog,
+        log: &mut ShardLog,
         shard_map: &ShardMap,
         outbox: &mut Outbox,
         environment: &mut Environment,
@@ -156,10 +155,12 @@ impl ShardHost {
         let commit_index = log.commit_index;
         if self.next_routed_index <= commit_index {
             let chunks = log.image.iter_chunks(self.next_routed_index);
-            for (id, bytes) in chunks.take_while(|(id, _)| id.index <= commit_index) {
-                if id.is_outbox() {
-                    outbox.add_chunk(environment.now, self.shard, id, bytes, shard_map);
-                }
+            let chunks = chunks
+                .take_while(|(id, _)| id.index <= commit_index)
+                .filter(|(id, _)| id.is_outbox());
+            for (id, bytes) in chunks.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
+                let index = log.take_chunk_index(id, &bytes);
+                outbox.add_chunk(environment.now, (self.shard, id), bytes, &index, shard_map);
             }
             self.next_routed_index = commit_index + 1;
         }
