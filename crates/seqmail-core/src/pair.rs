@@ -7,12 +7,14 @@ use std::hash::BuildHasher;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
+use wide::u8x32;
 
 use crate::id::ActorId;
 use crate::prefetch::prefetch;
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
+const TAGGED_PAIR_COUNT: usize = 32;
 const IDLE_FLAG: u64 = 1 << 16;
 /// Leaves 46 bits, as in a delivery: two years of a million messages a second on one pair.
 const COUNT_SHIFT: u32 = 18;
@@ -27,6 +29,9 @@ pub(crate) type InboundPairs = PairTable<u32>;
 #[derive(Default)]
 pub(crate) struct PairTable<T> {
     entries: Vec<Entry<T>>,
+    /// A hash byte of each of the first entries. One vector comparison replaces a scan whose
+    /// length the processor cannot predict.
+    tags: [u8; TAGGED_PAIR_COUNT],
     extension: Option<Box<Extension>>,
 }
 
@@ -115,9 +120,23 @@ impl<T: Copy + Default> PairTable<T> {
             return self.find_extended_index(extension, peer);
         }
         let low_key = u32::try_from(peer.key).ok()?;
-        (self.entries.iter()).position(|entry| {
+        let is_match = |entry: &Entry<T>| {
             entry.low_key == low_key && entry.count_and_group as u16 == peer.group
-        })
+        };
+        let mut candidates =
+            u8x32::from(self.tags).simd_eq(u8x32::splat(compute_tag(low_key))).to_bitmask();
+        while candidates != 0 {
+            let index = candidates.trailing_zeros() as usize;
+            if is_match(self.entries.get(index)?) {
+                return Some(index);
+            }
+            candidates &= candidates - 1;
+        }
+        self.entries
+            .get(TAGGED_PAIR_COUNT..)?
+            .iter()
+            .position(is_match)
+            .map(|index| index + TAGGED_PAIR_COUNT)
     }
 
     /// Adds a pair that is not in the table, and returns its index.
@@ -133,6 +152,7 @@ impl<T: Copy + Default> PairTable<T> {
             count_and_group,
             received: T::default(),
         });
+        self.update_tag(index);
         let high_key = (peer.key >> 32) as u32;
         if high_key != 0 || index >= MAX_SCANNED_PAIRS || self.extension.is_some() {
             let Extension { high_keys, indexes } = &mut **self.extension.get_or_insert_default();
@@ -158,6 +178,7 @@ impl<T: Copy + Default> PairTable<T> {
         let [removed_hash, moved_hash] =
             [index, last_index].map(|index| FxBuildHasher.hash_one(self.get_peer(index)));
         self.entries.swap_remove(index);
+        self.update_tag(index);
         if let Some(Extension { high_keys, indexes }) = self.extension.as_deref_mut() {
             if !high_keys.is_empty() {
                 high_keys.swap_remove(index);
@@ -182,6 +203,12 @@ impl<T: Copy + Default> PairTable<T> {
     pub fn clear(&mut self) {
         self.entries.clear();
         self.extension = None;
+    }
+
+    fn update_tag(&mut self, index: usize) {
+        if let Some((tag, entry)) = self.tags.get_mut(index).zip(self.entries.get(index)) {
+            *tag = compute_tag(entry.low_key);
+        }
     }
 
     fn find_extended_index(&self, extension: &Extension, peer: ActorId) -> Option<usize> {
@@ -223,6 +250,11 @@ impl InboundPairs {
             Arrival::Ahead { expected }
         }
     }
+}
+
+#[inline(always)]
+fn compute_tag(low_key: u32) -> u8 {
+    (low_key.wrapping_mul(0x9e37_79b1) >> 24) as u8
 }
 
 #[inline(always)]

@@ -12,14 +12,12 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
-/// The range need not be valid memory.
+/// The range need not be valid memory. No branch depends on its alignment.
 #[inline(always)]
 pub(crate) fn prefetch_range(start: *const u8, length: usize) {
-    let line_count = (start.addr() % LINE_BYTES + length).div_ceil(LINE_BYTES);
-    if length > 0 {
-        (0..line_count.min(MAX_LINE_COUNT))
-            .for_each(|line| prefetch_line(start.wrapping_add(line * LINE_BYTES)));
-    }
+    let Some(last) = length.min(MAX_LINE_COUNT * LINE_BYTES).checked_sub(1) else { return };
+    (0..last).step_by(LINE_BYTES).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
+    prefetch_line(start.wrapping_add(last));
 }
 
 #[inline(always)]

@@ -3,7 +3,7 @@
 use std::fmt;
 
 use bytes::{Buf, BufMut, Bytes};
-use crc_fast::crc32_iscsi;
+use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
 use super::{BLOCK_BYTES, Lsn, MAX_WRITE_BYTES};
 use crate::id::NodeId;
@@ -35,9 +35,9 @@ impl JournalWrite {
     pub fn encode_into(&self, buffer: &mut [u8]) {
         let (header, remainder) = buffer[..self.get_length()].split_at_mut(HEADER_BYTES);
         let (body, padding) = remainder.split_at_mut(self.body.length);
-        self.body.encode_into(body);
+        let body_checksum = self.body.encode_into(body);
         padding.fill(0);
-        Header { body_checksum: crc32_iscsi(body), ..self.header }.encode_into(header);
+        Header { body_checksum, ..self.header }.encode_into(header);
     }
 
     pub(super) fn new(header: Header, body: Body) -> Self {
@@ -184,15 +184,32 @@ pub(super) struct Body {
 }
 
 impl Body {
-    fn encode_into(&self, mut buffer: &mut [u8]) {
+    /// Returns the checksum, which is computed block by block while the copy is in the cache.
+    fn encode_into(&self, buffer: &mut [u8]) -> u32 {
+        const CHECKSUM_BLOCK_BYTES: usize = 32 << 10;
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        let (mut end, mut checked_end) = (0, 0);
+        let mut append = |bytes: &[u8]| {
+            for block in bytes.chunks(CHECKSUM_BLOCK_BYTES) {
+                buffer[end..][..block.len()].copy_from_slice(block);
+                end += block.len();
+                if end - checked_end >= CHECKSUM_BLOCK_BYTES || end == buffer.len() {
+                    digest.update(&buffer[checked_end..end]);
+                    checked_end = end;
+                }
+            }
+        };
         let mut parts = self.parts.iter();
         for fragment in &self.fragments {
-            buffer.put_u32_le((fragment.length as u32) << 1 | u32::from(fragment.is_last));
-            let remaining_bytes = buffer.len() - fragment.length;
-            while buffer.len() > remaining_bytes {
-                buffer.put_slice(parts.next().expect("the parts cover every fragment"));
+            append(&((fragment.length as u32) << 1 | u32::from(fragment.is_last)).to_le_bytes());
+            let mut remaining_bytes = fragment.length;
+            while remaining_bytes > 0 {
+                let part = parts.next().expect("the parts cover every fragment");
+                append(part);
+                remaining_bytes -= part.len();
             }
         }
-        assert!(buffer.is_empty(), "{} bytes of the batch body are unwritten", buffer.len());
+        assert_eq!(end, buffer.len(), "part of the batch body is unwritten");
+        digest.finalize() as u32
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Batching {
     peers: FxHashMap<NodeId, (Instant, bool)>,
     gathered_count: usize,
     timers_fired_at: Instant,
+    /// Since when late timers have been waiting for the node to drain.
+    pub late_since: Option<Instant>,
 }
 
 impl Batching {

@@ -3,12 +3,10 @@
 use std::mem;
 use std::time::Duration;
 
-use super::shards::LocalShard;
 use super::{Node, Output};
 use crate::outbox::ChunkChange;
-use crate::shard::{Room, ShardHost};
+use crate::shard::ShardHost;
 use crate::storage::Owner;
-use crate::time::{Instant, WallTime};
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,8 +15,6 @@ const TICK_INTERVAL: Duration = Duration::from_millis(50);
 const MIN_BUSY_SEAL_DELAY: Duration = Duration::from_millis(5);
 /// A record that holds only cleanup waits this long for a turn to share it with.
 const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
-/// A commit older than this is stalled, and other shards' data does not wait for it.
-const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
 
 impl Node {
     /// Call after a batch of events, when no turn is ready, at least every millisecond while turns
@@ -51,6 +47,7 @@ impl Node {
             self.update_admission();
         }
         self.wake_actors();
+        self.wake_late_timers();
         self.truncate_journal();
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
@@ -157,73 +154,6 @@ impl Node {
             });
             host.set_window(self.window_bytes);
             host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
-        }
-    }
-
-    /// Queues the actors that have arrivals, due timers or the room that they waited for.
-    fn wake_actors(&mut self) {
-        let now = self.get_now();
-        let is_congested = (self.shards.iter())
-            .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
-        let should_deliver = is_congested || self.batching.get_arrival_deadline() <= now.monotonic;
-        if should_deliver {
-            self.batching.finish_gathering();
-        }
-        self.deadline = self.deadline.min(self.batching.get_arrival_deadline());
-        let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
-        let mut next_timer = WallTime::MAX;
-        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
-            if should_deliver {
-                host.release_arrivals();
-            }
-            if may_fire_timers && host.wake_due_timers(now.wall) {
-                self.batching.handle_timers_fired(now.monotonic);
-            }
-            next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
-            if let Some(admission) = &self.admission {
-                let room = Room::new(admission, &self.environment.config.limits, log);
-                self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
-            }
-        }
-        let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
-        self.deadline = self.deadline.min(timer_due.max(self.batching.get_timer_start()));
-    }
-
-    /// Data waits for the commits that started before it was ready, so that one frame per link
-    /// carries a whole round of turns.
-    fn transmit_data(&mut self) {
-        let now = self.environment.now;
-        if !self.outbox.can_transmit(&self.environment.links) {
-            self.transmit_pending_since = None;
-            return;
-        }
-        let pending_since = *self.transmit_pending_since.get_or_insert(now);
-        let mut commits = self
-            .shards
-            .iter()
-            .filter(|local| local.is_committing)
-            .filter_map(|local| local.replica.get_uncommitted_since());
-        let is_round_incomplete =
-            commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
-        let round_end = if is_round_incomplete {
-            pending_since + self.batching.get_delay()
-        } else {
-            Instant(0)
-        };
-        let transmit_at = round_end.max(self.frame_limit.get_ready_at());
-        if now < transmit_at {
-            self.deadline = self.deadline.min(transmit_at);
-            return;
-        }
-        self.transmit_pending_since = None;
-        let frame_count = self.outbox.transmit(
-            &mut self.environment.links,
-            self.environment.config.node_id,
-            self.tables.get_version(),
-        );
-        self.frame_limit.charge(now, frame_count);
-        if self.outbox.can_transmit(&self.environment.links) {
-            self.deadline = now;
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod batching;
 mod clients;
+mod dispatch;
 mod flush;
 mod peers;
 mod shards;

@@ -54,7 +54,9 @@ impl Node {
                     host.open_lane(peer, lane_id, window_bytes);
                 }
             }
-            PeerMessage::Lane(message) => self.outbox.handle_message(peer, message),
+            PeerMessage::Lane(message) => {
+                self.outbox.handle_message(environment.now, peer, message)
+            }
             PeerMessage::Replication { shard, epoch, message } => {
                 if let ReplicationMessage::Probe { nonce } = message {
                     let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));

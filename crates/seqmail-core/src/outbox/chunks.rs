@@ -191,8 +191,8 @@ impl ChunkSet {
         self.changes.retain(|change| change.shard != source);
     }
 
-    /// Rewrites each old chunk of which at least half is acknowledged. The halving bounds the
-    /// rewritten bytes by the chunk's size.
+    /// Rewrites each old chunk of which at least three quarters are acknowledged, which bounds the
+    /// rewritten deliveries by a third of the chunk's.
     pub fn compact<'a>(
         &mut self,
         now: Instant,
@@ -200,7 +200,7 @@ impl ChunkSet {
         unacked: impl Iterator<Item = &'a mut Delivery>,
     ) {
         let is_sparse = |chunk: &Chunk| {
-            now - chunk.written_at >= min_age && chunk.unacked_count * 2 <= chunk.delivery_count
+            now - chunk.written_at >= min_age && chunk.unacked_count * 4 <= chunk.delivery_count
         };
         let mut remaining: BTreeMap<u32, Vec<&mut Delivery>> = (self.chunks.iter())
             .filter(|(_, chunk)| is_sparse(chunk))

@@ -1,9 +1,16 @@
 //! The sender's side of flow control: acknowledgements, paused pairs and held recipients.
 
+use std::time::Duration;
+
 use super::Outbox;
+use super::lane::Lane;
 use crate::format::peer::LaneMessage;
 use crate::id::{ActorId, NodeId, ShardId};
+use crate::time::Instant;
 use crate::turn::Backlogs;
+
+/// A lane without an ack for this long is stalled, and not merely behind.
+const STALLED_LANE_AGE: Duration = Duration::from_millis(500);
 
 impl Outbox {
     /// Returns the destinations to which new sends are refused.
@@ -15,9 +22,18 @@ impl Outbox {
         }
     }
 
+    /// Returns the bytes that wait for a window or a link. Stalled lanes do not count.
+    pub fn get_unsent_bytes(&self, now: Instant) -> usize {
+        self.lanes
+            .iter()
+            .filter(|lane| now - lane.acked_at < STALLED_LANE_AGE)
+            .map(Lane::get_unsent_bytes)
+            .sum()
+    }
+
     /// Handles a message from the receiving end of a lane. One that is about an earlier opening of
     /// the lane, or is from an earlier primary, is ignored.
-    pub fn handle_message(&mut self, peer: NodeId, message: LaneMessage) {
+    pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: LaneMessage) {
         let find_lane = |shard: ShardId| {
             self.lanes.get(shard.to_index()).filter(|lane| lane.get_peer() == Some(peer))
         };
@@ -32,6 +48,7 @@ impl Outbox {
                     window_bytes as usize,
                     &mut self.chunks,
                 );
+                self.lanes[shard.to_index()].acked_at = now;
                 self.schedule_lane(shard);
                 self.update_backlog(shard);
             }

@@ -12,6 +12,7 @@ use crate::format::data::{finish_section, start_section};
 use crate::format::peer::LaneId;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::prefetch::prefetch_line;
+use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Lane {
@@ -23,6 +24,7 @@ pub(super) struct Lane {
     /// Every unacknowledged delivery. The first `sent_count` are in `sections`.
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
+    pub acked_at: Instant,
     sent_count: usize,
     sections: VecDeque<Section>,
     /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.
@@ -46,6 +48,10 @@ impl Lane {
     /// Whether the receiver owes an acknowledgement.
     pub fn is_waiting(&self) -> bool {
         !self.sections.is_empty()
+    }
+
+    pub fn get_unsent_bytes(&self) -> usize {
+        self.queued_bytes - self.in_flight_bytes
     }
 
     pub fn can_send(&self) -> bool {

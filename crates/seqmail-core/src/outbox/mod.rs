@@ -42,6 +42,7 @@ pub(crate) struct Outbox {
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
     section_buffer: Vec<u8>,
+    next_compaction_at: Instant,
     limits: Limits,
     backlogged_shards: FxHashSet<ShardId>,
     /// By (sender, recipient), with the recipient's shard.
@@ -62,6 +63,7 @@ impl Outbox {
             ready: Vec::new(),
             next_lane_id: 0,
             section_buffer: Vec::new(),
+            next_compaction_at: Instant(0),
             limits,
             backlogged_shards: FxHashSet::default(),
             paused_pairs: FxHashMap::default(),
@@ -169,6 +171,11 @@ impl Outbox {
 
     /// Rewrites chunks older than `min_age` that a few stuck deliveries keep alive.
     pub fn compact_chunks(&mut self, now: Instant, min_age: Duration) {
+        // Each pass reads every queue, so passes are rare.
+        if now < self.next_compaction_at {
+            return;
+        }
+        self.next_compaction_at = now + min_age / 2;
         let queued = self.lanes.iter_mut().flat_map(|lane| &mut lane.queue);
         self.chunks.compact(now, min_age, queued.chain(self.held.values_mut().flatten()));
     }

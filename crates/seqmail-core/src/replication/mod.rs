@@ -92,6 +92,13 @@ impl Replica {
         matches!(&self.role, Role::Primary(primary) if primary.is_committing(&self.copy, environment))
     }
 
+    pub fn get_uncommitted_bytes(&self) -> usize {
+        match &self.role {
+            Role::Primary(primary) => primary.uncommitted_bytes + self.copy.log.get_open_bytes(),
+            _ => 0,
+        }
+    }
+
     /// Returns when the oldest uncommitted record was sealed.
     pub fn get_uncommitted_since(&self) -> Option<Instant> {
         match &self.role {

@@ -17,7 +17,7 @@ pub(super) struct Primary {
     standby: Option<Feed>,
     next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
-    uncommitted_bytes: usize,
+    pub uncommitted_bytes: usize,
 }
 
 struct UncommittedRecord {

@@ -47,9 +47,13 @@ impl ShardHost {
         }
         for slot in 0..self.cells.len() as Slot {
             let cell = &self.cells[slot as usize];
-            let Some(envelope) = cell.mailbox.get_first_unparked() else { continue };
+            // An actor that only waits for its turn is part of an ordinary backlog.
+            let is_stalled = cell.is_slow() || cell.mailbox.parked_count > 0;
+            let Some(envelope) = cell.mailbox.get_first_unparked().filter(|_| is_stalled) else {
+                continue;
+            };
             let age = now - self.inbox.sections[envelope.section as usize].received_at;
-            let is_urgent = cell.mailbox.parked_count > 0 || (is_congested && cell.is_slow());
+            let is_urgent = cell.mailbox.parked_count > 0 || is_congested;
             let delay = if is_urgent { short_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
@@ -85,7 +89,7 @@ impl ShardHost {
             (id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0) || cell.step.is_some();
         if has_room || is_exempt {
             self.park_mailbox(now, slot, config, log);
-        } else if cell.is_slow() || cell.mailbox.parked_count > 0 {
+        } else {
             self.return_messages(slot, log);
         }
     }

@@ -14,6 +14,8 @@ pub(super) struct Scheduler {
     run_queue: VecDeque<Slot>,
     /// An entry is stale unless it equals the actor's `watched_due`.
     timers: BinaryHeap<Reverse<(WallTime, Slot)>>,
+    /// Actors whose next timer was due before their last turn ended.
+    late: Vec<Slot>,
     /// Actors by the time of their oldest unrecorded receipt. An entry is stale unless it equals
     /// the actor's `unrecorded_since`.
     unrecorded: VecDeque<(Instant, Slot)>,
@@ -33,6 +35,7 @@ pub(super) struct Schedule {
     /// The last batch left messages waiting: it ran long, or had the maximum length.
     pub is_behind: bool,
     pub is_waiting_for_room: bool,
+    is_late: bool,
     pub unrecorded_since: Option<Instant>,
     watched_due: Option<WallTime>,
 }
@@ -119,6 +122,24 @@ impl Scheduler {
             }
         }
         self.run_queue.len() > queued_count
+    }
+
+    pub fn has_late_actor(&self) -> bool {
+        !self.late.is_empty()
+    }
+
+    pub fn push_late_actor(&mut self, slot: Slot, schedule: &mut Schedule) {
+        if !std::mem::replace(&mut schedule.is_late, true) {
+            self.late.push(slot);
+        }
+    }
+
+    pub fn wake_late_actors(&mut self, cells: &mut [Cell]) {
+        for slot in std::mem::take(&mut self.late) {
+            let schedule = &mut cells[slot as usize].schedule;
+            (schedule.is_late, schedule.is_timer_due) = (false, true);
+            self.wake_actor(slot, schedule);
+        }
     }
 
     #[inline]

@@ -51,6 +51,15 @@ impl ShardHost {
         self.scheduler.wake_due_timers(now, &mut self.cells)
     }
 
+    pub fn has_late_timers(&self) -> bool {
+        self.scheduler.has_late_actor()
+    }
+
+    /// Lets each actor that is behind its timers fire one more.
+    pub fn wake_late_timers(&mut self) {
+        self.scheduler.wake_late_actors(&mut self.cells);
+    }
+
     /// Queues the actors whose receipts have waited long enough.
     pub fn wake_overdue_actors(&mut self, now: Instant, config: &NodeConfig) {
         if let Some(cutoff) = now.0.checked_sub(config.timeouts.receipt_delay.as_micros() as u64) {
@@ -327,9 +336,8 @@ impl ShardHost {
                 }
             });
             let timers = &log.image.actors[slot as usize].timers;
-            // An actor that is behind its timer catches up without waiting for the next batch.
             if timers.iter().any(|timer| timer.due <= now) {
-                schedule.is_timer_due = true;
+                self.scheduler.push_late_actor(slot, schedule);
             } else {
                 self.scheduler.watch_timers(slot, schedule, timers);
             }

@@ -1,0 +1,115 @@
+//! When waiting work starts: arrivals, timers and transmission.
+
+use std::time::Duration;
+
+use super::Node;
+use super::shards::LocalShard;
+use crate::shard::Room;
+use crate::time::{Instant, WallTime};
+
+/// A commit older than this is stalled, and other shards' data does not wait for it.
+const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
+/// Late timers wait no longer than this, so a node that never drains still fires them.
+const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
+
+impl Node {
+    /// Queues the actors that have arrivals, due timers or the room that they waited for.
+    pub(super) fn wake_actors(&mut self) {
+        let now = self.get_now();
+        let is_congested = (self.shards.iter())
+            .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
+        let should_deliver = is_congested || self.batching.get_arrival_deadline() <= now.monotonic;
+        if should_deliver {
+            self.batching.finish_gathering();
+        }
+        self.deadline = self.deadline.min(self.batching.get_arrival_deadline());
+        let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
+        let mut next_timer = WallTime::MAX;
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            if should_deliver {
+                host.release_arrivals();
+            }
+            if may_fire_timers && host.wake_due_timers(now.wall) {
+                self.batching.handle_timers_fired(now.monotonic);
+            }
+            next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
+            if let Some(admission) = &self.admission {
+                let room = Room::new(admission, &self.environment.config.limits, log);
+                self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
+            }
+        }
+        let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
+        self.deadline = self.deadline.min(timer_due.max(self.batching.get_timer_start()));
+    }
+
+    /// After an outage every actor has many ticks to catch up on. Firing them at once would fill
+    /// the outboxes faster than receivers drain them, so each round waits until the node has
+    /// handled, committed and transmitted what it has.
+    pub(super) fn wake_late_timers(&mut self) {
+        let now = self.environment.now;
+        if !self
+            .shards
+            .iter()
+            .filter_map(|local| local.host.as_ref())
+            .any(|host| host.has_late_timers())
+        {
+            self.batching.late_since = None;
+            return;
+        }
+        let latest = *self.batching.late_since.get_or_insert(now) + MAX_CATCH_UP_DELAY;
+        let part_bytes = self.environment.config.limits.part_bytes;
+        let committing = self.shards.iter().filter(|local| local.is_committing);
+        let uncommitted_bytes: usize =
+            committing.map(|local| local.replica.get_uncommitted_bytes()).sum();
+        let is_drained = !self.has_ready_turn()
+            && uncommitted_bytes < 4 * part_bytes
+            && self.outbox.get_unsent_bytes(now) < 16 * part_bytes;
+        if is_drained || now >= latest {
+            self.batching.late_since = None;
+            self.shards
+                .iter_mut()
+                .filter_map(LocalShard::get_host)
+                .for_each(|(host, _)| host.wake_late_timers());
+        } else {
+            self.deadline = self.deadline.min(latest);
+        }
+    }
+
+    /// Data waits for the commits that started before it was ready, so that one frame per link
+    /// carries a whole round of turns.
+    pub(super) fn transmit_data(&mut self) {
+        let now = self.environment.now;
+        if !self.outbox.can_transmit(&self.environment.links) {
+            self.transmit_pending_since = None;
+            return;
+        }
+        let pending_since = *self.transmit_pending_since.get_or_insert(now);
+        let mut commits = self
+            .shards
+            .iter()
+            .filter(|local| local.is_committing)
+            .filter_map(|local| local.replica.get_uncommitted_since());
+        let is_round_incomplete =
+            commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
+        let round_end = if is_round_incomplete {
+            pending_since + self.batching.get_delay()
+        } else {
+            Instant(0)
+        };
+        let transmit_at = round_end.max(self.frame_limit.get_ready_at());
+        if now < transmit_at {
+            self.deadline = self.deadline.min(transmit_at);
+            return;
+        }
+        self.transmit_pending_since = None;
+        let frame_count = self.outbox.transmit(
+            &mut self.environment.links,
+            self.environment.config.node_id,
+            self.tables.get_version(),
+        );
+        self.frame_limit.charge(now, frame_count);
+        if self.outbox.can_transmit(&self.environment.links) {
+            self.deadline = now;
+        }
+    }
+}
