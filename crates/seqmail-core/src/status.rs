@@ -20,8 +20,17 @@ pub struct NodeStatus {
     pub journal_bytes: u64,
     /// Deliveries that this node has put on a lane a second time.
     pub retransmitted_count: u64,
+    pub link_traffic: LinkTraffic,
     /// The shards of which this node is the running primary.
     pub shards: Vec<ShardStatus>,
+}
+
+/// The frames that a node has sent to other nodes since it started, before encryption.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LinkTraffic {
+    pub total_bytes: u64,
+    /// Lane and replication acknowledgements, and the headers of frames that hold nothing else.
+    pub ack_bytes: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

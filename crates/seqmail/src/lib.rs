@@ -26,7 +26,7 @@ pub use seqmail_core::id::{ActorId, NodeId, ShardId};
 pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{Assignment, Member, ShardHealth, Table};
-pub use seqmail_core::status::{ActorFault, NodeStatus, ShardStatus};
+pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
 pub use seqmail_core::turn::{Placement, SendError, TimerId};
 
 pub use actor::{Actor, Batch};

@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 pub struct Usage {
     /// User and system time of the whole process.
     pub cpu_time: Duration,
+    /// Of the whole process, now.
+    pub rss_bytes: u64,
     /// Of the whole process.
     pub peak_rss_bytes: u64,
     pub network_bytes_sent: u64,

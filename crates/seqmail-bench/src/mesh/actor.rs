@@ -8,7 +8,9 @@ use seqmail::{
     Actor, ActorId, Address, App, Batch, CodecError, Context, Placement, State, Timer, TimerId,
 };
 
+use super::churn::ChurnActor;
 use super::latency::{self, Bucket, Recorder, SampleKey};
+use super::lock_step::Cell;
 use super::voter::{Header, VoteSink, Voter};
 use super::workload::{Workload, read_clock, to_system_time};
 
@@ -17,6 +19,8 @@ pub fn build_app() -> App {
     App::new("seqmail-bench", env!("CARGO_PKG_VERSION"))
         .register::<VoterActor<false>>()
         .register::<VoterActor<true>>()
+        .register_step_actor::<Cell>()
+        .register::<ChurnActor>()
         .on_query(|_| postcard::to_stdvec(&latency::take_samples()).expect("integers serialize"))
 }
 
@@ -93,7 +97,6 @@ const FORWARD_TIMER: TimerId = 1;
 const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Children of each actor in the start tree: one for each bit of `pending_children`.
 const TREE_DEGREE: u64 = 64;
-const SLOW_VOTE_DELAY: Duration = Duration::from_millis(20);
 
 /// What a handler thread reuses between turns.
 struct Scratch {
@@ -138,7 +141,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                 vote_count += 1;
                 if is_slow {
                     self.block_on_vote();
-                } else if !self.0.header.workload.is_slow(vote.sender) {
+                } else if self.0.header.workload.is_timed(vote.sender, message.len()) {
                     match scratch.tick_runs.last_mut() {
                         Some((tick, count)) if *tick == vote.tick => *count += 1,
                         _ => scratch.tick_runs.push((vote.tick, 1)),
@@ -183,7 +186,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     fn block_on_vote(&self) {
         let workload = &self.0.header.workload;
         if workload.is_cancelled == 0 && read_clock() < workload.get_measured_window().end {
-            std::thread::sleep(SLOW_VOTE_DELAY);
+            std::thread::sleep(Duration::from_micros(workload.slow_delay.into()));
         }
     }
 

@@ -10,7 +10,7 @@ pub fn compute_neighbors(workload: &Workload, key: u32) -> Vec<u32> {
     let seed_words = [workload.seed, u64::from(index)];
     let mut rng = Rng::with_seed(rapidhash::v3::rapidhash_v3(bytemuck::bytes_of(&seed_words)));
     let candidates: &mut dyn Iterator<Item = u32> = match workload.profile {
-        Profile::Random | Profile::Distinct => {
+        Profile::Random | Profile::Distinct | Profile::LockStep | Profile::Churn => {
             &mut std::iter::repeat_with(|| rng.u32(..actor_count))
         }
         Profile::Skewed => &mut std::iter::repeat_with(|| sample_zipf(&mut rng, actor_count)),

@@ -1,21 +1,26 @@
 //! The model state: incompressible words that change on every tick.
 
 use fastrand::Rng;
+use seqmail::TrackedBuffer;
 
-/// Changes `words` for one tick, and returns what to add to their checksum.
-pub fn update_model(words: &mut [u64], rng: &mut Rng) -> u64 {
-    if words.len() <= MAX_REWRITTEN_WORDS {
-        return randomize_model(words, rng);
-    }
-    (0..SCATTERED_WORDS).fold(0, |change, _| {
-        let index = rng.usize(..words.len());
-        change.wrapping_add(replace_word(words, index, rng))
-    })
+pub fn create_model(byte_count: u32, rng: &mut Rng) -> TrackedBuffer<u64> {
+    (0..byte_count.div_ceil(8)).map(|_| rng.u64(..)).collect()
 }
 
-/// Replaces every word, and returns what to add to their checksum.
-pub fn randomize_model(words: &mut [u64], rng: &mut Rng) -> u64 {
-    (0..words.len()).fold(0, |change, index| change.wrapping_add(replace_word(words, index, rng)))
+/// Changes `words` for one tick, and returns what to add to their checksum.
+#[inline]
+pub fn update_model(words: &mut TrackedBuffer<u64>, rng: &mut Rng) -> u64 {
+    if words.len() <= MAX_REWRITTEN_WORDS {
+        let words = words.get_range_mut(..).iter_mut().enumerate();
+        return words
+            .map(|(index, word)| replace_word(word, index, rng))
+            .fold(0, u64::wrapping_add);
+    }
+    let indexes: [_; SCATTERED_WORDS] = std::array::from_fn(|_| rng.usize(..words.len()));
+    // Each word is in another page. Reading them all first overlaps the cache misses.
+    std::hint::black_box(indexes.iter().fold(0, |sum, index| sum ^ words[*index]));
+    let changes = indexes.into_iter().map(|index| replace_word(&mut words[index], index, rng));
+    changes.fold(0, u64::wrapping_add)
 }
 
 /// The checksum is a weighted sum, so an update costs as much as the words that it changes. It
@@ -30,9 +35,9 @@ const MAX_REWRITTEN_WORDS: usize = 32;
 const SCATTERED_WORDS: usize = 25;
 
 #[inline]
-fn replace_word(words: &mut [u64], index: usize, rng: &mut Rng) -> u64 {
+fn replace_word(word: &mut u64, index: usize, rng: &mut Rng) -> u64 {
     let new_word = rng.u64(..);
-    let old_word = std::mem::replace(&mut words[index], new_word);
+    let old_word = std::mem::replace(word, new_word);
     weigh_word(index, new_word.wrapping_sub(old_word))
 }
 

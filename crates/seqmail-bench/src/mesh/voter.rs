@@ -1,12 +1,14 @@
 //! One actor's state and logic. Time and sends are arguments, so tests run it without a cluster.
 
+use std::ops::Range;
+
 use bytemuck::{CheckedBitPattern, NoUninit, Pod, Zeroable};
 use fastrand::Rng;
-use seqmail::CodecError;
+use seqmail::{CodecError, TrackedBuffer};
 
 use super::graph::compute_neighbors;
 use super::ledger::{PeerMap, Tally};
-use super::model::{randomize_model, update_model};
+use super::model::{compute_model_checksum, create_model, update_model};
 use super::vote::VoteHeader;
 use super::workload::Workload;
 
@@ -19,7 +21,7 @@ pub struct Voter {
     pub received: PeerMap<Tally>,
     /// For each sender that this actor witnesses, when its last vote was handled.
     pub witnessed: PeerMap<u64>,
-    pub model: Vec<u64>,
+    pub model: TrackedBuffer<u64>,
 }
 
 /// The fixed-size part of the state. The fields that change on every tick are last, next to the
@@ -80,8 +82,8 @@ impl Voter {
         self.header.witness_tag = witness.copied().unwrap_or(key);
         self.header.workload = workload;
         self.sent = PeerMap { values: vec![Tally::default(); neighbors.len()], keys: neighbors };
-        self.model = vec![0; workload.state_bytes.div_ceil(8) as usize];
-        self.header.model_checksum = randomize_model(&mut self.model, rng);
+        self.model = create_model(workload.state_bytes, rng);
+        self.header.model_checksum = compute_model_checksum(&self.model);
     }
 
     /// Returns `None` after the last tick.
@@ -101,27 +103,42 @@ impl Voter {
         self.header.tick_count += 1;
 
         let vote_header = VoteHeader { sender: key, tick, witness_tag: witness_tag as u8 };
-        let group_size = if workload.has_shared_payload() { self.sent.keys.len() } else { 1 };
+        let neighbor_count = self.sent.keys.len();
+        let group_size = if workload.has_shared_payload() { neighbor_count } else { 1 };
         for _ in 0..workload.get_votes_per_neighbor(key, tick) {
-            let tallies = self.sent.values.chunks_mut(group_size);
-            for (recipients, tallies) in self.sent.keys.chunks(group_size).zip(tallies) {
-                let vote_bytes = workload.choose_payload_bytes(rng);
-                if buffer.len() < vote_bytes {
-                    buffer.resize(vote_bytes, 0);
-                }
-                let vote = &mut buffer[..vote_bytes];
+            for first in (0..neighbor_count).step_by(group_size) {
+                let vote = resize_vote(buffer, workload.choose_payload_bytes(rng));
                 let checksum = vote_header.write_vote(vote, rng);
-                let refused = sink.send_vote(recipients, vote);
-                for recipient in &refused {
-                    let is_healthy = !workload.is_slow(key) && !workload.is_slow(*recipient);
-                    self.header.refused_count += 1;
-                    self.header.healthy_refused_count += u64::from(is_healthy);
-                }
-                for (recipient, tally) in recipients.iter().zip(tallies) {
-                    if refused.is_empty() || !refused.contains(recipient) {
-                        tally.fold(checksum);
-                    }
-                }
+                self.offer_vote(sink, first..first + group_size, vote, checksum);
+            }
+        }
+        if workload.get_large_sender(tick) == Some(key) {
+            let mut vote = vec![0; workload.large_bytes as usize];
+            let checksum = vote_header.write_vote(&mut vote, rng);
+            self.offer_vote(sink, 0..1, &vote, checksum);
+        }
+    }
+
+    /// Sends `vote` to the neighbors at `indexes`, and enters the outcomes in the ledger.
+    #[inline(always)]
+    fn offer_vote(
+        &mut self,
+        sink: &mut impl VoteSink,
+        indexes: Range<usize>,
+        vote: &[u8],
+        checksum: u32,
+    ) {
+        let recipients = &self.sent.keys[indexes.clone()];
+        let refused = sink.send_vote(recipients, vote);
+        let Header { workload, key, refused_count, healthy_refused_count, .. } = &mut self.header;
+        for recipient in &refused {
+            *refused_count += 1;
+            *healthy_refused_count +=
+                u64::from(!workload.is_slow(*key) && !workload.is_slow(*recipient));
+        }
+        for (recipient, tally) in recipients.iter().zip(&mut self.sent.values[indexes]) {
+            if refused.is_empty() || !refused.contains(recipient) {
+                tally.fold(checksum);
             }
         }
     }
@@ -172,7 +189,7 @@ impl Voter {
         let lengths = [self.received.keys.len() as u32, self.witnessed.keys.len() as u32];
         buffer.extend_from_slice(bytemuck::bytes_of(&lengths));
         buffer.extend_from_slice(bytemuck::bytes_of(&self.header));
-        buffer.extend_from_slice(bytemuck::cast_slice(&self.model));
+        self.model.write_to(buffer);
         buffer.extend_from_slice(bytemuck::cast_slice(&self.sent.values));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.received.values));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.values));
@@ -191,7 +208,7 @@ impl Voter {
         let header: Header = read_value(bytes)?;
         let workload = &header.workload;
         let mut voter = Self { header, ..Self::default() };
-        voter.model = read_array(bytes, workload.state_bytes.div_ceil(8))?;
+        voter.model = TrackedBuffer::read_from(bytes).ok()?;
         voter.sent.values = read_array(bytes, workload.fan_out)?;
         voter.received.values = read_array(bytes, received_count)?;
         voter.witnessed.values = read_array(bytes, witnessed_count)?;
@@ -203,6 +220,14 @@ impl Voter {
         }
         Some(voter)
     }
+}
+
+#[inline(always)]
+fn resize_vote(buffer: &mut Vec<u8>, vote_bytes: usize) -> &mut [u8] {
+    if buffer.len() < vote_bytes {
+        buffer.resize(vote_bytes, 0);
+    }
+    &mut buffer[..vote_bytes]
 }
 
 fn read_value<T: CheckedBitPattern>(bytes: &mut &[u8]) -> Option<T> {

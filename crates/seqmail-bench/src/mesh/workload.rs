@@ -5,6 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use bytemuck::{CheckedBitPattern, NoUninit};
 use fastrand::Rng;
+use serde::{Deserialize, Serialize};
 
 use super::vote::MIN_VOTE_BYTES;
 
@@ -18,9 +19,10 @@ use super::vote::MIN_VOTE_BYTES;
     NoUninit,
     CheckedBitPattern,
     clap::ValueEnum,
-    serde::Serialize,
+    Serialize,
+    Deserialize,
 )]
-#[serde(rename_all = "lowercase")]
+#[serde(rename_all = "kebab-case")]
 #[repr(u32)]
 pub enum Profile {
     /// A uniformly random graph; one payload for all neighbors
@@ -32,10 +34,23 @@ pub enum Profile {
     Distinct,
     /// Zipf in-degree, busy senders and bursts; different payloads of mixed sizes
     Skewed,
+    /// Step actors on a uniformly random graph, as fast as they can; one payload for all neighbors
+    LockStep,
+    /// A new random recipient, and a different payload, for every vote
+    Churn,
+}
+
+impl std::fmt::Display for Profile {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let value = clap::ValueEnum::to_possible_value(self).expect("no profile is skipped");
+        formatter.write_str(value.get_name())
+    }
 }
 
 /// Part of every actor's state. Times are microseconds; points in time count from the Unix epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit, CheckedBitPattern)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit, CheckedBitPattern, Serialize, Deserialize,
+)]
 #[repr(C)]
 pub struct Workload {
     pub seed: u64,
@@ -48,6 +63,10 @@ pub struct Workload {
     /// 0 in an actor that has not received its start message.
     pub actor_count: u32,
     pub slow_actor_count: u32,
+    /// How long a slow actor blocks on each vote.
+    pub slow_delay: u32,
+    /// 0, or the size of an extra vote that one actor sends each second.
+    pub large_bytes: u32,
     pub fan_out: u32,
     pub payload_bytes: u32,
     pub state_bytes: u32,
@@ -89,14 +108,40 @@ impl Workload {
         self.get_due_time(self.warmup_tick_count)..self.get_due_time(self.tick_count)
     }
 
-    /// Slow actors are evenly spaced, so that they are not neighbors on the sheet.
+    /// Whether the client commands each actor, and the actors are not `Voter`s.
+    pub fn is_commanded(&self) -> bool {
+        matches!(self.profile, Profile::LockStep | Profile::Churn)
+    }
+
+    pub fn is_ticking(&self) -> bool {
+        self.profile != Profile::LockStep
+    }
+
+    /// In `skewed` the slow actors are the hottest. Otherwise they are evenly spaced, so that they
+    /// are not neighbors on the sheet.
     #[inline]
     pub fn is_slow(&self, key: u32) -> bool {
         self.slow_actor_count > 0 && {
             let index = u64::from(key.wrapping_sub(self.first_key));
             let slow_count = u64::from(self.slow_actor_count);
-            (index + 1) * slow_count % u64::from(self.actor_count) < slow_count
+            match self.profile {
+                Profile::Skewed => index < slow_count,
+                _ => (index + 1) * slow_count % u64::from(self.actor_count) < slow_count,
+            }
         }
+    }
+
+    /// Whether a healthy actor samples the latency of a vote of `vote_bytes` from `sender`.
+    #[inline]
+    pub fn is_timed(&self, sender: u32, vote_bytes: usize) -> bool {
+        vote_bytes != self.large_bytes as usize && !self.is_slow(sender)
+    }
+
+    /// Returns the actor that sends its first neighbor a large vote in `tick`, if any does.
+    #[inline]
+    pub fn get_large_sender(&self, tick: u32) -> Option<u32> {
+        (self.large_bytes > 0 && tick.is_multiple_of(self.get_ticks_per_second()))
+            .then(|| self.first_key + tick / self.get_ticks_per_second() % self.actor_count)
     }
 
     pub fn has_shared_payload(&self) -> bool {
@@ -117,13 +162,29 @@ impl Workload {
 
     /// Returns how many votes the actor `key` offers in the whole run, refused ones included.
     pub fn count_offered_votes(&self, key: u32) -> u64 {
-        let votes_per_neighbor = match self.profile {
+        self.count_votes_per_neighbor(key) * u64::from(self.fan_out) + self.count_large_votes(key)
+    }
+
+    /// Large votes are not included.
+    pub fn count_votes_per_neighbor(&self, key: u32) -> u64 {
+        match self.profile {
             Profile::Skewed => (0..self.tick_count)
                 .map(|tick| u64::from(self.get_votes_per_neighbor(key, tick)))
                 .sum(),
             _ => u64::from(self.tick_count),
-        };
-        votes_per_neighbor * u64::from(self.fan_out)
+        }
+    }
+
+    pub fn count_large_votes(&self, key: u32) -> u64 {
+        if self.large_bytes == 0 {
+            return 0;
+        }
+        let total = self.tick_count.div_ceil(self.get_ticks_per_second());
+        total.saturating_sub(key - self.first_key).div_ceil(self.actor_count).into()
+    }
+
+    fn get_ticks_per_second(&self) -> u32 {
+        1_000_000_u64.div_ceil(self.tick_period.max(1)) as u32
     }
 
     /// The mean of the `skewed` sizes is `payload_bytes`.

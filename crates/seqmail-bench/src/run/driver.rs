@@ -5,13 +5,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use seqmail::{Actor, ActorId, Address, Client, ClusterFile, SendFailure};
 
-use super::Run;
 use super::monitor::Monitor;
 use super::prober::Prober;
 use super::report::{format_count, format_figure};
+use super::{Run, commanded};
 use crate::mesh::actor::{Control, VoterActor, build_app};
+use crate::mesh::churn::ChurnActor;
+use crate::mesh::command::Command;
 use crate::mesh::graph::compute_neighbors;
 use crate::mesh::latency::Histogram;
+use crate::mesh::lock_step::Cell;
 use crate::mesh::voter::{Header, Voter};
 use crate::mesh::workload::{Profile, Workload, read_clock};
 use crate::verify::{LedgerAudit, Totals, Violations};
@@ -39,19 +42,11 @@ pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
         let _stop_guard = StopGuard(monitor);
         scope.spawn(|| monitor.watch_status(&mesh.client, &window));
         scope.spawn(|| monitor.watch_latency(&mesh.client, &window, build_progress_printer(run)));
-        mesh.send_workload(workload).context("cannot start the actors")?;
-        run.print_progress(format!(
-            "{} actors each send {} votes, {:.0} times a second",
-            format_count(workload.actor_count.into()),
-            workload.fan_out,
-            run.options.rate
-        ));
-        let mut prober = Prober::new(mesh);
-        prober.probe_until(window.end)?;
-        run.print_progress("Draining, then comparing both ends of every pair");
-        let (totals, mut violations) = audit_drained_mesh(run, mesh)?;
-        let (probe_reply_count, probe_violations) = prober.finish()?;
-        violations.append(probe_violations);
+        let (totals, violations, probe_reply_count) = if workload.is_commanded() {
+            drive_commanded_actors(run, mesh)
+        } else {
+            drive_voters(run, mesh)
+        }?;
         wait_until(REPAIR_TIMEOUT, || monitor.lock_metrics().redundancy.is_redundant());
         Ok(Outcome { workload, node_count, totals, violations, probe_reply_count })
     })
@@ -59,8 +54,12 @@ pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
 
 impl Mesh {
     pub fn get_actor_id(&self, key: u32) -> ActorId {
-        let is_graph_placed = self.workload.profile == Profile::Sheet;
-        let group = if is_graph_placed { GraphVoter::GROUP } else { HashVoter::GROUP };
+        let group = match self.workload.profile {
+            Profile::Random | Profile::Distinct | Profile::Skewed => HashVoter::GROUP,
+            Profile::Sheet => GraphVoter::GROUP,
+            Profile::LockStep => Cell::GROUP,
+            Profile::Churn => ChurnActor::GROUP,
+        };
         ActorId { group, key: key.into() }
     }
 
@@ -71,9 +70,26 @@ impl Mesh {
         }
     }
 
+    /// Reads every actor in key order, a bounded number of bytes at a time.
+    pub fn visit_actors<A: Actor>(&self, mut visit: impl FnMut(u32, Option<A>)) -> Result<()> {
+        let workload = self.workload;
+        let actor_bytes = workload.state_bytes + 20 * workload.fan_out + size_of::<Header>() as u32;
+        let keys_per_read = READ_BYTES.div_ceil(actor_bytes) as usize;
+        for first_key in workload.get_keys().step_by(keys_per_read) {
+            let keys = (first_key..workload.get_keys().end).take(keys_per_read);
+            let addresses: Vec<_> = keys.clone().map(|key| Address::new(key.into())).collect();
+            let actors = self.client.read_many(&addresses).context("cannot read the actors")?;
+            keys.zip(actors).for_each(|(key, actor)| visit(key, actor));
+        }
+        Ok(())
+    }
+
     /// Stops the ticks of an unfinished run, so that it does not keep loading the cluster.
     pub fn cancel(&self) -> Result<()> {
         self.client.set_timeout(CANCEL_TIMEOUT);
+        if self.workload.is_commanded() {
+            return commanded::send_commands(self, |_| Command::Cancel);
+        }
         self.send_workload(Workload { is_cancelled: 1, ..self.workload })
     }
 
@@ -99,9 +115,9 @@ type GraphVoter = VoterActor<true>;
 /// The time for the start message to spread: a constant, and microseconds for each actor.
 const START_DELAY: u64 = 300_000;
 const START_DELAY_PER_ACTOR: u64 = 5;
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
+pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
-const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long to wait for an idle cluster before each reading of the actors.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An idle cluster whose ledgers have not changed for this long has nothing more to deliver.
@@ -118,6 +134,40 @@ impl Drop for StopGuard<'_> {
     fn drop(&mut self) {
         self.0.stop();
     }
+}
+
+/// Returns the totals, the violations and the number of probe replies.
+fn drive_voters(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations, u64)> {
+    let workload = mesh.workload;
+    mesh.send_workload(workload).context("cannot start the actors")?;
+    run.print_progress(format!(
+        "{} actors each send {} votes, {:.0} times a second",
+        format_count(workload.actor_count.into()),
+        workload.fan_out,
+        run.options.rate
+    ));
+    let mut prober = Prober::new(mesh);
+    prober.probe_until(workload.get_measured_window().end)?;
+    run.print_progress("Draining, then comparing both ends of every pair");
+    let (totals, mut violations) = audit_drained_mesh(run, || match workload.profile {
+        Profile::Sheet => audit_voters::<true>(mesh),
+        _ => audit_voters::<false>(mesh),
+    })?;
+    let (probe_reply_count, probe_violations) = prober.finish()?;
+    violations.append(probe_violations);
+    Ok((totals, violations, probe_reply_count))
+}
+
+fn drive_commanded_actors(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations, u64)> {
+    commanded::start_actors(mesh)?;
+    let end_time = mesh.workload.get_measured_window().end;
+    std::thread::sleep(Duration::from_micros(end_time.saturating_sub(read_clock())));
+    run.print_progress("Draining, then verifying");
+    let (totals, violations) = match mesh.workload.profile {
+        Profile::LockStep => audit_drained_mesh(run, commanded::build_cell_audit(mesh)),
+        _ => audit_drained_mesh(run, || commanded::audit_sums(mesh)),
+    }?;
+    Ok((totals, violations, 0))
 }
 
 /// Returns a mesh whose first tick is imminent, and the number of nodes.
@@ -151,6 +201,13 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
         });
         inspector.place_graph::<GraphVoter>(edges)?;
         "bench-sheet".to_owned()
+    } else if workload.is_commanded() {
+        workload.first_key = commanded::find_unused_key(&inspector, workload.profile)?;
+        ensure!(
+            workload.is_valid_for(workload.first_key),
+            "earlier runs have used up the actor keys"
+        );
+        format!("bench-{}-{}", workload.profile, workload.first_key)
     } else {
         workload.first_key = unused_hash_key;
         ensure!(workload.is_valid_for(unused_hash_key), "earlier runs have used up the actor keys");
@@ -195,7 +252,10 @@ fn read_voters<const IS_GRAPH_PLACED: bool>(
 }
 
 /// Reads all actors until a reading has no violation, or until they stop making progress.
-fn audit_drained_mesh(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations)> {
+fn audit_drained_mesh(
+    run: &Run,
+    mut audit_mesh: impl FnMut() -> Result<(Totals, Violations)>,
+) -> Result<(Totals, Violations)> {
     let (mut previous_totals, mut progress_time) = (Totals::default(), Instant::now());
     let mut busy_time = progress_time;
     loop {
@@ -205,7 +265,7 @@ fn audit_drained_mesh(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations)> {
             let metrics = run.monitor.lock_metrics();
             metrics.poll_count > poll_count && metrics.cluster.is_idle
         });
-        let (totals, violations) = audit_mesh(mesh)?;
+        let (totals, violations) = audit_mesh()?;
         if totals != previous_totals {
             (previous_totals, progress_time) = (totals, Instant::now());
         }
@@ -221,15 +281,11 @@ fn audit_drained_mesh(run: &Run, mesh: &Mesh) -> Result<(Totals, Violations)> {
     }
 }
 
-fn audit_mesh(mesh: &Mesh) -> Result<(Totals, Violations)> {
-    let workload = mesh.workload;
-    let actor_bytes = workload.state_bytes + 20 * workload.fan_out + size_of::<Header>() as u32;
-    let keys_per_read = READ_BYTES.div_ceil(actor_bytes) as usize;
-    let mut audit = LedgerAudit::new(workload);
-    for first_key in workload.get_keys().step_by(keys_per_read) {
-        let keys = (first_key..workload.get_keys().end).take(keys_per_read);
-        mesh.read_voters(keys)?.into_iter().for_each(|voter| audit.add_actor(voter));
-    }
+fn audit_voters<const IS_GRAPH_PLACED: bool>(mesh: &Mesh) -> Result<(Totals, Violations)> {
+    let mut audit = LedgerAudit::new(mesh.workload);
+    mesh.visit_actors::<VoterActor<IS_GRAPH_PLACED>>(|_, actor| {
+        audit.add_actor(actor.map(|actor| actor.0))
+    })?;
     Ok(audit.finish())
 }
 

@@ -33,6 +33,7 @@ pub enum FaultKind {
 enum Target {
     Seeded,
     Leader,
+    Busiest,
     Machine(usize),
 }
 
@@ -43,6 +44,13 @@ pub struct InjectedFault {
     pub seconds: f64,
     /// `None` for `restart-all`.
     pub machine: Option<usize>,
+}
+
+/// What the latest polls say about the machines that a fault can name by their role.
+pub struct FaultTargets {
+    pub leader_address: Option<String>,
+    /// Each node's address, and its CPU seconds in the measured window so far.
+    pub cpu_seconds: Vec<(String, f64)>,
 }
 
 pub struct FaultInjector {
@@ -60,12 +68,12 @@ impl FaultInjector {
     }
 
     /// Resumes the machines whose pause is over, and injects at most one fault that is due. A fault
-    /// waits until its target is running, and `:leader` until `leader_address` names one.
+    /// waits until its target is running, and `:leader` until `targets` names one.
     pub fn inject_due_fault(
         &mut self,
         cluster: &mut LocalCluster,
         elapsed: Duration,
-        leader_address: Option<&str>,
+        targets: &FaultTargets,
     ) -> Result<Option<InjectedFault>> {
         for (machine, _) in self.resumptions.extract_if(.., |(_, time)| *time <= Instant::now()) {
             cluster.resume(machine)?;
@@ -76,7 +84,7 @@ impl FaultInjector {
         };
         let mut machine = None;
         if kind != FaultKind::RestartAll {
-            machine = self.choose_machine(cluster, target, leader_address);
+            machine = self.choose_machine(cluster, target, targets);
             if machine.is_none() {
                 return Ok(None);
             }
@@ -110,7 +118,7 @@ impl FaultInjector {
         &mut self,
         cluster: &LocalCluster,
         target: Target,
-        leader_address: Option<&str>,
+        targets: &FaultTargets,
     ) -> Option<usize> {
         let mut running = list_machines(cluster, |state| state == MachineState::Running);
         match target {
@@ -123,7 +131,16 @@ impl FaultInjector {
                 }
                 self.rng.choice(running)
             }
-            Target::Leader => cluster.find_machine(leader_address?).filter(|m| running.contains(m)),
+            Target::Leader => cluster
+                .find_machine(targets.leader_address.as_ref()?)
+                .filter(|m| running.contains(m)),
+            Target::Busiest => {
+                let mut totals = vec![0.0; cluster.get_machine_count()];
+                for (address, seconds) in &targets.cpu_seconds {
+                    totals[cluster.find_machine(address)?] += seconds;
+                }
+                running.into_iter().max_by(|left, right| totals[*left].total_cmp(&totals[*right]))
+            }
             Target::Machine(machine) => running.contains(&machine).then_some(machine),
         }
     }
@@ -176,9 +193,16 @@ impl FromStr for Fault {
             Some((time, machine)) if machine.eq_ignore_ascii_case("leader") => {
                 (time, Target::Leader)
             }
+            Some((time, machine)) if machine.eq_ignore_ascii_case("busiest") => {
+                (time, Target::Busiest)
+            }
             Some((time, machine)) => match machine.parse() {
                 Ok(machine) => (time, Target::Machine(machine)),
-                Err(_) => return Err(format!("the machine {machine:?} is not a number or leader")),
+                Err(_) => {
+                    return Err(format!(
+                        "the machine {machine:?} is not a number, leader or busiest"
+                    ));
+                }
             },
         };
         Ok(Self { kind, time: parse_seconds(time)?, target })
@@ -192,6 +216,7 @@ impl fmt::Display for Fault {
         match self.target {
             Target::Seeded => Ok(()),
             Target::Leader => write!(formatter, ":leader"),
+            Target::Busiest => write!(formatter, ":busiest"),
             Target::Machine(machine) => write!(formatter, ":{machine}"),
         }
     }

@@ -3,6 +3,7 @@
 //! The main thread supervises: it owns the local nodes, injects faults and watches for signals. It
 //! never waits for the cluster, so it can always clean up. Another thread drives the workload.
 
+mod commanded;
 mod driver;
 mod faults;
 mod monitor;
@@ -10,6 +11,7 @@ pub mod options;
 mod prober;
 mod redundancy;
 mod report;
+mod timeline;
 mod usage;
 
 use std::fmt::Display;
@@ -145,8 +147,8 @@ fn supervise_driver(
         let window_start = run.mesh.get().map(|mesh| mesh.workload.get_measured_window().start);
         let Some(elapsed) = window_start.and_then(|start| now.checked_sub(start)) else { continue };
         let elapsed = Duration::from_micros(elapsed);
-        let leader = run.monitor.lock_metrics().cluster.leader_address.clone();
-        if let Some(fault) = injector.inject_due_fault(cluster, elapsed, leader.as_deref())? {
+        let targets = run.monitor.lock_metrics().get_fault_targets();
+        if let Some(fault) = injector.inject_due_fault(cluster, elapsed, &targets)? {
             run.monitor.lock_metrics().redundancy.record_fault(now, read_clock());
             run.print_progress(format!("{:6.1} s  *** {fault} ***", fault.seconds));
             injected_faults.push(fault);

@@ -7,9 +7,11 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use seqmail::{Client, ClusterStatus, ShardHealth};
+use seqmail::{Client, ClusterStatus, LinkTraffic, NodeId, ShardHealth};
 
+use super::faults::FaultTargets;
 use super::redundancy::RedundancyTimer;
+use super::timeline::Timeline;
 use super::usage::UsageMeter;
 use crate::mesh::latency::{Bucket, Histogram, SampleKey};
 use crate::mesh::workload::read_clock;
@@ -24,6 +26,9 @@ pub struct Monitor {
 pub struct Metrics {
     pub usage: UsageMeter,
     pub redundancy: RedundancyTimer,
+    pub timeline: Timeline,
+    /// Since each node last started.
+    pub link_traffic: BTreeMap<NodeId, LinkTraffic>,
     pub latency: Histogram,
     /// By the second of the measured window in which the votes were due.
     pub latency_by_second: BTreeMap<u32, Histogram>,
@@ -32,6 +37,11 @@ pub struct Metrics {
 }
 
 impl Metrics {
+    pub fn get_fault_targets(&self) -> FaultTargets {
+        let cpu_seconds = self.usage.node_cpu_seconds.clone().into_iter().collect();
+        FaultTargets { leader_address: self.cluster.leader_address.clone(), cpu_seconds }
+    }
+
     /// Discards the samples above the largest latency in any committed state. They come from turns
     /// that never committed, such as those of a paused primary that wakes up after its takeover.
     pub fn discard_uncommitted_samples(&mut self, max_latency: u64) {
@@ -96,6 +106,15 @@ impl Monitor {
         for node in status.iter().flat_map(|status| &status.nodes) {
             if let Some(usage) = node.usage {
                 metrics.usage.add_sample(&node.address, request_time, usage, window);
+            }
+            if let Some((status, usage)) = node.status.as_ref().zip(node.usage) {
+                metrics.timeline.add_sample(
+                    request_time,
+                    usage.rss_bytes,
+                    status.journal_bytes,
+                    window,
+                );
+                metrics.link_traffic.insert(status.node_id, status.link_traffic);
             }
         }
         metrics.redundancy.record_poll(request_time, read_clock(), summary.is_redundant);

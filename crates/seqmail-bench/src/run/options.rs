@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 
 use super::faults::{Fault, validate_faults};
+use crate::mesh::lock_step::MIN_STEP_VOTE_BYTES;
 use crate::mesh::vote::MIN_VOTE_BYTES;
 use crate::mesh::workload::{MAX_PAYLOAD_FACTOR, MAX_VOTES_PER_NEIGHBOR, Profile, Workload};
 
@@ -43,11 +44,17 @@ pub struct BenchOptions {
     /// Local nodes that share a machine label, and fail together
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub nodes_per_machine: u32,
-    /// Actors that block for 20 ms on each vote
+    /// Actors that block on each vote; for `skewed`, the hottest ones
     #[arg(long, default_value_t = 0)]
     pub slow_actors: u32,
+    /// How long a slow actor blocks on each vote
+    #[arg(long, value_name = "MICROSECONDS", default_value_t = 20_000)]
+    pub slow_delay: u32,
+    /// Each second, one actor also sends a vote of this size, whose own latency is not reported
+    #[arg(long, value_parser = value_parser!(u32).range(..=MAX_PAYLOAD_BYTES))]
+    pub large_bytes: Option<u32>,
     /// A fault, SECONDS into the measured window. KIND is kill, pause, wipe or restart-all. MACHINE
-    /// is a number or `leader`; by default the seed chooses it. Repeatable
+    /// is a number, `leader` or `busiest`; by default the seed chooses it. Repeatable
     #[arg(long = "fault", value_name = "KIND@SECONDS[:MACHINE]")]
     pub faults: Vec<Fault>,
     /// Where to create the nodes' temporary directory [default: the first of $TMPDIR, /var/tmp and
@@ -127,6 +134,7 @@ impl BenchOptions {
             "--payload-bytes {payload_bytes} is too large for --profile skewed, whose largest \
              votes are {MAX_PAYLOAD_FACTOR} times that; the limit is {MAX_PAYLOAD_BYTES}"
         );
+        self.validate_profile()?;
         let tick_period = (1e6 / rate).round() as u64;
         let count_ticks = |duration: Duration| (duration.as_secs_f64() * rate).round() as u64;
         let default_warmup = if duration < SHORT_RUN { Duration::ZERO } else { DEFAULT_WARMUP };
@@ -147,6 +155,8 @@ impl BenchOptions {
             profile: self.profile,
             actor_count,
             slow_actor_count: slow_actors,
+            slow_delay: self.slow_delay,
+            large_bytes: self.large_bytes.unwrap_or(0),
             fan_out,
             payload_bytes,
             state_bytes: self.state_bytes,
@@ -158,6 +168,28 @@ impl BenchOptions {
 
     pub fn get_timeout(&self) -> Duration {
         self.timeout.unwrap_or(Duration::from_secs(if self.connect.is_some() { 600 } else { 60 }))
+    }
+
+    fn validate_profile(&self) -> Result<()> {
+        let Self { profile, payload_bytes, .. } = *self;
+        if let Some(large_bytes) = self.large_bytes {
+            ensure!(
+                large_bytes > payload_bytes * MAX_PAYLOAD_FACTOR,
+                "--large-bytes {large_bytes} must be more than {MAX_PAYLOAD_FACTOR} times \
+                 --payload-bytes {payload_bytes}"
+            );
+        }
+        ensure!(
+            !matches!(profile, Profile::LockStep | Profile::Churn)
+                || (self.slow_actors == 0 && self.large_bytes.is_none()),
+            "--profile {profile} takes neither --slow-actors nor --large-bytes"
+        );
+        let step_vote_bytes = MIN_STEP_VOTE_BYTES as i64..MAX_PAYLOAD_BYTES;
+        ensure!(
+            profile != Profile::LockStep || step_vote_bytes.contains(&payload_bytes.into()),
+            "--payload-bytes {payload_bytes} is not in {step_vote_bytes:?}, for --profile {profile}"
+        );
+        Ok(())
     }
 }
 

@@ -7,6 +7,7 @@ use serde::Serialize;
 use super::driver::Outcome;
 use super::faults::InjectedFault;
 use super::monitor::Metrics;
+use super::timeline::Interval;
 use crate::mesh::workload::Profile;
 
 /// The field names are the JSON keys, which outside scripts rely on. A figure without samples is
@@ -18,6 +19,11 @@ pub struct Report {
     handled: u64,
     refused: u64,
     refused_between_healthy: u64,
+    refused_to_slow: u64,
+    refused_to_healthy: u64,
+    worst_share_to_hottest: Option<f64>,
+    worst_share_to_slow: Option<f64>,
+    steps_per_second: Option<f64>,
     votes_per_second: f64,
     votes_per_cpu_second: Option<f64>,
     latency_ms: Latency,
@@ -25,7 +31,9 @@ pub struct Report {
     redundancy_recovery_ms: Option<f64>,
     network_bytes_per_vote: Option<f64>,
     disk_bytes_per_vote: Option<f64>,
+    ack_share: Option<f64>,
     peak_rss_bytes: u64,
+    timeline: Vec<Interval>,
     cpu_seconds: f64,
     profile: Profile,
     nodes: usize,
@@ -65,6 +73,13 @@ impl Report {
             handled: totals.handled,
             refused: totals.refused,
             refused_between_healthy: totals.healthy_refused,
+            refused_to_slow: totals.refused_to_slow,
+            refused_to_healthy: totals.refused.saturating_sub(totals.refused_to_slow),
+            worst_share_to_hottest: totals.worst_share_to_hottest,
+            worst_share_to_slow: totals.worst_share_to_slow,
+            steps_per_second: (!workload.is_ticking()).then(|| {
+                totals.measured_steps as f64 / f64::from(workload.actor_count) / duration_seconds
+            }),
             votes_per_second: measured_votes / duration_seconds,
             votes_per_cpu_second: compute_ratio(measured_votes, usage.cpu_seconds),
             latency_ms: Latency {
@@ -80,7 +95,12 @@ impl Report {
                 .map(|micros| micros as f64 / 1000.0),
             network_bytes_per_vote: compute_ratio(usage.network_bytes, measured_votes),
             disk_bytes_per_vote: compute_ratio(usage.disk_bytes, measured_votes),
+            ack_share: compute_ratio(
+                metrics.link_traffic.values().map(|traffic| traffic.ack_bytes as f64).sum(),
+                metrics.link_traffic.values().map(|traffic| traffic.total_bytes as f64).sum(),
+            ),
             peak_rss_bytes: usage.peak_rss_bytes,
+            timeline: metrics.timeline.0.clone(),
             cpu_seconds: usage.cpu_seconds,
             profile: workload.profile,
             nodes: node_count,
@@ -104,8 +124,7 @@ impl Report {
         let [rate, cpu_rate] =
             [Some(self.votes_per_second), self.votes_per_cpu_second].map(format_figure);
         let (actors, nodes) = (format_count(self.actors.into()), self.nodes);
-        let profile = format!("{:?}", self.profile).to_lowercase();
-        let seconds = self.duration_seconds;
+        let (profile, seconds) = (self.profile, self.duration_seconds);
         let mut rows = vec![
             ("Workload", format!("{profile}, {actors} actors on {nodes} nodes, {seconds} s")),
             ("Votes", format!("{sent} sent, {handled} handled, {refused} refused")),
@@ -116,11 +135,48 @@ impl Report {
             ("Bytes per vote", format!("{network} on the network, {disk} on disk")),
             ("Peak memory", format!("{} MiB on the largest node", self.peak_rss_bytes >> 20)),
         ];
+        rows.retain(|(label, _)| *label != "Longest stall" || profile != Profile::Churn);
+        rows.extend(self.list_profile_rows());
         rows.extend(self.faults.iter().map(|f| ("Fault", format!("{f} at {:.1} s", f.seconds))));
         match self.redundancy_recovery_ms {
             Some(millis) => rows.push(("Redundancy", format!("regained after {millis:.0} ms"))),
             None if !self.is_redundant => rows.push(("Redundancy", "not regained".into())),
             None => {}
+        }
+        rows
+    }
+
+    fn list_profile_rows(&self) -> Vec<(&'static str, String)> {
+        let mut rows = Vec::new();
+        if self.steps_per_second.is_some() {
+            rows.push(("Steps", format!("{} a second", format_figure(self.steps_per_second))));
+        }
+        if self.refused > 0 {
+            let [slow, healthy] = [self.refused_to_slow, self.refused_to_healthy].map(format_count);
+            rows.push(("Refusals", format!("{slow} to slow actors, {healthy} to healthy ones")));
+        }
+        let shares = [
+            (
+                "the hottest actor",
+                self.worst_share_to_hottest.filter(|_| self.profile == Profile::Skewed),
+            ),
+            ("a slow actor", self.worst_share_to_slow),
+        ];
+        for (recipient, share) in
+            shares.into_iter().filter_map(|(name, share)| Some((name, share?)))
+        {
+            let text =
+                format!("{:.1}% of one sender's votes to {recipient} were accepted", 100.0 * share);
+            rows.push(("Worst share", text));
+        }
+        if self.profile == Profile::Churn || self.worst_share_to_slow.is_some() {
+            let list_sizes = |get_bytes: fn(&Interval) -> u64| {
+                let sizes =
+                    self.timeline.iter().map(|interval| (get_bytes(interval) >> 20).to_string());
+                sizes.collect::<Vec<_>>().join(" ") + " (largest node, over time)"
+            };
+            rows.push(("Memory (MiB)", list_sizes(|interval| interval.rss_bytes)));
+            rows.push(("Journal (MiB)", list_sizes(|interval| interval.journal_bytes)));
         }
         rows
     }
@@ -131,7 +187,9 @@ impl fmt::Display for Report {
         for (label, text) in self.list_rows() {
             writeln!(formatter, "{label:<16}{text}")?;
         }
-        if self.verified {
+        if self.verified && self.profile == Profile::LockStep {
+            return write!(formatter, "\nVERIFIED: bit-identical to the single-process reference");
+        } else if self.verified {
             return write!(formatter, "\nVERIFIED: every accepted vote was handled once, in order");
         }
         write!(formatter, "\nFAILED with {} violations:", format_count(self.violation_count))?;

@@ -12,6 +12,8 @@ pub struct UsageMeter {
     /// By address: the time and the value of the last sample.
     previous: HashMap<String, (u64, Usage)>,
     pub totals: UsageTotals,
+    /// By address.
+    pub node_cpu_seconds: HashMap<String, f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -41,7 +43,9 @@ impl UsageMeter {
         let overlap = time.min(window.end).saturating_sub(previous_time.max(window.start));
         let weight = overlap as f64 / time.saturating_sub(previous_time).max(1) as f64;
         let totals = &mut self.totals;
-        totals.cpu_seconds += weight * (usage.cpu_time - previous.cpu_time).as_secs_f64();
+        let cpu_seconds = weight * (usage.cpu_time - previous.cpu_time).as_secs_f64();
+        totals.cpu_seconds += cpu_seconds;
+        *self.node_cpu_seconds.entry(address.to_owned()).or_default() += cpu_seconds;
         totals.network_bytes +=
             weight * (usage.network_bytes_sent - previous.network_bytes_sent) as f64;
         totals.disk_bytes +=
@@ -64,6 +68,7 @@ mod tests {
         for (address, time, count) in killed.into_iter().chain(restarted) {
             let usage = Usage {
                 cpu_time: Duration::from_secs(count),
+                rss_bytes: count,
                 peak_rss_bytes: count,
                 network_bytes_sent: 2 * count,
                 disk_bytes_written: 3 * count,

@@ -2,6 +2,7 @@
 
 use super::{Violation, Violations};
 use crate::mesh::ledger::{PeerMap, Tally};
+use crate::mesh::meter::Meter;
 use crate::mesh::model::compute_model_checksum;
 use crate::mesh::voter::Voter;
 use crate::mesh::workload::Workload;
@@ -16,7 +17,7 @@ pub struct LedgerAudit {
 }
 
 /// Sums and maxima of the actors' counters.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Totals {
     pub sent: u64,
     pub handled: u64,
@@ -26,6 +27,20 @@ pub struct Totals {
     pub measured: u64,
     pub max_latency: u64,
     pub max_vote_gap: u64,
+    pub refused_to_slow: u64,
+    /// The steps of all actors during the measured window.
+    pub measured_steps: u64,
+    /// The smallest accepted fraction of any one sender's votes, to the actor with the most senders
+    /// and to any slow actor.
+    pub worst_share_to_hottest: Option<f64>,
+    pub worst_share_to_slow: Option<f64>,
+}
+
+impl Totals {
+    pub fn add_meter(&mut self, meter: Meter) {
+        self.measured += meter.measured_count;
+        self.max_latency = self.max_latency.max(meter.max_latency);
+    }
 }
 
 impl LedgerAudit {
@@ -52,6 +67,7 @@ impl LedgerAudit {
     /// A reading that was taken before the mesh had drained has violations too.
     pub fn finish(mut self) -> (Totals, Violations) {
         assert_eq!(self.ledgers.len(), self.workload.actor_count as usize, "an actor was not read");
+        self.measure_fairness();
         let get_ledgers =
             |key: u32| self.ledgers.get(key.checked_sub(self.workload.first_key)? as usize);
         for (key, ledgers) in self.workload.get_keys().zip(&self.ledgers) {
@@ -72,6 +88,29 @@ impl LedgerAudit {
             }
         }
         (self.totals, self.violations)
+    }
+
+    fn measure_fairness(&mut self) {
+        let Self { workload, ledgers, totals, .. } = self;
+        let keyed = || workload.get_keys().zip(&*ledgers);
+        let hottest = keyed().max_by_key(|(_, ledgers)| ledgers.received.keys.len()).map(|it| it.0);
+        for (sender, ledgers) in keyed() {
+            let ordinary_count = workload.count_votes_per_neighbor(sender);
+            for (index, (recipient, sent)) in ledgers.sent.iter().enumerate() {
+                let large_count = if index == 0 { workload.count_large_votes(sender) } else { 0 };
+                let (offered, accepted) = (ordinary_count + large_count, u64::from(sent.count));
+                let share = accepted as f64 / offered as f64;
+                let lower =
+                    |worst: &mut Option<f64>| *worst = Some(share.min(worst.unwrap_or(1.0)));
+                if Some(recipient) == hottest {
+                    lower(&mut totals.worst_share_to_hottest);
+                }
+                if workload.is_slow(recipient) {
+                    lower(&mut totals.worst_share_to_slow);
+                    totals.refused_to_slow += offered.saturating_sub(accepted);
+                }
+            }
+        }
     }
 
     fn check_actor(&mut self, actor: u32, voter: &Voter) {

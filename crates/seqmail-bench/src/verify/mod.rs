@@ -2,11 +2,15 @@
 
 mod ledgers;
 mod probes;
+mod reference;
+mod sums;
 #[cfg(test)]
 mod tests;
 
 pub use ledgers::{LedgerAudit, Totals};
 pub use probes::ProbeHistory;
+pub use reference::ReferenceRun;
+pub use sums::SumAudit;
 
 use crate::mesh::ledger::Tally;
 
@@ -33,6 +37,12 @@ pub enum Violation {
     UnexpectedSender { sender: u32, recipient: u32 },
     #[error("actor {actor} was rolled back: its probes are {actual:?}; expected {expected:?}")]
     ProbeContradicted { actor: u32, actual: Tally, expected: Tally },
+    #[error("actor {actor} ran {actual} steps, or voted in another number; expected {expected}")]
+    StepCount { actor: u32, actual: u32, expected: u32 },
+    #[error("after {step_count} steps, actor {actor} differs from the single-process reference")]
+    ReferenceMismatch { actor: u32, step_count: u32 },
+    #[error("the {sent} sent votes and their recipients differ from the {handled} handled ones")]
+    VoteSums { sent: u64, handled: u64 },
     #[error("a probe reply of {byte_count} bytes is malformed")]
     MalformedReply { byte_count: usize },
 }

@@ -63,6 +63,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         controller_voters: table.controllers.clone(),
         table_version: 1,
         journal_bytes: 3 << 20,
+        link_traffic: seqmail::LinkTraffic::default(),
         retransmitted_count: 0,
         shards: shards.collect(),
     }

@@ -173,6 +173,7 @@ pub(crate) struct FrameBuilder {
     parts: Vec<Bytes>,
     tail: Vec<u8>,
     length: usize,
+    pub ack_bytes: usize,
 }
 
 impl FrameBuilder {
@@ -181,8 +182,14 @@ impl FrameBuilder {
     }
 
     pub fn push(&mut self, message: &PeerMessage, body: Vec<Bytes>) {
+        let start = self.tail.len();
         append_value(&mut self.tail, message);
         self.tail.write_length(body.iter().map(Bytes::len).sum());
+        if let PeerMessage::Lane(LaneMessage::Ack { .. })
+        | PeerMessage::Replication { message: ReplicationMessage::Durable { .. }, .. } = message
+        {
+            self.ack_bytes += self.tail.len() - start;
+        }
         for part in body {
             if part.len() < MIN_REFERENCED_BYTES {
                 self.tail.extend_from_slice(&part);

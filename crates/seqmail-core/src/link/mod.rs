@@ -17,6 +17,7 @@ use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::id::{ConnectionId, NodeId};
 use crate::io::{Frame, NetworkCommand};
 use crate::placement::Table;
+use crate::status::LinkTraffic;
 use crate::time::Instant;
 
 /// A link that carried nothing for this long is closed.
@@ -78,6 +79,7 @@ pub(crate) struct Links {
     /// Peers that get heartbeats even when there is no traffic.
     partners: BTreeSet<NodeId>,
     next_dial_at: Instant,
+    pub traffic: LinkTraffic,
     pub loopback: VecDeque<(PeerMessage, Bytes)>,
     pub commands: VecDeque<NetworkCommand>,
     pub events: VecDeque<LinkEvent>,
@@ -102,6 +104,7 @@ impl Links {
             due: BTreeSet::new(),
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
+            traffic: LinkTraffic::default(),
             loopback: VecDeque::new(),
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -263,6 +266,7 @@ impl Links {
             established.sent_probe += 1;
             established.is_echo_owed = false;
             link.last_sent_at = now;
+            let (ack_bytes, message_bytes) = (link.builder.ack_bytes, link.builder.get_length());
             let frame = link.builder.finish(&FrameHeader {
                 table_version: table.map_or(0, |table| table.version),
                 graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
@@ -271,7 +275,10 @@ impl Links {
                 is_echo_requested: link.unanswered_since.is_some(),
                 is_disk_stalled,
             });
-            let connection = established.connection;
+            let (connection, frame_bytes) = (established.connection, frame.get_length());
+            let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;
+            self.traffic.total_bytes += frame_bytes as u64;
+            self.traffic.ack_bytes += if has_only_acks { frame_bytes } else { ack_bytes } as u64;
             self.send_frame(connection, frame);
         }
     }

@@ -237,6 +237,7 @@ impl Node {
             controller_voters: self.controller.get_durable_voters(),
             table_version: self.tables.get_version(),
             journal_bytes: self.environment.storage.get_retained_bytes(),
+            link_traffic: self.environment.links.traffic,
             retransmitted_count: self.outbox.retransmitted_count,
             shards: (self.shards.iter())
                 .filter_map(|local| Some(local.host.as_ref()?.get_status(&local.replica.copy.log)))

@@ -44,17 +44,18 @@ pub(super) fn serve_queries(
 }
 
 pub(super) fn measure_usage(network_bytes_sent: u64, disk_bytes_written: u64) -> Usage {
+    // `getrusage` would report the launcher's peak if that is higher, because it survives `exec`.
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     Usage {
         cpu_time: clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default(),
-        peak_rss_bytes: read_peak_rss_bytes().unwrap_or(0),
+        rss_bytes: parse_bytes(&status, "VmRSS:").unwrap_or(0),
+        peak_rss_bytes: parse_bytes(&status, "VmHWM:").unwrap_or(0),
         network_bytes_sent,
         disk_bytes_written,
     }
 }
 
-/// `getrusage` would report the launcher's peak if that is higher, because it survives `exec`.
-fn read_peak_rss_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let value = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+fn parse_bytes(status: &str, label: &str) -> Option<u64> {
+    let value = status.lines().find_map(|line| line.strip_prefix(label))?;
     Some(value.trim().strip_suffix(" kB")?.parse::<u64>().ok()? * 1024)
 }

@@ -1,0 +1,190 @@
+//! The `lock-step` profile: step actors that run as fast as their votes arrive.
+
+use std::cell::RefCell;
+
+use fastrand::Rng;
+use seqmail::{Actor, ActorId, Address, Context, StepActor, Timer, TrackedBuffer, Votes};
+use serde::{Deserialize, Serialize};
+
+use super::command::Command;
+use super::graph::compute_neighbors;
+use super::meter::Meter;
+use super::model::{create_model, update_model};
+use super::vote::{MIN_VOTE_BYTES, VoteHeader};
+use super::workload::{Workload, read_clock, to_system_time};
+
+/// A vote is the cell's value, then the checksummed bytes of an ordinary vote.
+pub const MIN_STEP_VOTE_BYTES: usize = size_of::<f64>() + MIN_VOTE_BYTES;
+
+/// The deterministic part of a cell, which the single-process reference runs too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Computation {
+    pub value: f64,
+    pub step_count: u32,
+    /// Covers every earlier `value`.
+    pub digest: u64,
+    pub model: TrackedBuffer<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Cell {
+    pub workload: Workload,
+    pub recipients: Vec<u32>,
+    pub final_step_count: u32,
+    /// Votes that were refused, or that had a wrong checksum, sender or step.
+    pub error_count: u32,
+    /// For each recipient. One more than the steps, except while the cell waits for `Finish`.
+    pub vote_count: u32,
+    pub handled_count: u64,
+    pub measured_step_count: u32,
+    pub last_step_time: u64,
+    pub meter: Meter,
+    pub computation: Computation,
+}
+
+impl Computation {
+    pub fn new(workload: &Workload, key: u32) -> Self {
+        let mut rng = Rng::with_seed(workload.seed ^ u64::from(key - workload.first_key) << 32);
+        let model = create_model(workload.state_bytes, &mut rng);
+        Self { value: rng.f64(), model, ..Self::default() }
+    }
+
+    /// One vote in 16 is empty.
+    #[inline]
+    pub fn get_vote(&self) -> Option<f64> {
+        (self.digest >> 60 != 1).then_some(self.value)
+    }
+
+    /// The fold is chaotic, so a missing, repeated or reordered vote changes every later value.
+    #[inline]
+    pub fn run_step(&mut self, votes: impl Iterator<Item = Option<f64>>) {
+        for vote in votes {
+            let sum = self.value * 3.7 + vote.unwrap_or(std::f64::consts::FRAC_1_PI);
+            self.value = sum - f64::from(sum as i32);
+        }
+        self.digest = (self.digest ^ self.value.to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        self.step_count += 1;
+        update_model(&mut self.model, &mut Rng::with_seed(self.digest));
+    }
+
+    pub fn is_bit_identical(&self, other: &Self) -> bool {
+        let list_fields = |it: &Self| (it.value.to_bits(), it.step_count, it.digest);
+        list_fields(self) == list_fields(other) && self.model == other.model
+    }
+}
+
+/// Returns each cell's voters, in ascending order. A cell that no other votes for votes for itself.
+pub fn compute_voters(workload: &Workload) -> Vec<Vec<u32>> {
+    let mut voters = vec![Vec::new(); workload.actor_count as usize];
+    for key in workload.get_keys() {
+        for neighbor in compute_neighbors(workload, key) {
+            voters[(neighbor - workload.first_key) as usize].push(key);
+        }
+    }
+    for (key, voters) in workload.get_keys().zip(&mut voters) {
+        if voters.is_empty() {
+            voters.push(key);
+        }
+    }
+    voters
+}
+
+impl Actor for Cell {
+    const GROUP: u16 = 3;
+    type Message = Command;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
+        let key = context.get_key() as u32;
+        match command {
+            Command::Start { workload, voters } => {
+                self.workload = *workload;
+                self.computation = Computation::new(workload, key);
+                self.recipients = compute_neighbors(workload, key);
+                self.recipients.extend(voters.contains(&key).then_some(key));
+                context.set_voters(voters.iter().map(to_address));
+            }
+            Command::Finish { step_count } => self.final_step_count = *step_count,
+            Command::Cancel => self.workload.is_cancelled = 1,
+        }
+        context.set_paced_timer_at(0, to_system_time(self.workload.start_time));
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, _: Timer) {
+        self.send_due_vote(context, read_clock());
+    }
+}
+
+impl StepActor for Cell {
+    type Vote = [u8];
+
+    fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, [u8]>) {
+        // Every voter can be ready before this cell's own timer has fired.
+        self.send_vote_once(context);
+        let (step, mut vote_count) = (self.computation.step_count, 0);
+        self.computation.run_step(votes.map(|(voter, vote)| {
+            vote_count += 1;
+            let value = read_vote(vote?, voter, step);
+            self.error_count += u32::from(value.is_none());
+            value
+        }));
+        let now = read_clock();
+        let previous_time = std::mem::replace(&mut self.last_step_time, now);
+        self.handled_count += u64::from(vote_count);
+        self.meter.record_votes(&self.workload, previous_time, now, vote_count);
+        self.measured_step_count += u32::from(self.workload.get_measured_window().contains(&now));
+        self.send_due_vote(context, now);
+    }
+}
+
+impl Cell {
+    fn send_due_vote(&mut self, context: &mut Context, now: u64) {
+        let is_running = now < self.workload.get_measured_window().end;
+        if (is_running || self.vote_count < self.final_step_count)
+            && self.workload.is_cancelled == 0
+        {
+            self.send_vote_once(context);
+        }
+    }
+
+    /// Sends the vote for the next step, unless it has been sent.
+    fn send_vote_once(&mut self, context: &mut Context) {
+        thread_local! {
+            static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
+        }
+        let Computation { step_count, digest, .. } = self.computation;
+        if self.vote_count > step_count {
+            return;
+        }
+        self.vote_count += 1;
+        let recipients = self.recipients.iter().map(to_address);
+        let result = match self.computation.get_vote() {
+            None => context.send_empty_vote(recipients),
+            Some(value) => BUFFER.with_borrow_mut(|buffer| {
+                buffer.resize(self.workload.payload_bytes as usize, 0);
+                let (value_bytes, rest) = buffer.split_at_mut(size_of::<f64>());
+                value_bytes.copy_from_slice(&value.to_le_bytes());
+                let sender = context.get_key() as u32;
+                let header = VoteHeader { sender, tick: step_count, witness_tag: 0 };
+                header.write_vote(rest, &mut Rng::with_seed(digest));
+                context.send_vote(recipients, buffer)
+            }),
+        };
+        self.error_count += result.err().map_or(0, |refusals| refusals.0.len() as u32);
+    }
+}
+
+fn to_address(key: &u32) -> Address<Cell> {
+    Address::new((*key).into())
+}
+
+#[inline]
+fn read_vote(vote: &[u8], voter: ActorId, step: u32) -> Option<f64> {
+    let (value, rest) = vote.split_first_chunk()?;
+    let (header, _) = VoteHeader::read_vote(rest)?;
+    (u64::from(header.sender) == voter.key && header.tick == step)
+        .then(|| f64::from_le_bytes(*value))
+}
