@@ -27,7 +27,7 @@ pub struct Report {
     votes_per_second: f64,
     votes_per_cpu_second: Option<f64>,
     latency_ms: Latency,
-    max_stall_ms: f64,
+    max_stall_ms: Option<f64>,
     redundancy_recovery_ms: Option<f64>,
     network_bytes_per_vote: Option<f64>,
     disk_bytes_per_vote: Option<f64>,
@@ -90,7 +90,8 @@ impl Report {
                 max: totals.max_latency as f64 / 1000.0,
                 sample_count: metrics.latency.count_samples(),
             },
-            max_stall_ms: totals.max_vote_gap as f64 / 1000.0,
+            max_stall_ms: (workload.profile != Profile::Churn)
+                .then_some(totals.max_vote_gap as f64 / 1000.0),
             redundancy_recovery_ms: (metrics.redundancy.get_longest_outage())
                 .map(|micros| micros as f64 / 1000.0),
             network_bytes_per_vote: compute_ratio(usage.network_bytes, measured_votes),
@@ -131,11 +132,13 @@ impl Report {
             ("Throughput", format!("{rate} votes/s, {cpu_rate} votes per CPU-second")),
             ("Latency (ms)", format!("p50 {p50}, p99 {p99}, p99.99 {p9999}")),
             ("", format!("p99 of the worst second {worst_p99}")),
-            ("Longest stall", format!("{:.0} ms (never below one tick)", self.max_stall_ms)),
+            (
+                "Longest stall",
+                format!("{} ms (never below one tick)", format_figure(self.max_stall_ms)),
+            ),
             ("Bytes per vote", format!("{network} on the network, {disk} on disk")),
             ("Peak memory", format!("{} MiB on the largest node", self.peak_rss_bytes >> 20)),
         ];
-        rows.retain(|(label, _)| *label != "Longest stall" || profile != Profile::Churn);
         rows.extend(self.list_profile_rows());
         rows.extend(self.faults.iter().map(|f| ("Fault", format!("{f} at {:.1} s", f.seconds))));
         match self.redundancy_recovery_ms {

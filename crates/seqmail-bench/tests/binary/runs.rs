@@ -59,6 +59,35 @@ fn pairs_with_a_slow_actor_are_verified_but_not_timed() {
 }
 
 #[test]
+fn slow_hot_actor_refuses_its_senders_and_starves_none() {
+    let report = run_bench("--profile skewed --duration 4 --slow-actors 1");
+    assert_eq!(report["refused_to_slow"], report["refused"]);
+    let share = report["worst_share_to_slow"].as_f64().unwrap();
+    assert!(0.0 < share && share < 1.0, "{report}");
+    assert!(report["timeline"][0]["rss_bytes"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
+fn lock_step_matches_the_reference_through_faults() {
+    let arguments = "--profile lock-step --duration 2 --fault restart-all@0.5 --fault kill@1.5";
+    let report = run_bench(&format!("{arguments} --fan-out 2 --state-bytes 8192"));
+    assert!(report["steps_per_second"].as_f64() > Some(0.0), "{report}");
+}
+
+#[test]
+fn churn_is_verified_through_a_kill() {
+    let report = run_bench("--profile churn --duration 2 --fault kill@1");
+    assert_eq!(report["sent"], 100 * 25 * 20);
+}
+
+#[test]
+fn large_votes_are_verified_through_the_loss_of_the_busiest_machine() {
+    let report = run_bench("--duration 2 --large-bytes 16777216 --fault kill@1:busiest");
+    let count = |key: &str| report[key].as_u64().unwrap();
+    assert_eq!(count("sent") + count("refused"), 100 * 25 * 20 + 2);
+}
+
+#[test]
 fn kill_is_verified_and_redundancy_returns() {
     let report = run_bench("--duration 2 --fault kill@1:2");
     assert_eq!(report["faults"][0]["machine"], 2);

@@ -53,6 +53,7 @@ impl Script {
                 controller_voters: voters.unwrap_or_default(),
                 table_version: 1,
                 journal_bytes: 0,
+                link_traffic: Default::default(),
                 retransmitted_count: 0,
                 shards: Vec::new(),
             };
