@@ -37,6 +37,8 @@ pub struct LinkTraffic {
 pub struct ShardStatus {
     pub shard: ShardId,
     pub actor_count: u64,
+    /// The pair counters of the shard's actors. A live pair has one at each end.
+    pub pair_count: u64,
     /// Received messages whose receipt is not recorded yet, parked ones included.
     pub mailbox_count: u64,
     pub outbox_bytes: u64,

@@ -50,6 +50,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     let shards = shards.map(|(shard, _)| ShardStatus {
         shard,
         actor_count: 100,
+        pair_count: 0,
         mailbox_count: 2,
         outbox_bytes: 1 << 16,
         parked_bytes: 0,

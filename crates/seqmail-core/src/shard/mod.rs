@@ -197,6 +197,9 @@ impl ShardHost {
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
+            pair_count: (log.image.actors.iter())
+                .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
+                .sum(),
             mailbox_count: self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum(),
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
