@@ -159,6 +159,14 @@ impl ClientProcess {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        self.run.is_some()
+    }
+
+    pub fn is_sending(&self, id: MessageId) -> bool {
+        self.run.as_ref().is_some_and(|run| run.sends.values().any(|other| *other == id))
+    }
+
     pub fn is_outstanding(&self, operation_id: OperationId) -> bool {
         self.run.as_ref().is_some_and(|run| run.operations.contains_key(&operation_id))
     }
@@ -357,6 +365,7 @@ impl ClientProcess {
                     let state = workload.load_state(actor, value.as_deref())?;
                     tracing::debug!("read {:?} of {actor}", state.turn);
                     workload.history.record_read(actor, state.turn, min_turn_count)?;
+                    workload.record_observed_state(actor, &state);
                     self.timer_actor_count += usize::from(!state.timers.is_empty());
                 }
             }

@@ -7,6 +7,7 @@ use seqmail_core::journal::BLOCK_BYTES;
 
 use crate::payload::MIN_PAYLOAD_BYTES;
 use crate::random::{Draw, Rng, micros, millis};
+use crate::workload::steps::StepGraph;
 
 #[derive(Clone, Debug)]
 pub struct WorldConfig {
@@ -54,6 +55,10 @@ pub struct WorkloadConfig {
     pub max_state_bytes: usize,
     pub panic_probability: f64,
     pub slow_turn_probability: f64,
+    /// The share of the clients' random sends that start a `Reaction::Amplify`.
+    pub amplification_probability: f64,
+    /// It runs from `World::start_steps`.
+    pub step_graph: StepGraph,
 }
 
 impl WorldConfig {
@@ -90,6 +95,8 @@ impl WorldConfig {
                 max_state_bytes: 256,
                 panic_probability: 0.0,
                 slow_turn_probability: 0.0,
+                amplification_probability: 0.0,
+                step_graph: StepGraph::default(),
             },
         }
     }
@@ -129,9 +136,12 @@ impl WorldConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,
                 max_client_interval: rng.draw_duration(millis(100), millis(1000)),
                 max_payload_bytes: rng.draw_scaled(MIN_PAYLOAD_BYTES, 20_000),
-                max_state_bytes: rng.draw_scaled(1, 20_000),
+                max_state_bytes: [rng.draw_scaled(1, 20_000), 12_000]
+                    [usize::from(rng.draw_bool(0.1))],
                 panic_probability: [0.0, 0.002, 0.05][rng.usize(..3)],
                 slow_turn_probability: [0.0, 0.001, 0.01][rng.usize(..3)],
+                amplification_probability: [0.0, 0.0, 0.05][rng.usize(..3)],
+                step_graph: StepGraph::draw(rng),
             },
         }
     }

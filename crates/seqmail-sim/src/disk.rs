@@ -21,6 +21,8 @@ pub enum DiskCondition {
     Full,
     /// The next sync fails with part of the write on disk, which stops the node.
     Failing,
+    /// The next write stops after this many bytes for lack of space, which stops the node.
+    ShortWrite(usize),
 }
 
 /// The durable content of a data directory.
@@ -100,6 +102,13 @@ impl Disk {
         let is_new_file = self.pending.as_ref()?.segment == self.image.segments.len();
         match self.condition {
             Some(DiskCondition::Failing) => return None,
+            Some(DiskCondition::ShortWrite(byte_count)) => {
+                let mut write = self.pending.take()?;
+                write.bytes.truncate(byte_count);
+                self.get_target(&write).copy_from_slice(&write.bytes);
+                self.pending = Some(write);
+                return None;
+            }
             Some(DiskCondition::Full) if is_new_file => {
                 self.pending = None;
                 return None;
@@ -114,7 +123,10 @@ impl Disk {
 
     /// Leaves none, all or any subset of the outstanding write on disk, and returns that range.
     pub fn crash(&mut self, rng: &mut Rng) -> &[u8] {
-        let Some(write) = self.pending.take().filter(|_| rng.draw_bool(0.75)) else { return &[] };
+        let is_short = matches!(self.condition, Some(DiskCondition::ShortWrite(_)));
+        let Some(write) = self.pending.take().filter(|_| is_short || rng.draw_bool(0.75)) else {
+            return &[];
+        };
         let unit_bytes = if rng.bool() { BLOCK_BYTES } else { SECTOR_BYTES };
         let survival_probability = [0.0, 0.5, 0.9, 1.0][rng.usize(..4)];
         let target = self.get_target(&write);
@@ -135,6 +147,19 @@ impl Disk {
             *byte ^= 1 << rng.u8(..8);
             self.is_corrupted = true;
         }
+    }
+
+    /// Flips one bit in each occurrence of `pattern`, and returns their number.
+    pub fn flip_bit_in(&mut self, pattern: &[u8]) -> usize {
+        let mut count = 0;
+        for segment in &mut self.image.segments {
+            for offset in memchr::memmem::find_iter(segment, pattern).collect::<Vec<_>>() {
+                segment[offset] ^= 1;
+                count += 1;
+            }
+        }
+        self.is_corrupted |= count > 0;
+        count
     }
 
     /// Creates the write's file, as zeros, if it is the next one.

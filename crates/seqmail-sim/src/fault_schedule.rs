@@ -15,6 +15,7 @@ use crate::checker::{Violation, ensure};
 use crate::disk::{DiskCondition, DiskImage};
 use crate::network::HostId;
 use crate::random::{Draw, Rng, micros, millis};
+use crate::workload::Reaction;
 use crate::world::{Fault, World};
 
 const MAX_NODE_COUNT: usize = 16;
@@ -42,10 +43,12 @@ enum Kind {
     Corruption,
     /// One fault that lasts until the cluster has worked around it.
     Outage,
+    /// An actor that is flooded and handles nothing, until all other traffic is delivered.
+    StalledActor,
 }
 
 /// Each kind with its relative frequency.
-const KIND_WEIGHTS: [(Kind, usize); 20] = [
+const KIND_WEIGHTS: [(Kind, usize); 21] = [
     (Kind::Kill, 6),
     (Kind::PowerLoss, 4),
     (Kind::TotalPowerLoss, 2),
@@ -66,6 +69,7 @@ const KIND_WEIGHTS: [(Kind, usize); 20] = [
     (Kind::OldDisk, 1),
     (Kind::Corruption, 1),
     (Kind::Outage, 2),
+    (Kind::StalledActor, 1),
 ];
 
 enum Action {
@@ -99,6 +103,7 @@ pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
         interrupt_creation(world, &mut rng)?;
     }
     world.finish_creation()?;
+    world.start_steps();
     let mut schedule = FaultSchedule {
         world,
         agenda: BTreeMap::new(),
@@ -220,6 +225,7 @@ impl FaultSchedule<'_> {
                 return self.block(vec![host], vec![self.world.get_node_host(peer)], duration);
             }
             Kind::Outage => return self.check_availability(node),
+            Kind::StalledActor => return self.check_isolation(),
             Kind::Reset => {
                 let probability = [0.3, 1.0][self.rng.usize(..2)];
                 let mut peers = self.list_hosts();
@@ -269,10 +275,11 @@ impl FaultSchedule<'_> {
     }
 
     fn draw_disk_condition(&mut self) -> DiskCondition {
-        match self.rng.u8(..6) {
+        match self.rng.u8(..7) {
             0 | 1 => DiskCondition::Slow(self.rng.draw_duration(millis(20), millis(2000))),
             2 | 3 => DiskCondition::Hung,
             4 => DiskCondition::Full,
+            5 => DiskCondition::ShortWrite(self.rng.draw_scaled(1, 8 << 10)),
             _ => DiskCondition::Failing,
         }
     }
@@ -433,6 +440,29 @@ impl FaultSchedule<'_> {
         self.world.wait_until_delivered()?;
         self.world.set_load(true);
         self.world.lift_all()
+    }
+
+    fn check_isolation(&mut self) -> Result<(), Violation> {
+        self.heal()?;
+        let actor = self.world.add_actor(ShardId(self.rng.u16(..8)));
+        let is_hung = self.rng.bool();
+        self.world.inject(match is_hung {
+            true => Fault::SlowActor(actor, Duration::from_secs(86_400)),
+            false => Fault::FailingActor(actor),
+        })?;
+        for _ in 0..self.rng.usize(1..=4) {
+            let (sender, count) = (self.world.draw_actor(), self.rng.draw_scaled(1, 40));
+            self.world.submit_command(sender, Reaction::Multicast(vec![vec![actor]; count]));
+            self.world.run_for(self.rng.draw_duration(millis(10), millis(1000)))?;
+        }
+        self.world.check_isolation(actor)?;
+        self.world.set_load(true);
+        self.world.lift_all()?;
+        if is_hung {
+            // Only a restart ends the turn.
+            self.inject_for(Fault::Kill(self.world.get_primary(actor)), millis(1))?;
+        }
+        Ok(())
     }
 
     fn wipe(&mut self, target: usize) -> Result<(), Violation> {

@@ -18,11 +18,14 @@ mod scheduler;
 mod workload;
 mod world;
 
-pub use checker::history::SendOutcome;
+pub use checker::history::{Attempt, PairTotals, SendOutcome};
 pub use checker::{Property, Violation};
 pub use config::{NetworkConfig, ProcessConfig, WorkloadConfig, WorldConfig};
 pub use disk::{DiskCondition, DiskImage};
 pub use network::HostId;
 pub use payload::MessageId;
 pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed, run_seeds};
+pub use workload::Reaction;
+pub use workload::steps::{StepGraph, Vertex};
+pub use world::observation::CapturedMessage;
 pub use world::{Fault, Totals, World};

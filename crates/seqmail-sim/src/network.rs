@@ -11,6 +11,7 @@ use seqmail_core::time::Instant;
 use crate::config::NetworkConfig;
 use crate::random::{Draw, Rng, micros, millis};
 use crate::scheduler::{Event, Scheduler};
+use crate::world::observation::{CapturedMessage, capture_frame};
 
 /// The time that the production transport allows for the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -50,6 +51,8 @@ pub(crate) struct Network {
     pub lossy_hosts: BTreeSet<HostId>,
     /// Sockets whose next packet could not be delivered.
     stalled: Vec<Socket>,
+    /// The messages between nodes, while a scenario records them.
+    pub capture: Option<Vec<CapturedMessage>>,
 }
 
 struct Host {
@@ -65,6 +68,7 @@ struct End {
     is_open: bool,
     /// Whether the accepting process has completed the handshake.
     is_established: bool,
+    has_sent_hello: bool,
     has_sent_reset: bool,
     /// Frames that do not fit the socket buffer yet.
     unsent: VecDeque<Bytes>,
@@ -94,6 +98,7 @@ impl Network {
             blocked_links: BTreeSet::new(),
             lossy_hosts: BTreeSet::new(),
             stalled: Vec::new(),
+            capture: None,
         }
     }
 
@@ -167,6 +172,7 @@ impl Network {
                 {
                     let frame = Bytes::from(frame.parts.concat());
                     scheduler.add_to_digest(&frame);
+                    self.record_frame(socket, &frame);
                     self.ends[socket.0].unsent.push_back(frame);
                     self.fill_socket_buffer(scheduler, socket);
                 }
@@ -257,6 +263,16 @@ impl Network {
             }
         }
         self.ends[socket.0].has_pending_delivery = false;
+    }
+
+    fn record_frame(&mut self, socket: Socket, frame: &Bytes) {
+        let hosts = [socket, socket.get_peer()].map(|end| self.ends[end.0].host);
+        if std::mem::replace(&mut self.ends[socket.0].has_sent_hello, true)
+            && let Some(capture) = &mut self.capture
+            && hosts.iter().all(|host| self.addresses.values().any(|node| node == host))
+        {
+            capture.extend(capture_frame(hosts[0], hosts[1], frame));
+        }
     }
 
     fn is_reachable(&self, source: HostId, destination: HostId) -> bool {
@@ -366,6 +382,7 @@ impl End {
             id: None,
             is_open: false,
             is_established: false,
+            has_sent_hello: false,
             has_sent_reset: false,
             unsent: VecDeque::new(),
             in_flight: VecDeque::new(),

@@ -3,9 +3,10 @@
 use std::sync::LazyLock;
 
 use memchr::memmem::Finder;
+use serde::{Deserialize, Serialize};
 
 /// Identifies one send or multicast of the whole run, whether or not it commits.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct MessageId(pub(crate) u32);
 
 const MAGIC: [u8; 4] = [0xf7, 0x5e, 0xc3, 0x9a];

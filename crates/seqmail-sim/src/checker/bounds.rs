@@ -3,7 +3,9 @@
 //! A limit admits work while any room is left, so each bound allows for the largest overshoot.
 
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
+use seqmail_core::id::ShardId;
 use seqmail_core::journal::BLOCK_BYTES;
+use seqmail_core::placement::ShardMap;
 use seqmail_core::status::NodeStatus;
 
 use super::{Violation, ensure};
@@ -18,11 +20,13 @@ const ASSIGNMENT_BYTES: usize = 1024;
 pub(crate) struct Bounds<'a> {
     pub config: &'a WorldConfig,
     pub node_count: usize,
-    pub shard_count: usize,
+    pub shard_map: ShardMap,
     /// Clients included.
     pub actor_count: usize,
     /// The cost of all deliveries so far.
     pub sent_bytes: usize,
+    /// Faults and table versions. Each can reset a lane, which lifts its pauses for a moment.
+    pub disruption_count: usize,
 }
 
 impl Bounds<'_> {
@@ -37,6 +41,7 @@ impl Bounds<'_> {
         let max_parked_bytes =
             limits.shard_inbox_bytes + (1 + self.config.client_count) * mailbox_bytes;
         for shard in &status.shards {
+            let max_parked_bytes = max_parked_bytes + self.get_max_vote_bytes(shard.shard);
             let max_outbox_bytes = shard.actor_count as usize * turn_bytes;
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
@@ -70,15 +75,34 @@ impl Bounds<'_> {
         Ok(())
     }
 
+    /// Returns what the shard's step actors may park beyond its inbox limit. Their votes are never
+    /// returned, so each voter's outbox still arrives after the pause that the backlog causes.
+    fn get_max_vote_bytes(&self, shard: ShardId) -> usize {
+        let WorldConfig { limits, workload, .. } = self.config;
+        let backlog_bytes = limits.actor_backlog_bytes.max(limits.shard_inbox_bytes / 16);
+        // A pair is paused from its third pending message, and a turn sends at most two votes.
+        let voter_bytes =
+            limits.shard_outbox_bytes + 5 * (workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES);
+        let vertices = workload.step_graph.iter_actors().zip(&workload.step_graph.vertices);
+        vertices
+            .filter(|(actor, vertex)| {
+                !vertex.voters.is_empty() && self.shard_map.get_shard(*actor) == shard
+            })
+            .map(|(_, vertex)| {
+                backlog_bytes + self.disruption_count * vertex.voters.len() * voter_bytes
+            })
+            .sum()
+    }
+
     /// Returns the size that `Limits::journal_target_bytes` promises. Each part of a checkpoint
     /// can occupy a block of its own, and a checkpoint can hold any message twice: outbox and inbox.
     fn get_journal_target(&self) -> usize {
         let WorldConfig { limits, workload, .. } = self.config;
+        let shard_count = usize::from(self.shard_map.shard_count);
         let actor_bytes = workload.max_state_bytes + self.actor_count * PAIR_BYTES;
-        let data_bytes = self.actor_count * actor_bytes
-            + self.shard_count * ASSIGNMENT_BYTES
-            + 2 * self.sent_bytes;
-        let part_count = self.shard_count + 2 + data_bytes / limits.part_bytes;
+        let data_bytes =
+            self.actor_count * actor_bytes + shard_count * ASSIGNMENT_BYTES + 2 * self.sent_bytes;
+        let part_count = shard_count + 2 + data_bytes / limits.part_bytes;
         limits.journal_target_bytes.max(3 * (data_bytes + part_count * BLOCK_BYTES))
     }
 }

@@ -28,6 +28,12 @@ pub enum Property {
     ClientStream,
     /// A timer fires once, not early, and not after it was cancelled.
     Timer,
+    /// A turn that has waited for room is not refused for lack of it.
+    Pacing,
+    /// A step has the next vote of each voter, sorted, and gives the state of the reference.
+    Step,
+    /// A stalled actor stops only the traffic that is addressed to it.
+    Isolation,
     /// Queues and journals stay within their limits.
     Bounded,
     /// One version means one table, and successive tables keep the placement invariants.

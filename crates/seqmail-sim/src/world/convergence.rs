@@ -26,6 +26,8 @@ impl World {
         self.wait_until_none(|world| {
             world.find_missing_redundancy().or_else(|| world.find_backlog())
         })?;
+        self.probe_pairs();
+        self.wait_until_none(Self::find_backlog)?;
         self.read_until(Self::check_drained)?;
         let actors = self.environment.workload.lock().actors.clone();
         self.administrator.read_pair_counts(actors, &mut self.environment);
@@ -109,7 +111,7 @@ impl World {
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
-    fn wait_until_none(
+    pub(super) fn wait_until_none(
         &mut self,
         find_obstacle: impl Fn(&Self) -> Option<String>,
     ) -> Result<(), Violation> {
@@ -122,7 +124,7 @@ impl World {
     }
 
     /// Reads every actor, which confirms all committed turns, until `check` passes.
-    fn read_until(
+    pub(super) fn read_until(
         &mut self,
         check: impl Fn(&Self) -> Result<(), Violation>,
     ) -> Result<(), Violation> {
@@ -150,7 +152,8 @@ impl World {
         obstacle.map_or(Ok(()), |obstacle| Err(violation!(Liveness, "{obstacle}")))?;
         let count = self.administrator.timer_actor_count;
         ensure!(count == 0, Timer, "{count} actors have a timer that never fired");
-        self.environment.workload.lock().history.check_all_handled()
+        let workload = self.environment.workload.lock();
+        workload.history.check_all_handled().and_then(|()| workload.check_steps_finished())
     }
 
     fn find_client_work(&self) -> Option<String> {
@@ -162,6 +165,9 @@ impl World {
         let shards: Vec<_> = statuses.flat_map(|status| status.shards).collect();
         if shards.len() != self.get_table().assignments.len() {
             return Some(format!("{} primaries are running", shards.len()));
+        }
+        if !self.commands.is_empty() {
+            return Some(format!("{} commands are not accepted", self.commands.len()));
         }
         let busy = shards.iter().find(|shard| {
             shard.mailbox_count

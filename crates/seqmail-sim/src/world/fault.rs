@@ -108,6 +108,13 @@ impl World {
         self.get_idle_disk(node_index).flip_bit(&mut rng);
     }
 
+    /// Flips a bit in each occurrence of `pattern` on the disk of a node that is down, and returns
+    /// their number.
+    pub fn corrupt_pattern(&mut self, node_index: usize, pattern: &[u8]) -> usize {
+        self.record_fault(format_args!("bit flips in node {node_index}"));
+        self.get_idle_disk(node_index).flip_bit_in(pattern)
+    }
+
     /// Derives the state of every component from the list of faults.
     pub(super) fn apply_faults(&mut self) -> Result<(), Violation> {
         self.apply_network_faults();

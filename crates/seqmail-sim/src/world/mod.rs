@@ -3,8 +3,10 @@
 //! Nodes, machines and clients are named by index. Every method that lets time pass runs the
 //! checkers, and returns the first violation.
 
+mod commands;
 mod convergence;
 mod fault;
+pub(crate) mod observation;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +21,7 @@ use seqmail_core::status::{ActorFault, NodeStatus};
 use seqmail_core::time::Instant;
 use seqmail_core::turn::Application;
 
+use self::commands::Command;
 pub use self::fault::Fault;
 use crate::checker::bounds::Bounds;
 use crate::checker::history::SendOutcome;
@@ -45,6 +48,7 @@ pub struct World {
     clients: Vec<ClientProcess>,
     /// A client without a name, which no fault targets.
     administrator: ClientProcess,
+    commands: Vec<Command>,
     faults: Vec<Fault>,
     destroyed_machines: Vec<usize>,
     drain_operations: BTreeMap<NodeId, (bool, OperationId)>,
@@ -106,6 +110,7 @@ impl World {
             environment,
             nodes,
             clients,
+            commands: Vec::new(),
             faults: Vec::new(),
             destroyed_machines: Vec::new(),
             drain_operations: BTreeMap::new(),
@@ -153,8 +158,17 @@ impl World {
 
     /// Makes a client send to the first actor of `route`, which forwards along the rest of it.
     pub fn send(&mut self, client_index: usize, route: &[ActorId]) -> MessageId {
-        let reaction = Reaction::Forward(route[1..].to_vec());
-        self.clients[client_index].send(route[0], reaction, &mut self.environment)
+        self.send_reaction(client_index, route[0], Reaction::Forward(route[1..].to_vec()))
+    }
+
+    /// Makes a client send a message to which `recipient` has `reaction`.
+    pub fn send_reaction(
+        &mut self,
+        client_index: usize,
+        recipient: ActorId,
+        reaction: Reaction,
+    ) -> MessageId {
+        self.clients[client_index].send(recipient, reaction, &mut self.environment)
     }
 
     /// Makes a client start a read. Its result goes to the checkers.
@@ -382,6 +396,7 @@ impl World {
             }
         }
         self.update_drains();
+        self.retry_commands();
         Ok(())
     }
 
@@ -390,9 +405,11 @@ impl World {
         Bounds {
             config: &self.environment.config,
             node_count: self.nodes.len(),
-            shard_count: workload.shard_map.shard_count.into(),
             actor_count: workload.actors.len() + workload.clients.len(),
             sent_bytes: workload.history.get_sent_bytes(),
+            shard_map: workload.shard_map.clone(),
+            disruption_count: self.fault_count
+                + self.environment.tables.get_newest().map_or(0, |table| table.version as usize),
         }
     }
 

@@ -6,6 +6,8 @@
 //! confirmed turns of an actor must form one chain, and along these chains every pair must handle
 //! exactly what it accepted, in order.
 
+mod queries;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
@@ -16,6 +18,7 @@ use seqmail_core::placement::ShardMap;
 use seqmail_core::time::Instant;
 use serde::{Deserialize, Serialize};
 
+pub use self::queries::{Attempt, PairTotals};
 use super::{Violation, ensure, violation};
 use crate::payload::{MessageId, decode_marker, encode_payload, find_markers};
 
@@ -79,6 +82,8 @@ struct Pair {
     sent: Vec<MessageId>,
     /// How many of `sent` are handled or skipped.
     next_index: usize,
+    /// The refusals of a handler's sends, in any turn.
+    refused_count: usize,
 }
 
 impl History {
@@ -136,7 +141,8 @@ impl History {
 
     /// Records that a handler's send of `id` was refused for `recipient`.
     pub fn record_refusal(&mut self, id: MessageId, recipient: ActorId) {
-        let recipients = &mut self.messages[id.0 as usize].recipients;
+        let MessageRecord { sender, recipients, .. } = &mut self.messages[id.0 as usize];
+        self.pairs.entry((*sender, recipient)).or_default().refused_count += 1;
         let index = recipients.iter().rposition(|other| *other == recipient);
         recipients.remove(index.expect("a refusal names one of the recipients"));
     }
@@ -277,23 +283,29 @@ impl History {
         counts.accepted_total = counts.accepted.iter().map(|(_, count)| count).sum();
         counts.handled_total = counts.handled.iter().map(|(_, count)| count).sum();
         let has_client = |peer: &ActorId| [peer.group, actor.group].contains(&CLIENT_GROUP);
-        counts.accepted.retain(|(peer, _)| has_client(peer));
+        counts.accepted.retain(|(peer, count)| has_client(peer) && *count > 0);
         counts.handled.retain(|(peer, count)| has_client(peer) && *count > 0);
         counts
     }
 
     /// Checks that every accepted message has been handled.
     pub fn check_all_handled(&self) -> Result<(), Violation> {
-        for ((sender, recipient), pair) in &self.pairs {
-            for id in &pair.sent[pair.next_index..] {
-                ensure!(
-                    self.get_outcome(*id) != SendOutcome::Accepted,
-                    ExactlyOnce,
-                    "{id:?} from {sender} to {recipient} was accepted and never handled"
-                );
-            }
-        }
-        Ok(())
+        self.check_handled(|_, _| true)
+    }
+
+    /// Checks the same for each (sender, recipient) that `is_checked`.
+    pub fn check_handled(
+        &self,
+        is_checked: impl Fn(ActorId, ActorId) -> bool,
+    ) -> Result<(), Violation> {
+        self.iter_unhandled().try_for_each(|(id, sender, recipient)| {
+            ensure!(
+                !is_checked(sender, recipient),
+                ExactlyOnce,
+                "{id:?} from {sender} to {recipient} was accepted and never handled"
+            );
+            Ok(())
+        })
     }
 
     fn identify_message(

@@ -1,20 +1,26 @@
 //! The simulated application: one nondeterministic actor type that reports to the history checker.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod pacing;
+pub(crate) mod steps;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
-use seqmail_core::format::{append_value, decode_value, encode_value};
+use seqmail_core::format::patch::PatchWriter;
+use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::placement::ShardMap;
 use seqmail_core::time::{Instant, WallTime};
 use seqmail_core::turn::{
-    Application, Behavior, Group, Messages, Placement, SaveFormat, Timer, TimerId, TurnContext,
+    Application, Behavior, Group, Messages, Pacing, Placement, SaveFormat, Timer, TimerId,
+    TurnContext,
 };
 use serde::{Deserialize, Serialize};
 
+use self::steps::{SOURCE_GROUP, STEP_GROUP, VertexState, is_vertex};
 use crate::checker::history::{History, TurnId};
 use crate::checker::{Violation, ensure, violation};
 use crate::config::WorkloadConfig;
@@ -28,11 +34,22 @@ const MAX_HOP_COUNT: u8 = 5;
 
 /// What an actor does when it handles a message.
 #[derive(Clone, Debug)]
-pub(crate) enum Reaction {
+pub enum Reaction {
     /// Anything. Its own sends get one hop less, so that every chain of sends ends.
     Random { hop_count: u8 },
     /// Sends to the first actor of the route, which forwards to the rest.
     Forward(Vec<ActorId>),
+    /// Makes one multicast to each list, and retries each refusal when there is room.
+    Multicast(Vec<Vec<ActorId>>),
+    /// Sends to the next two actors of the cycle, which do the same with one hop less. It retries
+    /// like `Multicast`, so the message causes exactly `2^(hop_count + 1) - 2` others.
+    Amplify { cycle: Arc<[ActorId]>, hop_count: u8 },
+    /// Replaces the state's data, and replies so that the turn is recorded at once.
+    Store(Vec<u8>),
+    /// Starts a vertex of the step graph, unless it has started.
+    StartVertex,
+    /// An input of the recipient's step `step`.
+    Vote { step: usize, value: u64 },
 }
 
 /// The state that the handlers share with the simulator.
@@ -51,6 +68,10 @@ pub(crate) struct Workload {
     pub failing_actors: BTreeSet<ActorId>,
     pub turn: TurnEnvironment,
     reactions: BTreeMap<MessageId, Reaction>,
+    /// The value of each vertex after each step.
+    reference: Vec<Vec<u64>>,
+    /// The most steps that a read of each vertex has returned.
+    observed_steps: BTreeMap<ActorId, usize>,
 }
 
 /// Set before a turn runs, and read after it.
@@ -74,13 +95,18 @@ pub(crate) struct SharedWorkload(Arc<Mutex<Workload>>);
 pub(crate) struct ActorState {
     /// Bytes that are mostly 0 or 1, so that they often change back to an earlier value.
     data: Vec<u8>,
-    pub timers: BTreeMap<TimerId, WallTime>,
+    pub timers: BTreeMap<TimerId, Timer>,
+    /// The sends to repeat when there is room.
+    refused_sends: VecDeque<(ActorId, MessageId)>,
+    vertex: Option<VertexState>,
     /// The turn that produced this state.
     pub turn: Option<TurnId>,
 }
 
 struct Actor {
     state: ActorState,
+    /// What this object was loaded from or last saved, which is the base of its patches.
+    saved_bytes: Vec<u8>,
     workload: SharedWorkload,
 }
 
@@ -88,8 +114,14 @@ impl SharedWorkload {
     pub fn new(config: WorkloadConfig, rng: Rng) -> Self {
         let get_group = |key| if key % 4 == 3 { GRAPH_GROUP } else { HASH_GROUP };
         let actors = (0..config.actor_count).map(|key| ActorId { group: get_group(key), key });
+        let mut actors: Vec<_> = actors.collect();
+        // Near the front, so that the vertices also get many ordinary messages.
+        let index = actors.len().min(3);
+        actors.splice(index..index, config.step_graph.iter_actors());
         Self(Arc::new(Mutex::new(Workload {
-            actors: actors.collect(),
+            actors,
+            reference: config.step_graph.compute_reference(),
+            observed_steps: BTreeMap::new(),
             config,
             history: History::default(),
             rng,
@@ -113,11 +145,19 @@ impl SharedWorkload {
             let load = move |key, bytes: Option<&[u8]>| -> Result<Box<dyn Behavior>, String> {
                 let state =
                     workload.report(|inner| inner.load_state(ActorId { group, key }, bytes))?;
-                Ok(Box::new(Actor { state, workload: workload.clone() }))
+                let saved_bytes = bytes.unwrap_or_default().to_vec();
+                Ok(Box::new(Actor { state, saved_bytes, workload: workload.clone() }))
             };
-            (group, Group { placement, voter_groups: vec![], load: Box::new(load) })
+            let voter_groups =
+                if group == STEP_GROUP { vec![STEP_GROUP, SOURCE_GROUP] } else { vec![] };
+            (group, Group { placement, voter_groups, load: Box::new(load) })
         };
-        let groups = [(HASH_GROUP, Placement::Hash), (GRAPH_GROUP, Placement::Graph)];
+        let groups = [
+            (HASH_GROUP, Placement::Hash),
+            (GRAPH_GROUP, Placement::Graph),
+            (STEP_GROUP, Placement::Hash),
+            (SOURCE_GROUP, Placement::Hash),
+        ];
         Application { version: "simulator".into(), groups: groups.map(build_group).into() }
     }
 
@@ -145,7 +185,25 @@ impl Workload {
             Some(turn) => self.history.check_state(actor, turn, FxBuildHasher.hash_one(bytes))?,
             None => ensure!(state.data.is_empty(), Integrity, "{actor} has data and no turn"),
         }
+        state.vertex.map_or(Ok(()), |vertex| vertex.check(actor, &self.reference))?;
         Ok(state)
+    }
+
+    pub fn record_observed_state(&mut self, actor: ActorId, state: &ActorState) {
+        if let Some(vertex) = state.vertex {
+            let step = self.observed_steps.entry(actor).or_default();
+            *step = vertex.step.max(*step);
+        }
+    }
+
+    /// Checks that a read of each vertex has returned its last step.
+    pub fn check_steps_finished(&self) -> Result<(), Violation> {
+        let graph = &self.config.step_graph;
+        graph.iter_actors().try_for_each(|actor| {
+            let (step, count) = (self.observed_steps.get(&actor), graph.step_count);
+            ensure!(step == Some(&count), Step, "{actor} has made {step:?} of {count} steps");
+            Ok(())
+        })
     }
 
     /// Returns an actor or a client. The first few actors get most of the traffic.
@@ -161,7 +219,12 @@ impl Workload {
     }
 
     pub fn draw_reaction(&mut self) -> Reaction {
-        Reaction::Random { hop_count: self.rng.u8(..=MAX_HOP_COUNT) }
+        let hop_count = self.rng.u8(..=MAX_HOP_COUNT);
+        if !self.rng.draw_bool(self.config.amplification_probability) {
+            return Reaction::Random { hop_count };
+        }
+        let hashed = self.actors.iter().copied().filter(|actor| actor.group == HASH_GROUP);
+        Reaction::Amplify { cycle: hashed.take(self.rng.usize(1..=4)).collect(), hop_count }
     }
 
     /// Records a send by the turn `source`, or else by a client, and returns its payload.
@@ -202,9 +265,24 @@ impl Behavior for Actor {
         self.run_turn(context, |handler| handler.handle_timer(timer))
     }
 
+    fn handle_step(
+        &mut self,
+        context: &mut TurnContext,
+        votes: &mut Messages<'_>,
+    ) -> Result<(), String> {
+        self.run_turn(context, |handler| handler.handle_step(votes))
+    }
+
     fn save_state(&mut self, buffer: &mut Vec<u8>) -> Result<SaveFormat, String> {
-        append_value(buffer, &self.state);
-        Ok(SaveFormat::Whole)
+        let previous = std::mem::replace(&mut self.saved_bytes, encode_value(&self.state));
+        if self.workload.lock().rng.bool() {
+            buffer.extend_from_slice(&self.saved_bytes);
+            return Ok(SaveFormat::Whole);
+        }
+        let mut patches = PatchWriter::new(buffer, self.saved_bytes.len());
+        patches.write_differences(0, &previous, &self.saved_bytes);
+        patches.finish();
+        Ok(SaveFormat::Patches)
     }
 }
 
@@ -220,7 +298,15 @@ impl Actor {
             let turn = workload.history.start_turn(actor, state.turn, node_index, time);
             tracing::debug!("{turn:?} of {actor} follows {:?}", state.turn);
             state.turn = Some(turn);
-            let mut handler = Handler { workload, state, context, turn };
+            let mut handler = Handler {
+                workload,
+                state,
+                context,
+                turn,
+                pacing: Pacing::None,
+                has_sent: false,
+                has_stored: false,
+            };
             handle(&mut handler)?;
             Ok(handler.finish())
         })?;
@@ -238,32 +324,52 @@ struct Handler<'a> {
     state: &'a mut ActorState,
     context: &'a mut TurnContext,
     turn: TurnId,
+    /// The room that the turn has waited for.
+    pacing: Pacing,
+    has_sent: bool,
+    /// A `Reaction::Store` has set the data, so it gets no random changes.
+    has_stored: bool,
 }
 
 impl Handler<'_> {
     fn handle_message(&mut self, sender: ActorId, payload: &[u8]) -> Result<(), Violation> {
-        let Workload { history, shard_map, reactions, .. } = &mut *self.workload;
-        let id = history.record_input(self.turn, sender, payload, shard_map)?;
-        tracing::debug!("handles {id:?} from {sender}");
-        match reactions[&id].clone() {
+        let actor = self.context.get_actor();
+        match self.take_message(sender, payload)? {
             Reaction::Random { hop_count } => self.react_randomly(sender, hop_count),
             Reaction::Forward(route) => {
                 if let Some((next, rest)) = route.split_first() {
                     self.send(vec![*next], Reaction::Forward(rest.to_vec()));
                 }
             }
+            Reaction::Multicast(lists) => {
+                for recipients in lists {
+                    self.send_with_retry(recipients, Reaction::Forward(vec![]));
+                }
+            }
+            Reaction::Amplify { hop_count: 0, .. } => {}
+            Reaction::Amplify { cycle, hop_count } => {
+                let index = cycle.iter().position(|other| *other == actor).unwrap_or(0);
+                let recipients = [1, 2].map(|distance| cycle[(index + distance) % cycle.len()]);
+                let reaction = Reaction::Amplify { cycle, hop_count: hop_count - 1 };
+                self.send_with_retry(recipients.into(), reaction);
+            }
+            Reaction::Store(data) => {
+                (self.state.data, self.has_stored) = (data, true);
+                self.send(vec![sender], Reaction::Forward(vec![]));
+            }
+            Reaction::StartVertex => self.start_vertex(),
+            vote @ Reaction::Vote { .. } => {
+                return Err(violation!(Step, "{actor} got {vote:?} from {sender} outside a step"));
+            }
         }
         Ok(())
     }
 
-    fn handle_timer(&mut self, timer: Timer) -> Result<(), Violation> {
-        let actor = self.context.get_actor();
-        let due = self.state.timers.remove(&timer.id);
-        ensure!(due == Some(timer.due), Timer, "{actor} got {timer:?}, and has it due at {due:?}");
-        let max_wall = self.workload.turn.max_wall;
-        ensure!(timer.due <= max_wall, Timer, "{actor} got {timer:?} at wall time {max_wall}");
-        self.react_randomly(actor, 2);
-        Ok(())
+    fn take_message(&mut self, sender: ActorId, payload: &[u8]) -> Result<Reaction, Violation> {
+        let Workload { history, shard_map, reactions, .. } = &mut *self.workload;
+        let id = history.record_input(self.turn, sender, payload, shard_map)?;
+        tracing::debug!("handles {id:?} from {sender}");
+        Ok(reactions[&id].clone())
     }
 
     fn react_randomly(&mut self, sender: ActorId, hop_count: u8) {
@@ -275,7 +381,7 @@ impl Handler<'_> {
         let rng = &mut self.workload.rng;
         let (send_count, recipient_count) = match rng.u8(..20) {
             0..=4 => return,
-            5..=7 => return self.send(vec![sender], reaction),
+            5..=7 => return drop(self.send(vec![sender], reaction)),
             8..=10 => return self.change_timer(),
             11..=16 => (1, 1),
             17 => (rng.usize(2..=4), 1),
@@ -287,42 +393,44 @@ impl Handler<'_> {
         }
     }
 
-    fn change_timer(&mut self) {
-        let rng = &mut self.workload.rng;
-        let id = rng.u32(..3);
-        if rng.draw_bool(0.2) {
-            self.state.timers.remove(&id);
-            return self.context.cancel_timer(id);
-        }
-        let due = self.workload.turn.wall + rng.draw_scaled(500, 2_000_000) as u64 - 1000;
-        self.state.timers.insert(id, due);
-        self.context.set_timer(id, due);
-    }
-
-    fn send(&mut self, recipients: Vec<ActorId>, reaction: Reaction) {
+    /// Returns the message, and the recipients for which it is refused.
+    fn send(
+        &mut self,
+        mut recipients: Vec<ActorId>,
+        reaction: Reaction,
+    ) -> (MessageId, Vec<ActorId>) {
         let (sender, source) = (self.context.get_actor(), Some(self.turn));
+        // The runtime takes every message from a vertex to a step actor for a vote.
+        if is_vertex(sender) && !matches!(reaction, Reaction::Vote { .. }) {
+            recipients.retain(|recipient| recipient.group != STEP_GROUP);
+        }
         let (id, payload) =
             self.workload.create_message(sender, source, recipients.clone(), reaction);
         tracing::debug!("sends {id:?} to {recipients:?}");
-        self.context.multicast(recipients, &payload, |recipient, error| {
+        let is_first = !std::mem::replace(&mut self.has_sent, true) && recipients.len() == 1;
+        let (prefix, payload) = payload.split_at(self.workload.rng.usize(..MIN_PAYLOAD_BYTES));
+        let mut refusals = Vec::new();
+        self.context.multicast_with_prefix(recipients, prefix, payload, |recipient, error| {
+            refusals.push((recipient, error));
+        });
+        for &(recipient, error) in &refusals {
             tracing::debug!("{id:?} is refused for {recipient}: {error}");
             self.workload.history.record_refusal(id, recipient);
-        });
+            self.check_refusal(recipient, error, is_first);
+        }
+        (id, refusals.into_iter().map(|(recipient, _)| recipient).collect())
     }
 
     /// Changes the state, chooses the turn's duration, and returns whether the turn succeeds.
     fn finish(self) -> bool {
-        let Workload { config, rng, is_generating, .. } = &mut *self.workload;
+        let Workload { config, rng, is_generating, turn, .. } = &mut *self.workload;
         let data = &mut self.state.data;
-        if rng.draw_bool(0.1) {
-            data.resize(rng.draw_scaled(0, config.max_state_bytes), rng.u8(..));
-        }
-        for _ in 0..rng.usize(..4).min(data.len()) {
-            let index = rng.draw_scaled(0, data.len() - 1);
-            data[index] = rng.u8(..2);
+        if !self.has_stored {
+            change_data(data, config.max_state_bytes, rng);
         }
         let is_slow = *is_generating && rng.draw_bool(config.slow_turn_probability);
         let duration = is_slow.then(|| rng.draw_duration(millis(20), millis(4000)));
+        let duration = duration.or(turn.duration);
         let should_panic = *is_generating && rng.draw_bool(config.panic_probability);
         let actor = self.context.get_actor();
         self.workload.turn.duration = self.workload.slow_actors.get(&actor).copied().or(duration);
@@ -333,5 +441,19 @@ impl Handler<'_> {
         let digest = FxBuildHasher.hash_one(encode_value(&self.state).as_slice());
         self.workload.history.finish_turn(self.turn, digest);
         true
+    }
+}
+
+/// Mostly changes a few bytes. Half of the new lengths are near `max_bytes`, since the runtime logs
+/// the patches of large states only, and a long change makes it trim that log.
+fn change_data(data: &mut Vec<u8>, max_bytes: usize, rng: &mut Rng) {
+    if rng.draw_bool(0.1) {
+        let min_bytes = if rng.bool() { max_bytes / 2 } else { 0 };
+        data.resize(rng.draw_scaled(min_bytes, max_bytes), rng.u8(..));
+    }
+    for _ in 0..rng.usize(..4).min(data.len()) {
+        let start = rng.draw_scaled(0, data.len() - 1);
+        let length = if rng.draw_bool(0.1) { rng.draw_scaled(1, data.len() - start) } else { 1 };
+        data[start..][..length].fill(rng.u8(..2));
     }
 }

@@ -1,0 +1,91 @@
+//! Timers, and sends that wait for room instead of giving up.
+
+use seqmail_core::id::ActorId;
+use seqmail_core::time::WallTime;
+use seqmail_core::turn::{Pacing, SendError, Timer, TimerId};
+
+use super::steps::VOTE_TIMER;
+use super::{Handler, Reaction};
+use crate::checker::{Violation, ensure, violation};
+use crate::random::Draw;
+
+const RETRY_TIMER: TimerId = 101;
+
+impl Handler<'_> {
+    pub(super) fn handle_timer(&mut self, timer: Timer) -> Result<(), Violation> {
+        let actor = self.context.get_actor();
+        let expected = self.state.timers.remove(&timer.id);
+        ensure!(expected == Some(timer), Timer, "{actor} got {timer:?}, not {expected:?}");
+        let max_wall = self.workload.turn.max_wall;
+        ensure!(timer.due <= max_wall, Timer, "{actor} got {timer:?} at wall time {max_wall}");
+        self.pacing = timer.pacing;
+        match (timer.id, timer.pacing) {
+            (VOTE_TIMER, _) => self.handle_vote_timer(),
+            (RETRY_TIMER, _) => self.retry_sends(),
+            (_, Pacing::Recipient(recipient)) if self.workload.is_generating => {
+                self.send(vec![recipient], Reaction::Random { hop_count: 1 });
+            }
+            _ => self.react_randomly(actor, 2),
+        }
+        Ok(())
+    }
+
+    pub(super) fn change_timer(&mut self) {
+        let id = self.workload.rng.u32(..3);
+        let pacing = match self.workload.rng.u8(..5) {
+            0 => return self.cancel_timer(id),
+            1 => Pacing::AllRecipients,
+            2 => Pacing::Recipient(self.workload.draw_recipient()),
+            _ => Pacing::None,
+        };
+        let delay = self.workload.rng.draw_scaled(500, 2_000_000) as u64;
+        self.set_timer(id, self.workload.turn.wall + delay - 1000, pacing);
+    }
+
+    pub(super) fn set_timer(&mut self, id: TimerId, due: WallTime, pacing: Pacing) {
+        self.state.timers.insert(id, Timer { id, due, pacing });
+        self.context.set_paced_timer(id, due, pacing);
+    }
+
+    pub(super) fn cancel_timer(&mut self, id: TimerId) {
+        self.state.timers.remove(&id);
+        self.context.cancel_timer(id);
+    }
+
+    /// Multicasts, and sends again to each refused recipient once there is room for it.
+    pub(super) fn send_with_retry(&mut self, recipients: Vec<ActorId>, reaction: Reaction) {
+        let (id, refused) = self.send(recipients, reaction);
+        self.state.refused_sends.extend(refused.into_iter().map(|recipient| (recipient, id)));
+        if let Some(&(recipient, _)) = self.state.refused_sends.front()
+            && !self.state.timers.contains_key(&RETRY_TIMER)
+        {
+            self.set_timer(RETRY_TIMER, self.workload.turn.wall, Pacing::Recipient(recipient));
+        }
+    }
+
+    /// Checks a refusal against what the turn has waited for. `is_first` is for its first send.
+    pub(super) fn check_refusal(&mut self, recipient: ActorId, error: SendError, is_first: bool) {
+        let has_room = self.pacing == Pacing::AllRecipients
+            || (is_first && self.pacing == Pacing::Recipient(recipient));
+        if has_room && !matches!(error, SendError::GraphNotPlaced(_)) {
+            let (actor, pacing) = (self.context.get_actor(), self.pacing);
+            self.workload.turn.violation = Some(violation!(
+                Pacing,
+                "{actor} waited for {pacing:?}, and its send to {recipient} is refused: {error}"
+            ));
+        }
+    }
+
+    /// Sends until the next refusal, which sets the timer again.
+    fn retry_sends(&mut self) {
+        while !self.state.timers.contains_key(&RETRY_TIMER)
+            && let Some((recipient, id)) = self.state.refused_sends.pop_front()
+        {
+            let (id, refused) = self.send(vec![recipient], self.workload.reactions[&id].clone());
+            if !refused.is_empty() {
+                self.state.refused_sends.push_front((recipient, id));
+                self.set_timer(RETRY_TIMER, self.workload.turn.wall, Pacing::Recipient(recipient));
+            }
+        }
+    }
+}

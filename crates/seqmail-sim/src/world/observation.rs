@@ -1,0 +1,80 @@
+//! What a scenario can look at, to time its faults and to assert that it reached its situation.
+
+use bytes::Bytes;
+use seqmail_core::format::peer::{PeerMessage, decode_frame};
+use seqmail_core::id::{ActorId, ShardId};
+use seqmail_core::status::ShardStatus;
+
+use super::World;
+use crate::checker::history::{Attempt, PairTotals};
+use crate::network::HostId;
+use crate::payload::{MessageId, find_markers};
+
+/// A protocol message that one node has written to its socket. It may never arrive.
+#[derive(Clone, Debug)]
+pub struct CapturedMessage {
+    pub source: HostId,
+    pub destination: HostId,
+    pub message: PeerMessage,
+    /// The workload's messages in its body.
+    pub payloads: Vec<MessageId>,
+}
+
+impl World {
+    /// Starts to record the messages between nodes, and forgets those recorded so far.
+    pub fn start_capture(&mut self) {
+        self.environment.network.capture = Some(Vec::new());
+    }
+
+    /// Iterates over what node `source` has sent to node `destination` since `start_capture`.
+    pub fn iter_captured(
+        &self,
+        source: usize,
+        destination: usize,
+    ) -> impl DoubleEndedIterator<Item = &CapturedMessage> {
+        let hosts = (self.get_node_host(source), self.get_node_host(destination));
+        let capture = self.environment.network.capture.iter().flatten();
+        capture.filter(move |captured| (captured.source, captured.destination) == hosts)
+    }
+
+    /// Returns every turn that was given the message, in execution order.
+    pub fn list_attempts(&self, message: MessageId) -> Vec<Attempt> {
+        self.environment.workload.lock().history.list_attempts(message)
+    }
+
+    /// Returns the machines that have had the message's payload on disk.
+    pub fn list_durable_machines(&self, message: MessageId) -> Vec<usize> {
+        self.environment.workload.lock().history.list_durable_machines(message)
+    }
+
+    pub fn get_pair_totals(&self, sender: ActorId, recipient: ActorId) -> PairTotals {
+        self.environment.workload.lock().history.get_pair_totals(sender, recipient)
+    }
+
+    /// Returns the shard as the node runs it, whether or not the node is still its primary.
+    pub fn get_shard_status(&self, node_index: usize, shard: ShardId) -> Option<ShardStatus> {
+        self.get_status(node_index)?.shards.into_iter().find(|status| status.shard == shard)
+    }
+
+    /// Returns how many writes the node has started.
+    pub fn get_write_count(&self, node_index: usize) -> u64 {
+        self.nodes[node_index].disk.write_count
+    }
+
+    pub fn get_disk_bytes(&self, node_index: usize) -> usize {
+        self.nodes[node_index].disk.get_allocated_bytes()
+    }
+}
+
+/// `frame` is from one node to another, and follows the handshake.
+pub(crate) fn capture_frame(
+    source: HostId,
+    destination: HostId,
+    frame: &Bytes,
+) -> impl Iterator<Item = CapturedMessage> {
+    let (_, messages) = decode_frame(frame).expect("a node's frames are well formed");
+    messages.into_iter().map(move |(message, body)| {
+        let payloads = find_markers(&body).collect();
+        CapturedMessage { source, destination, message, payloads }
+    })
+}
