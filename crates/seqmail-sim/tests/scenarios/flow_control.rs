@@ -1,0 +1,136 @@
+//! Full buffers: cycles drain, a stalled actor stops nobody else, and a light sender gets through.
+
+use std::sync::Arc;
+
+use seqmail_core::format::peer::LaneMessage;
+use seqmail_core::id::ActorId;
+use seqmail_sim::{DiskCondition, Fault, MessageId, Reaction, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+fn is_pause(message: &LaneMessage) -> bool {
+    matches!(message, LaneMessage::Pause { is_paused: true, .. })
+}
+
+fn is_hold(message: &LaneMessage) -> bool {
+    matches!(message, LaneMessage::Rewind { held: Some(_), .. })
+}
+
+/// A backlog of a few dozen messages pauses a pair, and a few hundred exceed the parking quota.
+fn build_small_inbox(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    (config.limits.actor_backlog_bytes, config.limits.shard_inbox_bytes) = (2 << 10, 32 << 10);
+    config.limits.receive_window_bytes = 64 << 10;
+    config
+}
+
+fn flood_actor(world: &mut World, sender: ActorId, recipient: ActorId, count: usize) -> MessageId {
+    world.send_reaction(1, sender, Reaction::Multicast(vec![vec![recipient]; count]))
+}
+
+#[test]
+fn amplifying_cycle_with_the_smallest_buffers_drains_through_faults() {
+    const HOP_COUNT: u8 = 7;
+    // The cycle is in one shard, on one node, or on three nodes.
+    for spread in 0..3 {
+        assert_scenario(
+            |seed| shrink_buffers(build_five_machines(seed)),
+            |world| {
+                world.create_cluster()?;
+                let subjects = [0, 1, 2].map(|index| {
+                    world.add_subject(|[primary, backup, _]| match spread {
+                        0 => true,
+                        1 => (primary, backup) == (0, index + 1),
+                        _ => primary == index,
+                    })
+                });
+                let cycle: Arc<[_]> = subjects.map(|subject| subject.actor).into();
+                let sum_totals = |world: &World| {
+                    let pairs = cycle
+                        .iter()
+                        .flat_map(|sender| cycle.iter().map(|recipient| (*sender, *recipient)));
+                    let totals =
+                        pairs.map(|(sender, recipient)| world.get_pair_totals(sender, recipient));
+                    totals.fold((0, 0), |sum, totals| {
+                        (sum.0 + totals.handled_count, sum.1 + totals.refused_count)
+                    })
+                };
+                world.submit_command(
+                    cycle[0],
+                    Reaction::Amplify { cycle: cycle.clone(), hop_count: HOP_COUNT },
+                );
+                world.run_until("sends are refused", |world| sum_totals(world).1 > 10)?;
+                world.inject(Fault::Disk(subjects[1].backup, DiskCondition::Slow(millis(100))))?;
+                // Each reset loses whatever windows, pauses and releases are in flight.
+                for index in 0..30 {
+                    world.run_for(millis(37))?;
+                    world.reset_link(index % 3, (index + 1) % 3);
+                }
+                world.inject(Fault::Kill(subjects[0].primary))?;
+                world.run_for(seconds(1))?;
+                let expected_count = (2 << HOP_COUNT) - 2;
+                assert!(sum_totals(world).0 < expected_count);
+                world.lift(&Fault::Disk(subjects[1].backup, DiskCondition::Slow(millis(100))))?;
+                for _ in 0..60 {
+                    cycle.iter().for_each(|actor| world.start_read(1, *actor));
+                    if world.run_for_at_most(seconds(5), |world| {
+                        sum_totals(world).0 == expected_count
+                    })? {
+                        break;
+                    }
+                }
+                assert_eq!(sum_totals(world).0, expected_count);
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+#[test]
+fn stalled_actor_past_its_parking_quota_does_not_slow_its_neighbors() {
+    for is_suspended in [true, false] {
+        assert_scenario(build_small_inbox, |world| {
+            world.create_cluster()?;
+            let stalled = world.add_subject(|_| true);
+            let sender = world.add_subject(|[primary, ..]| primary != stalled.primary);
+            let neighbor = world.add_actor(stalled.shard);
+            world.inject(match is_suspended {
+                true => Fault::FailingActor(stalled.actor),
+                false => Fault::SlowActor(stalled.actor, seconds(30)),
+            })?;
+            world.start_capture();
+            let flood = flood_actor(world, sender.actor, stalled.actor, 1000);
+            world.wait_for_attempt(flood)?;
+            // The same sender, lane and shard. The worst case waits for one tick of parking for each
+            // window of the flood that is ahead of it.
+            for index in 0..100 {
+                let start = world.get_time();
+                let message = world.send(0, &[sender.actor, neighbor, world.get_client_actor(0)]);
+                let count = index + 1;
+                world.run_until("the neighbor replies", |world| {
+                    world.get_pair_totals(sender.actor, neighbor).handled_count == count
+                })?;
+                assert!(is_confirmed(world, message));
+                assert!(
+                    world.get_time() - start < if index == 0 { millis(500) } else { millis(100) }
+                );
+            }
+            assert!(
+                world.count_lane_messages(is_pause) > 0 && world.count_lane_messages(is_hold) > 0
+            );
+            assert_eq!(world.get_pair_totals(sender.actor, neighbor).refused_count, 0);
+            flood_actor(world, sender.actor, stalled.actor, 1);
+            world.run_for(millis(100))?;
+            let totals = world.get_pair_totals(sender.actor, stalled.actor);
+            assert!(totals.handled_count == 0 && totals.refused_count > 0);
+            // The holds are volatile at both ends.
+            world.inject(Fault::Kill(
+                [stalled.primary, sender.primary][world.get_config().seed as usize % 2],
+            ))?;
+            world.check_isolation(stalled.actor)?;
+            world.check_convergence()?;
+            assert_eq!(world.get_pair_totals(sender.actor, stalled.actor).handled_count, 1002);
+            Ok(())
+        });
+    }
+}

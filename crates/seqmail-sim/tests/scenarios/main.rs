@@ -1,0 +1,11 @@
+//! Scripted scenarios. Each asserts that it reached the situation that it names, runs under all the
+//! checkers for several timings, and ends with `check_convergence` unless the cluster must stop.
+
+mod disks;
+mod flow_control;
+mod interleavings;
+mod moves;
+mod ownership;
+mod reclamation;
+mod steps;
+mod support;

@@ -1,0 +1,226 @@
+//! Shards that move, by drain or by restart, under load.
+
+use seqmail_core::id::ActorId;
+use seqmail_sim::{
+    DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario, run_scenario,
+};
+
+use crate::support::*;
+
+/// Six machines keep five controller members while one is drained.
+fn build_config(seed: u64) -> WorldConfig {
+    let mut config = WorldConfig::new(seed, 6);
+    config.timeouts.rebalance_delay = millis(100);
+    config.timeouts.standby_interval = millis(100);
+    config
+}
+
+/// Runs until `condition`, while each of `senders` keeps sending to `recipient`.
+fn stream_until(
+    world: &mut World,
+    senders: &[ActorId],
+    recipient: ActorId,
+    condition: impl Fn(&World) -> bool,
+) -> Outcome {
+    for _ in 0..2000 {
+        for sender in senders {
+            world.send_reaction(0, *sender, Reaction::Multicast(vec![vec![recipient]; 2]));
+        }
+        if world.run_for_at_most(millis(20), &condition)? {
+            return Ok(());
+        }
+    }
+    panic!("the condition does not hold after 40 s");
+}
+
+fn is_served_by(world: &World, subject: Subject, is_home: bool) -> bool {
+    world.get_assignment(subject.shard).is_active()
+        && (world.get_replicas(subject.shard)[0] == Some(subject.primary)) == is_home
+}
+
+fn count_retransmissions(world: &World) -> u64 {
+    let statuses = world.iter_surviving_nodes().filter_map(|node| world.get_status(node));
+    statuses.map(|status| status.retransmitted_count).sum()
+}
+
+#[test]
+fn order_holds_through_slow_disks_refusals_resets_and_moves() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        (config.limits.lane_queue_bytes, config.limits.shard_outbox_bytes) = (2 << 10, 8 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let client_nodes = world.list_client_nodes();
+        let sender = world.add_subject(|nodes| nodes[..2] == client_nodes);
+        let recipient = world.add_subject_apart(&client_nodes);
+        world.inject(Fault::Disk(recipient.backup, DiskCondition::Slow(seconds(4))))?;
+        let is_refused =
+            |world: &World| world.get_pair_totals(sender.actor, recipient.actor).refused_count > 0;
+        stream_until(world, &[sender.actor], recipient.actor, is_refused)?;
+        world.reset_link(sender.primary, recipient.primary);
+        stream_until(world, &[sender.actor], recipient.actor, |world| {
+            !is_up(world, recipient.backup)
+        })?;
+        for subject in [recipient, sender] {
+            world.inject(Fault::Drain(subject.primary))?;
+            stream_until(world, &[sender.actor], recipient.actor, |world| {
+                is_served_by(world, subject, false)
+            })?;
+            world.reset_link(world.get_primary(sender.actor), world.get_primary(recipient.actor));
+            world.lift(&Fault::Drain(subject.primary))?;
+        }
+        assert!(count_retransmissions(world) > 0);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn shard_moves_back_and_forth_while_tables_arrive_late() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        let subject = world.add_subject_apart(&[leader]);
+        let local = world.add_subject(|[primary, backup, _]| {
+            primary == subject.primary && backup != subject.backup
+        });
+        let remote = world.add_subject(|[primary, ..]| {
+            primary != leader && !subject.list_replicas().contains(&primary)
+        });
+        let senders = [world.add_actor(subject.shard), local.actor, remote.actor];
+        // The delays differ by link, so a node gets tables from several peers, out of order.
+        for node in [subject.primary, remote.primary] {
+            world.inject(Fault::PacketLoss(world.get_node_host(node)))?;
+        }
+        let mut is_table_late = false;
+        for _ in 0..2 {
+            for is_home in [false, true] {
+                let drain = Fault::Drain(subject.primary);
+                if is_home {
+                    world.lift(&drain)?
+                } else {
+                    world.inject(drain)?
+                }
+                stream_until(world, &senders, subject.actor, |world| {
+                    is_served_by(world, subject, is_home)
+                })?;
+                is_table_late |= world.get_status(remote.primary).unwrap().table_version
+                    < world.get_table().version;
+                world.lift(&Fault::PacketLoss(world.get_node_host(subject.primary)))?;
+            }
+        }
+        assert!(is_table_late && count_retransmissions(world) > 0);
+        world.check_convergence()?;
+        assert!(
+            senders
+                .iter()
+                .all(|sender| world.get_pair_totals(*sender, subject.actor).handled_count > 0)
+        );
+        Ok(())
+    });
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Victim {
+    Source,
+    Target,
+    Bystander,
+    Leader,
+}
+
+/// Drains a shard's primary, and injects a fault after the shard's `step`-th change. Returns false
+/// if the move ends in fewer steps.
+fn interrupt_move(world: &mut World, step: usize, victim: Victim, is_delay: bool) -> Outcome<bool> {
+    world.create_cluster()?;
+    let leader = world.find_leader().unwrap();
+    let subject = world.add_subject_apart(&[leader]);
+    world.run_load(millis(200))?;
+    world.inject(Fault::Drain(subject.primary))?;
+    let has_left = |world: &World| {
+        let assignment = world.get_assignment(subject.shard);
+        assignment.iter_replicas().all(|node_id| node_id != world.get_node_id(subject.primary))
+    };
+    for _ in 0..=step {
+        if has_left(world) {
+            return Ok(false);
+        }
+        let previous = world.get_assignment(subject.shard).clone();
+        world.run_until("the move advances", |world| {
+            *world.get_assignment(subject.shard) != previous
+        })?;
+    }
+    let replicas = world.get_replicas(subject.shard);
+    let node = match victim {
+        Victim::Source => subject.primary,
+        Victim::Target => subject.backup,
+        Victim::Bystander => (0..6)
+            .find(|node| {
+                *node != leader && *node != subject.primary && !replicas.contains(&Some(*node))
+            })
+            .unwrap(),
+        Victim::Leader => leader,
+    };
+    if is_delay {
+        // Whatever the node reports about this step arrives after it has been evicted.
+        let block = world.build_block(&[node], &[0, 1, 2, 3, 4, 5]);
+        world.inject(block.clone())?;
+        world.run_until("the node is evicted", |world| !is_up(world, node))?;
+        world.lift(&block)?;
+    } else {
+        world.inject(Fault::Kill(node))?;
+    }
+    world.run_until("the move ends", has_left)?;
+    world.call_actor(subject.actor)?;
+    world.check_convergence()?;
+    Ok(true)
+}
+
+#[test]
+fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
+    for victim in [Victim::Source, Victim::Target, Victim::Bystander, Victim::Leader] {
+        for (seed, is_delay) in (0..4).zip([false, true].into_iter().cycle()) {
+            let has_step = |step: &usize| {
+                let mut has_step = false;
+                let report = run_scenario(build_config(seed), |world| {
+                    interrupt_move(world, *step, victim, is_delay).map(|result| has_step = result)
+                });
+                assert!(report.result.is_ok(), "{victim:?}, step {step}: {report}");
+                has_step
+            };
+            // The node leaves as the primary, as the backup and as the standby.
+            let step_count = (0..).take_while(has_step).count();
+            assert!(step_count >= 3, "the move has {step_count} steps");
+        }
+    }
+}
+
+#[test]
+fn restarts_faster_than_recovery_cause_no_storm_and_evict_no_healthy_node() {
+    const NODE_COUNT: usize = 24;
+    for (seed, is_loaded) in [(0, false), (1, true), (2, true)] {
+        let mut config = WorldConfig::new(seed, NODE_COUNT);
+        config.network.bytes_per_second = 256 << 10;
+        config.workload.actor_count = 200;
+        let report = run_scenario(config, |world| {
+            world.create_cluster()?;
+            world.set_load(is_loaded);
+            world.run_for(seconds(1))?;
+            let restarted: Vec<_> = (0..NODE_COUNT).step_by(2).collect();
+            for (rank, &node) in restarted.iter().enumerate() {
+                assert_eq!(world.find_missing_redundancy().is_some(), rank > 0);
+                world.inject(Fault::Kill(node))?;
+                world.run_for(millis(150))?;
+                world.lift(&Fault::Kill(node))?;
+            }
+            world.wait_until_redundant()?;
+            world.wait_until_delivered()?;
+            // A delivery is sent again only if it is unacknowledged when its lane reopens.
+            assert!(count_retransmissions(world) <= world.get_totals().delivery_count as u64 / 2);
+            let mut healthy = (0..NODE_COUNT).filter(|node| !restarted.contains(node));
+            assert!(healthy.all(|node| get_join_version(world, node) == 1));
+            world.check_convergence()
+        });
+        assert!(report.result.is_ok(), "{report}");
+    }
+}

@@ -1,0 +1,79 @@
+//! Idle pairs are forgotten at both ends, and nothing of their earlier life is delivered again.
+
+use seqmail_core::format::peer::LaneMessage;
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+fn build_config(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    config.timeouts.idle_pair = millis(200);
+    config
+}
+
+/// Counts the pair counters of the shard at its current primary.
+fn count_pairs(world: &World, subject: Subject) -> Option<u64> {
+    let primary = world.get_replicas(subject.shard)[0]?;
+    Some(world.get_shard_status(primary, subject.shard)?.pair_count)
+}
+
+#[test]
+fn pair_is_reclaimed_and_reused_across_takeovers_at_either_end() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject_apart(&world.list_client_nodes());
+        let recipient = world.add_subject(|[primary, ..]| primary == sender.backup);
+        for victim in [None, Some(sender), Some(recipient), None] {
+            let request = world.send(0, &[sender.actor, recipient.actor]);
+            let message = world.wait_for_attempt(request)?.unwrap();
+            world.wait_for_attempt(message)?;
+            // The sender also has its pair with the client, which stays.
+            let count_both = |world: &World| [sender, recipient].map(|end| count_pairs(world, end));
+            assert_eq!(count_both(world), [Some(2), Some(1)]);
+            if let Some(victim) = victim {
+                world.run_for(millis(50) * world.get_config().seed as u32)?;
+                world.restart_machine(world.get_primary(victim.actor))?;
+            }
+            world.run_until("the pair is reclaimed", |world| {
+                count_both(world) == [Some(1), Some(0)]
+            })?;
+            world.wait_until_redundant()?;
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        let sender = world.add_subject(|[primary, ..]| primary != leader);
+        let recipient = world.add_subject_apart(&[sender.primary]);
+        // The old primary gets no acknowledgement and no table, and so keeps the message.
+        world.start_capture();
+        let request = world.send(0, &[sender.actor, recipient.actor]);
+        let message = world.wait_for_attempt(request)?.unwrap();
+        let block = world.build_block(&[sender.primary], &[recipient.primary]);
+        world.inject(block.clone())?;
+        let count_transmissions =
+            |world: &World| world.count_transmissions(sender.primary, recipient.primary, message);
+        world.run_until("the message is sent", |world| count_transmissions(world) == 1)?;
+        world.inject(Fault::Pause(sender.primary))?;
+        world.wait_for_takeover(sender)?;
+        world.wait_for_attempt(message)?;
+        world
+            .run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+        assert!(world.get_subject_status(sender).outbox_bytes > 0);
+        world.start_capture();
+        world.lift(&block)?;
+        world.run_for(millis(100))?;
+        world.lift(&Fault::Pause(sender.primary))?;
+        world.run_for(millis(500))?;
+        let is_rewind = |lane: &_| matches!(lane, LaneMessage::Rewind { held: None, .. });
+        assert!(world.count_lane_messages(is_rewind) > 0, "the stale copy never arrived");
+        world.check_convergence()?;
+        assert_eq!(world.list_attempts(message).len(), 1);
+        Ok(())
+    });
+}

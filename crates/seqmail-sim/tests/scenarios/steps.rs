@@ -1,0 +1,80 @@
+//! Step actors. The checkers compare every step with a single-process reference.
+
+use std::time::Duration;
+
+use seqmail_core::id::ActorId;
+use seqmail_core::status::ShardStatus;
+use seqmail_sim::{Fault, StepGraph, Vertex, World, assert_scenario};
+
+use crate::support::*;
+
+fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
+    let build_vertex =
+        |voters: &&[usize]| Vertex { voters: voters.to_vec(), step_time: Duration::ZERO };
+    StepGraph { vertices: voters.iter().map(build_vertex).collect(), step_count }
+}
+
+fn get_vertex(world: &World, index: usize) -> ActorId {
+    world.get_config().workload.step_graph.get_actor(index)
+}
+
+fn get_status(world: &World, actor: ActorId) -> ShardStatus {
+    let shard = world.get_table().shard_map.get_shard(actor);
+    world.get_shard_status(world.get_primary(actor), shard).expect("the shard runs")
+}
+
+#[test]
+fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
+    const STEP_COUNT: usize = 600;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.workload.step_graph = build_graph(&[&[1, 2, 3], &[], &[], &[]], STEP_COUNT);
+        let limits = &mut config.limits;
+        (limits.actor_backlog_bytes, limits.shard_inbox_bytes) = (1 << 10, 2 << 10);
+        (limits.shard_outbox_bytes, limits.receive_window_bytes) = (2 << 10, 16 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let [actor, slow] = [0, 3].map(|index| get_vertex(world, index));
+        world.inject(Fault::FailingActor(slow))?;
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        // The sources have no voters, so only pauses keep them from sending every vote.
+        let ShardStatus { mailbox_count, parked_bytes, .. } = get_status(world, actor);
+        assert!(parked_bytes > 2 << 10 && (mailbox_count as usize) < STEP_COUNT / 4);
+        world.call_actor(actor)?;
+        world.run_for(seconds(3))?;
+        assert_eq!(get_status(world, actor).mailbox_count, mailbox_count);
+        world.restart_machine(world.get_primary(actor))?;
+        world.run_for(seconds(2))?;
+        assert!((get_status(world, actor).mailbox_count as usize) < STEP_COUNT / 2);
+        world.check_convergence()?;
+        assert!(world.get_pair_totals(slow, actor).handled_count == STEP_COUNT);
+        Ok(())
+    });
+}
+
+#[test]
+fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults() {
+    let build_config = |seed| {
+        let mut config = shrink_buffers(build_five_machines(seed));
+        config.workload.step_graph =
+            build_graph(&[&[0, 3, 4], &[0, 2], &[1, 4], &[0, 1, 2], &[]], 40);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        for index in 0..3 {
+            let actor = get_vertex(world, index);
+            world.send(1, &[actor]);
+            world.run_until("it steps", |world| {
+                world.get_confirmed_turn_count(actor) > 5 * (index + 1)
+            })?;
+            assert!(world.get_confirmed_turn_count(actor) < 40);
+            world.restart_machine(world.get_primary(actor))?;
+        }
+        world.check_convergence()
+    });
+}
