@@ -98,11 +98,12 @@ impl ShardLog {
         index
     }
 
-    /// Moves a pair that has no pending message to the numbers of its next life.
+    /// Moves a pair, with its pending messages, to the numbers of its next life.
     pub fn restart_sender(&mut self, slot: Slot, index: usize, count: u64) {
         let inbound = &mut self.image.modify_actor(slot).inbound;
+        let pending_count = inbound.get_pending_count(index);
         inbound.set_count(index, count);
-        inbound.set_pending_count(index, 0);
+        inbound.set_pending_count(index, pending_count);
         write_tag(&mut self.operations, SET_INBOUND, slot);
         self.operations.write_length(index);
         self.operations.write_varint(count);

@@ -29,8 +29,6 @@ enum Outcome {
     /// The section gained a reference, which delays its acknowledgement.
     Referenced,
     Done,
-    /// The actor cannot take the delivery until it has handled earlier ones.
-    Blocked(Slot),
 }
 
 impl<'a> DataReader<'a> {
@@ -70,16 +68,13 @@ impl ShardHost {
             return input.skip_section();
         }
         let key = self.inbox.sections.vacant_key() as SectionKey;
-        let (mut cost, mut reference_count, mut blocked_slot) = (0, 0, None);
+        let (mut cost, mut reference_count) = (0, 0);
         let result = (0..input.reader.read_u32()?).try_for_each(|_| {
             let (tag, message, offset) = input.read_delivery()?;
             cost += message.get_cost();
-            if blocked_slot.is_none() {
-                match self.deliver(tag, message, key, offset, log) {
-                    Outcome::Referenced => reference_count += 1,
-                    Outcome::Done => {}
-                    Outcome::Blocked(slot) => blocked_slot = Some(slot),
-                }
+            match self.deliver(tag, message, key, offset, log) {
+                Outcome::Referenced => reference_count += 1,
+                Outcome::Done => {}
             }
             Ok(())
         });
@@ -88,9 +83,6 @@ impl ShardHost {
             Section { bytes: input.data.clone(), reference_count, origin, received_at: now },
             log,
         );
-        if blocked_slot.is_some() {
-            self.rewind_lane(input.peer, blocked_slot);
-        }
         result
     }
 
@@ -176,10 +168,7 @@ impl ShardHost {
                 let pending_count = u64::from(inbound.get_pending_count(index));
                 // The pair's previous life is still here, because its close was deferred.
                 if previous > inbound.get_count(index) + pending_count {
-                    if pending_count > 0 {
-                        return Err(Outcome::Blocked(slot));
-                    }
-                    log.restart_sender(slot, index, previous);
+                    self.restart_pair(slot, index, previous, log);
                 }
                 Ok(index)
             }

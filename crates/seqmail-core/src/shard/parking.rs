@@ -14,6 +14,7 @@ use super::ShardHost;
 use super::flow::get_backlog_limit;
 use super::inbox::{Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
+use super::reclamation::PairClose;
 use crate::config::NodeConfig;
 use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries};
 use crate::format::codec::Writer;
@@ -135,11 +136,16 @@ impl ShardHost {
     /// Refills the mailboxes at takeover, with the parked messages that have no recorded receipt.
     pub(super) fn load_parked_messages(&mut self, now: Instant, log: &mut ShardLog) {
         let parked = log.image.iter_chunks(0).filter(|(id, _)| !id.is_outbox());
+        let mut closes = Vec::new();
         for (id, bytes) in parked.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
             let section = self.inbox.sections.vacant_key() as SectionKey;
             let mut reference_count = 0;
             visit_valid_deliveries(&bytes, |item, tag| {
                 let Some(&slot) = self.slots.get(&tag.get_recipient()) else { return };
+                if tag.get_kind() == DeliveryKind::Close {
+                    let Message { actor, payload } = item.message;
+                    return closes.extend(PairClose::new(slot, actor, tag.get_sequence(), payload));
+                }
                 let inbound = &mut log.image.actors[slot as usize].inbound;
                 // A pair that is missing was reclaimed after its messages were handled.
                 let Some(pair_index) = inbound.find_index(item.message.actor) else { return };
@@ -161,5 +167,6 @@ impl ShardHost {
                 log,
             );
         }
+        closes.into_iter().for_each(|close| self.close_pair(close, log));
     }
 }

@@ -6,14 +6,18 @@
 //! the receiver takes no more data from a node with an older table. If the pair is used again, it
 //! starts above all its earlier numbers.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use super::ShardHost;
+use super::inbox::Origin;
 use crate::config::NodeConfig;
-use crate::format::chunk::visit_valid_deliveries;
+use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries};
+use crate::format::codec::Writer;
+use crate::format::message::Message;
 use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::image::{ShardLog, Slot};
+use crate::image::{ChunkId, ShardLog, Slot};
 use crate::time::Instant;
 use crate::turn::Admission;
 
@@ -25,8 +29,9 @@ pub(super) struct Reclamation {
     /// A sweep visits each actor once in `Timeouts::idle_pair`.
     sweep_started_at: Instant,
     next_slot: usize,
-    /// Closes of pairs whose messages were still in the mailbox.
-    deferred: Vec<PairClose>,
+    /// Closes of pairs whose messages are still in the mailbox, by recipient and sender. Each is
+    /// also parked, since its sender never repeats it.
+    deferred: BTreeMap<(Slot, ActorId), (PairClose, ChunkId)>,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +57,7 @@ impl Reclamation {
             min_table_version: 0,
             sweep_started_at: now,
             next_slot: usize::MAX,
-            deferred: Vec::new(),
+            deferred: BTreeMap::new(),
         }
     }
 }
@@ -93,19 +98,81 @@ impl ShardHost {
         }
     }
 
-    /// Forgets the receiving end of a pair, unless the pair has been used again.
+    /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
     pub(super) fn close_pair(&mut self, close: PairClose, log: &mut ShardLog) {
+        if self.apply_close(close, log) {
+            return;
+        }
+        let PairClose { slot, sender, last_sequence, table_version } = close;
+        let tag = DeliveryTag::new(
+            log.image.actors[slot as usize].id,
+            last_sequence,
+            DeliveryKind::Close,
+        );
+        let mut chunk = Vec::new();
+        write_delivery(
+            &mut chunk,
+            Message { actor: sender, payload: &encode_value(&table_version) },
+            tag,
+        );
+        let entry = (close, log.add_inbox_chunk(chunk.into()));
+        if let Some((_, replaced_id)) = self.reclamation.deferred.insert((slot, sender), entry) {
+            log.remove_chunk(replaced_id);
+        }
+    }
+
+    /// Starts the next life of a pair whose close is still deferred, after number `previous`. The
+    /// messages that wait move up to end at that number, so the sender is not kept waiting for them.
+    pub(super) fn restart_pair(
+        &mut self,
+        slot: Slot,
+        index: usize,
+        previous: u64,
+        log: &mut ShardLog,
+    ) {
+        let inbound = &log.image.actors[slot as usize].inbound;
+        let (sender, count) = (inbound.get_peer(index), inbound.get_count(index));
+        let distance = previous - count - u64::from(inbound.get_pending_count(index));
+        // Only a parked message has a stored number.
+        let envelopes = self.cells[slot as usize].mailbox.envelopes.iter();
+        let chunk_ids: BTreeSet<_> = envelopes
+            .filter(|envelope| envelope.pair_index as usize == index)
+            .filter_map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
+                Origin::Parked(id) => Some(id),
+                Origin::Lane(_) => None,
+            })
+            .collect();
+        for id in chunk_ids {
+            let stored = log.image.iter_chunks(id.index).find(|(other, _)| *other == id);
+            let (_, stored) = stored.expect("a parked message is in the image");
+            let mut chunk = Vec::with_capacity(stored.len());
+            visit_valid_deliveries(stored, |item, tag| {
+                let shift = if item.message.actor == sender { distance } else { 0 };
+                let tag = DeliveryTag::new(
+                    tag.get_recipient(),
+                    tag.get_sequence() + shift,
+                    tag.get_kind(),
+                );
+                write_delivery(&mut chunk, item.message, tag);
+            });
+            log.put_chunk(id, chunk.into());
+        }
+        log.restart_sender(slot, index, count + distance);
+    }
+
+    /// Returns false if the close has to wait for the pair's messages.
+    fn apply_close(&mut self, close: PairClose, log: &mut ShardLog) -> bool {
         let inbound = &log.image.actors[close.slot as usize].inbound;
-        let Some(index) = inbound.find_index(close.sender) else { return };
+        let Some(index) = inbound.find_index(close.sender) else { return true };
         let pending_count = inbound.get_pending_count(index);
         let cell = &mut self.cells[close.slot as usize];
         if inbound.get_count(index) + u64::from(pending_count) != close.last_sequence
             || cell.step.is_some()
         {
-            return;
+            return true;
         }
         if pending_count > 0 {
-            return self.reclamation.deferred.push(close);
+            return false;
         }
         let moved_index = inbound.get_length() as u32 - 1;
         for envelope in
@@ -116,6 +183,7 @@ impl ShardHost {
         log.remove_sender(close.slot, index);
         self.reclamation.min_table_version =
             self.reclamation.min_table_version.max(close.table_version);
+        true
     }
 
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
@@ -135,8 +203,18 @@ impl ShardHost {
                 }
             });
         }
-        for close in mem::take(&mut self.reclamation.deferred) {
-            self.close_pair(close, log);
+        for (key, (close, chunk_id)) in mem::take(&mut self.reclamation.deferred) {
+            if self.apply_close(close, log) {
+                log.remove_chunk(chunk_id);
+            } else {
+                self.reclamation.deferred.insert(key, (close, chunk_id));
+            }
         }
     }
+}
+
+fn write_delivery(chunk: &mut Vec<u8>, message: Message<'_>, tag: DeliveryTag) {
+    message.write(chunk);
+    chunk.write_length(1);
+    tag.write(chunk);
 }

@@ -134,3 +134,44 @@ fn stalled_actor_past_its_parking_quota_does_not_slow_its_neighbors() {
         });
     }
 }
+
+#[test]
+fn light_sender_to_a_hot_actor_is_not_refused() {
+    // With the shorter interval, the light pairs are reclaimed while their messages still wait.
+    for idle_pair in [seconds(60), millis(100)] {
+        let build_config = |seed| {
+            let mut config = build_five_machines(seed);
+            config.limits.actor_backlog_bytes = 2 << 10;
+            (config.timeouts.park_delay, config.timeouts.idle_pair) = (millis(100), idle_pair);
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            let hot = world.add_subject(|_| true);
+            let heavy = world.add_subject(|[primary, ..]| primary != hot.primary);
+            let [light, other] = [(); 2].map(|()| world.add_actor(heavy.shard));
+            // A pair that is used again starts above the highest number of any reclaimed pair.
+            flood_actor(world, light, other, 10);
+            world.inject(Fault::SlowActor(hot.actor, seconds(4)))?;
+            world.start_capture();
+            flood_actor(world, heavy.actor, hot.actor, 100);
+            world.run_for(millis(500))?;
+            for _ in 0..2 {
+                flood_actor(world, heavy.actor, hot.actor, 10);
+                flood_actor(world, light, other, 10);
+                world.send_and_wait(0, &[light, hot.actor])?;
+                world.run_for(millis(1200))?;
+            }
+            world.send_and_wait(0, &[other, hot.actor])?;
+            world.run_for(millis(200))?;
+            assert!(world.count_lane_messages(is_pause) > 0);
+            assert!(world.get_pair_totals(heavy.actor, hot.actor).refused_count > 0);
+            for sender in [light, other] {
+                assert_eq!(world.get_pair_totals(sender, hot.actor).refused_count, 0);
+            }
+            // The successor rebuilds the mailbox from the parked messages.
+            world.destroy_machine(hot.primary)?;
+            world.check_convergence()
+        });
+    }
+}

@@ -44,6 +44,31 @@ fn pair_is_reclaimed_and_reused_across_takeovers_at_either_end() {
 }
 
 #[test]
+fn pair_that_is_closed_while_its_message_waits_is_reclaimed_after_a_takeover() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.timeouts.park_delay = millis(50);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject(|nodes| nodes[0] == 1);
+        let recipient = world.add_subject_apart(&[sender.primary, sender.backup]);
+        world.inject(Fault::FailingActor(recipient.actor))?;
+        world.send_and_wait(0, &[sender.actor, recipient.actor])?;
+        world.run_for(seconds(2))?;
+        assert_eq!([sender, recipient].map(|end| count_pairs(world, end)), [Some(1); 2]);
+        assert_eq!(world.get_subject_status(sender).outbox_bytes, 0);
+        world.destroy_machine(recipient.primary)?;
+        world.wait_for_takeover(recipient)?;
+        world.lift_all()?;
+        world
+            .run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
