@@ -50,6 +50,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     let shards = shards.map(|(shard, _)| ShardStatus {
         shard,
         actor_count: 100,
+        pair_count: 0,
         mailbox_count: 2,
         outbox_bytes: 1 << 16,
         parked_bytes: 0,
@@ -63,6 +64,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         controller_voters: table.controllers.clone(),
         table_version: 1,
         journal_bytes: 3 << 20,
+        link_traffic: seqmail::LinkTraffic::default(),
         retransmitted_count: 0,
         shards: shards.collect(),
     }

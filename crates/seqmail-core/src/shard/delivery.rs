@@ -56,8 +56,6 @@ enum Outcome {
     /// The section gained a reference, which delays its acknowledgement.
     Referenced,
     Done,
-    /// The actor cannot take the delivery until it has handled earlier ones.
-    Blocked,
 }
 
 impl Arrivals {
@@ -172,10 +170,6 @@ impl ShardHost {
                         self.inbox.sections[section.key as usize].reference_count += 1
                     }
                     Outcome::Done => {}
-                    Outcome::Blocked => {
-                        self.rewind_lane(section.lane.peer, Some(slot));
-                        return Ok(());
-                    }
                 }
             }
         }
@@ -264,10 +258,7 @@ impl ShardHost {
                 let pending_count = u64::from(inbound.get_pending_count(index));
                 // The pair's previous life is still here, because its close was deferred.
                 if previous > inbound.get_count(index) + pending_count {
-                    if pending_count > 0 {
-                        return Err(Outcome::Blocked);
-                    }
-                    log.restart_sender(slot, index, previous);
+                    self.restart_pair(slot, index, previous, log);
                 }
                 Ok(index)
             }

@@ -201,6 +201,9 @@ impl ShardHost {
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
+            pair_count: (log.image.actors.iter())
+                .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
+                .sum(),
             mailbox_count: self.arrivals.get_length() as u64
                 + self.cells.iter().map(|cell| cell.mailbox.get_length() as u64).sum::<u64>(),
             outbox_bytes: log.get_outbox_bytes() as u64,
