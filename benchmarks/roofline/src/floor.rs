@@ -2,7 +2,7 @@
 
 use crate::Costs;
 
-pub const NODE_COUNT: usize = 8;
+pub const CLUSTER_SIZE: usize = 8;
 pub const VOTE_BYTES: usize = 200;
 
 /// What one actor sends in one tick.
@@ -25,8 +25,8 @@ pub struct Term {
 }
 
 pub fn list_profiles() -> [Profile; 4] {
-    let peer_count = (NODE_COUNT - 1) as f64;
-    let remote_fraction = peer_count / NODE_COUNT as f64;
+    let peer_count = (CLUSTER_SIZE - 1) as f64;
+    let remote_fraction = peer_count / CLUSTER_SIZE as f64;
     let create_distinct = |name, vote_count| Profile {
         name,
         vote_count,

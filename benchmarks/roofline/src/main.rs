@@ -15,7 +15,7 @@ use clap::Parser;
 
 use cpu_time::LinearCost;
 use disk::{DiskCost, DiskProbe};
-use floor::NODE_COUNT;
+use floor::CLUSTER_SIZE;
 use processor::ColdMemory;
 
 #[derive(Parser)]
@@ -50,7 +50,7 @@ const REPETITION_COUNT: usize = 3;
 
 fn main() -> Result<()> {
     let options = Options::parse();
-    let disk = DiskProbe::create(&options.data_dir, NODE_COUNT)?;
+    let disk = DiskProbe::create(&options.data_dir, CLUSTER_SIZE)?;
     let output = (options.output.as_ref())
         .map(|path| File::create(path).with_context(|| format!("cannot create --output {path:?}")))
         .transpose()?;
@@ -68,7 +68,7 @@ fn measure_costs(disk: &DiskProbe, memory: &ColdMemory) -> Result<Costs> {
     Ok(Costs {
         tls: network::measure_tls()?,
         single_disk: disk.measure_writers(1)?,
-        shared_disk: disk.measure_writers(NODE_COUNT)?,
+        shared_disk: disk.measure_writers(CLUSTER_SIZE)?,
         crc: processor::measure_crc(),
         warm_copy: processor::measure_warm_copy(),
         cold_copy: memory.measure_copy(),

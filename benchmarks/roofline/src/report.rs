@@ -6,7 +6,7 @@ use serde_json::{Map, json};
 
 use crate::Costs;
 use crate::disk::DiskCost;
-use crate::floor::{NODE_COUNT, Profile, list_profiles};
+use crate::floor::{CLUSTER_SIZE, Profile, list_profiles};
 
 /// Prints the arithmetic with the median of each unit cost, then the floors of the repetitions.
 pub fn print_tables(samples: &[Costs]) {
@@ -32,7 +32,7 @@ pub fn print_tables(samples: &[Costs]) {
     let dependent_miss = format_range(samples, |costs| costs.dependent_miss);
     println!("A miss that overlaps no other: {dependent_miss} ns");
     print_disk(1, samples, |costs| costs.single_disk);
-    print_disk(NODE_COUNT, samples, |costs| costs.shared_disk);
+    print_disk(CLUSTER_SIZE, samples, |costs| costs.shared_disk);
 
     println!("\n| Name | Votes/CPU-s | ns/vote | Disk limit, votes/s |\n|-|-|-|-|");
     for profile in &profiles {

@@ -127,6 +127,11 @@ impl Links {
         self.links.iter().map(|(peer, link)| (*peer, link))
     }
 
+    /// Whether a frame has gone to `peer` with everything that was queued before `time`.
+    pub fn has_sent_since(&self, peer: NodeId, time: Instant) -> bool {
+        self.links.get(&peer).is_some_and(|link| link.last_sent_at >= time)
+    }
+
     pub fn is_partner(&self, peer: NodeId) -> bool {
         self.partners.contains(&peer)
     }

@@ -17,6 +17,7 @@ const DELAY_NANOS_PER_DELIVERY_PER_SECOND: u64 = 20;
 const MAX_DELAY: Duration = Duration::from_millis(16);
 /// A shorter wait is below the resolution of the driver's poll.
 const MIN_DELAY: Duration = Duration::from_millis(1);
+const PEERS_PER_TRANSMIT_DELAY: f64 = 64.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that has sent no data for this long is not waited for.
 const PEER_MEMORY: Duration = Duration::from_millis(250);
@@ -39,6 +40,12 @@ pub(super) struct Batching {
 impl Batching {
     pub fn get_delay(&self) -> Duration {
         self.delay
+    }
+
+    /// A second frame on every link costs more the more links there are, and so is worth a longer
+    /// wait.
+    pub fn get_transmit_delay(&self) -> Duration {
+        self.delay.mul_f64((self.peers.len() as f64 / PEERS_PER_TRANSMIT_DELAY).clamp(1.0, 3.0))
     }
 
     /// `delivery_count` is the total that the node has sent and received.

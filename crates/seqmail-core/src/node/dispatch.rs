@@ -92,7 +92,7 @@ impl Node {
         let is_round_incomplete =
             commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
         let round_end = if is_round_incomplete {
-            pending_since + self.batching.get_delay()
+            pending_since + self.batching.get_transmit_delay()
         } else {
             Instant(0)
         };

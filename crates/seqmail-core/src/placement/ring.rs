@@ -130,7 +130,7 @@ mod tests {
         let hellos = [(1, "a"), (2, "a"), (3, "b"), (4, "c")].map(|(id, machine)| NodeHello {
             node_id: NodeId(id),
             incarnation: Incarnation(0),
-            address: format!("node{id}:1"),
+            address: format!("host{id}:1"),
             machine: machine.to_owned(),
             table_version: 0,
         });

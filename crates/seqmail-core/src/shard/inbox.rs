@@ -64,6 +64,7 @@ struct InboundLane {
     window_bytes: usize,
     /// Acknowledged bytes that the sender may not know of, since acks wait for another frame.
     unflushed_bytes: usize,
+    acked_at: Instant,
     is_congested: bool,
 }
 
@@ -110,9 +111,12 @@ impl Inbox {
         }
     }
 
-    pub fn send_acks(&mut self, shard: ShardId, links: &mut Links) {
+    pub fn send_acks(&mut self, now: Instant, shard: ShardId, links: &mut Links) {
         for peer in mem::take(&mut self.ack_due) {
             let Some(lane) = self.lanes.get_mut(&peer) else { continue };
+            if links.has_sent_since(peer, mem::replace(&mut lane.acked_at, now)) {
+                lane.unflushed_bytes = 0;
+            }
             let previous_count = lane.acked_count;
             while let Some(&(cost, true)) = lane.unacked.front() {
                 lane.unacked.pop_front();
@@ -169,6 +173,7 @@ impl ShardHost {
             unacked_bytes: 0,
             window_bytes: initial_window_bytes,
             unflushed_bytes: 0,
+            acked_at: Instant(0),
             is_congested: false,
         };
         self.inbox.lanes.insert(peer, lane);

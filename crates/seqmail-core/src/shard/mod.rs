@@ -173,7 +173,7 @@ impl ShardHost {
                 None => {}
             }
         }
-        self.inbox.send_acks(self.shard, &mut environment.links);
+        self.inbox.send_acks(environment.now, self.shard, &mut environment.links);
         self.flow.send_messages(&mut environment.links);
     }
 

@@ -197,16 +197,16 @@ fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
 
 #[test]
 fn restarts_faster_than_recovery_cause_no_storm_and_evict_no_healthy_node() {
-    const NODE_COUNT: usize = 24;
+    const CLUSTER_SIZE: usize = 24;
     for (seed, is_loaded) in [(0, false), (1, true), (2, true)] {
-        let mut config = WorldConfig::new(seed, NODE_COUNT);
+        let mut config = WorldConfig::new(seed, CLUSTER_SIZE);
         config.network.bytes_per_second = 256 << 10;
         config.workload.actor_count = 200;
         let report = run_scenario(config, |world| {
             world.create_cluster()?;
             world.set_load(is_loaded);
             world.run_for(seconds(1))?;
-            let restarted: Vec<_> = (0..NODE_COUNT).step_by(2).collect();
+            let restarted: Vec<_> = (0..CLUSTER_SIZE).step_by(2).collect();
             for (rank, &node) in restarted.iter().enumerate() {
                 assert_eq!(world.find_missing_redundancy().is_some(), rank > 0);
                 world.inject(Fault::Kill(node))?;
@@ -217,7 +217,7 @@ fn restarts_faster_than_recovery_cause_no_storm_and_evict_no_healthy_node() {
             world.wait_until_delivered()?;
             // A delivery is sent again only if it is unacknowledged when its lane reopens.
             assert!(count_retransmissions(world) <= world.get_totals().delivery_count as u64 / 2);
-            let mut healthy = (0..NODE_COUNT).filter(|node| !restarted.contains(node));
+            let mut healthy = (0..CLUSTER_SIZE).filter(|node| !restarted.contains(node));
             assert!(healthy.all(|node| get_join_version(world, node) == 1));
             world.check_convergence()
         });

@@ -94,7 +94,7 @@ mod tests {
         let nodes = [1, 2].map(|index| NodeHello {
             node_id: NodeId(index),
             incarnation: Incarnation(1),
-            address: format!("node{index}:1"),
+            address: format!("host{index}:1"),
             machine: index.to_string(),
             table_version: 0,
         });
@@ -110,7 +110,7 @@ mod tests {
         };
         let core = ClientCore::new(config, Default::default());
         let describe = |shard| describe_shard(&core, &table, ShardId(shard));
-        assert_eq!(describe(2), "shard 2 is recovering at node1:1");
+        assert_eq!(describe(2), "shard 2 is recovering at host1:1");
         assert!(describe(3).starts_with("shard 3 is stopped"));
         assert!(describe(4).starts_with("shard 4 is stopped"));
     }

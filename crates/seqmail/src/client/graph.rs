@@ -145,8 +145,8 @@ fn build_map(edges: &[(u32, u32)], shard_count: u16) -> Vec<ShardId> {
 mod tests {
     use super::*;
 
-    const NODE_COUNT: usize = 4;
-    const SHARD_COUNT: usize = NODE_COUNT * SHARDS_PER_NODE;
+    const CLUSTER_SIZE: usize = 4;
+    const SHARD_COUNT: usize = CLUSTER_SIZE * SHARDS_PER_NODE;
 
     fn partition(edges: &[(u64, u64)]) -> Vec<ShardId> {
         build_map(&normalize_edges(edges.iter().copied()).unwrap(), SHARD_COUNT as u16)

@@ -18,7 +18,7 @@ use crate::placement::build_genesis_table;
 
 const CLUSTER_ID: u64 = 7;
 const NAME: &str = "tester";
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 
 struct Script {
     client: ClientCore,
@@ -54,7 +54,7 @@ impl Script {
             hello: NodeHello {
                 node_id: NodeId(index as u64 + 1),
                 incarnation: Incarnation(1),
-                address: format!("node{index}:1"),
+                address: format!("host{index}:1"),
                 machine: format!("machine{index}"),
                 table_version: 0,
             },
@@ -64,7 +64,7 @@ impl Script {
             dial_count: 0,
             table_request_count: 0,
         };
-        let nodes: Vec<_> = (0..NODE_COUNT).map(build_node).collect();
+        let nodes: Vec<_> = (0..CLUSTER_SIZE).map(build_node).collect();
         let config = ClientConfig {
             cluster_id: CLUSTER_ID,
             application: Some("test 1".to_owned()),

@@ -143,7 +143,7 @@ fn node_calls_fail_separately_and_need_no_table() {
     script.nodes[1].mode = Mode::Dead;
     script.nodes[2].mode = Mode::Silent;
     let timeout = Duration::from_millis(300);
-    let [running, dead, silent] = ["node0:1", "node1:1", "node2:1"]
+    let [running, dead, silent] = ["host0:1", "host1:1", "host2:1"]
         .map(|node| script.client.query(node, Bytes::new(), timeout));
     let (connection, Request::Query { request_id, .. }) = script.take_request() else { panic!() };
     script.respond(connection, Response::Query { request_id, body: "answer".into() });
@@ -151,16 +151,16 @@ fn node_calls_fail_separately_and_need_no_table() {
         matches!(script.take_result(running), Some(Ok(Reply::Query(body))) if body == "answer")
     );
     let error = script.take_result(dead).unwrap().unwrap_err();
-    assert_eq!(error.to_string(), "node node1:1: connection refused");
+    assert_eq!(error.to_string(), "node host1:1: connection refused");
     assert!(script.take_result(silent).is_none());
     script.advance(300);
     let error = script.take_result(silent).unwrap().unwrap_err();
-    assert_eq!(error.to_string(), "node node2:1: no response");
+    assert_eq!(error.to_string(), "node host2:1: no response");
 }
 
 #[test]
 fn mismatch_is_reported_only_if_no_node_accepts_the_client() {
-    for foreign_count in 1..=NODE_COUNT {
+    for foreign_count in 1..=CLUSTER_SIZE {
         let mut script = Script::with_cluster(Some(NAME));
         for node in script.nodes.iter_mut().rev().take(foreign_count) {
             node.application = "test 2".to_owned();
@@ -169,7 +169,7 @@ fn mismatch_is_reported_only_if_no_node_accepts_the_client() {
         let (local, peer) = ("test 1".to_owned(), "test 2".to_owned());
         let expected = NodeFailure::Handshake(HandshakeError::Application { local, peer });
         let mismatch = script.client.get_mismatch().map(|(_, failure)| failure);
-        assert_eq!(mismatch, (foreign_count == NODE_COUNT).then_some(&expected));
+        assert_eq!(mismatch, (foreign_count == CLUSTER_SIZE).then_some(&expected));
     }
 }
 
@@ -195,7 +195,7 @@ fn creation_waits_for_every_node() {
     let operation_id = script.client.create_cluster();
     script.advance(1000);
     assert!(script.take_requests().is_empty());
-    assert_eq!(script.client.get_node_failure("node2:1"), Some(NodeFailure::Refused));
+    assert_eq!(script.client.get_node_failure("host2:1"), Some(NodeFailure::Refused));
     script.nodes[2].mode = Mode::Running;
     while script.requests.is_empty() {
         script.advance(10);
@@ -231,7 +231,7 @@ fn creation_never_replaces_a_cluster() {
         script.nodes[2].hello.node_id = NodeId(12);
         let operation_id = script.client.create_cluster();
         let expected =
-            CreationError::AlreadyExists { address: "node0:1".to_owned(), table_version };
+            CreationError::AlreadyExists { address: "host0:1".to_owned(), table_version };
         assert_eq!(script.take_result(operation_id).unwrap().unwrap_err(), expected.into());
         assert!(script.take_requests().is_empty());
     }

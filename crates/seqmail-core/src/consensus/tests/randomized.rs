@@ -11,7 +11,7 @@ use crate::id::NodeId;
 const DEFAULT_SEEDS: Range<u64> = 0..50;
 const STEP_COUNT: usize = 600;
 const MAX_STEP_MILLISECONDS: u64 = 100;
-const NODE_COUNT: usize = 7;
+const CLUSTER_SIZE: usize = 7;
 
 #[test]
 fn random_faults_preserve_safety_and_liveness() {
@@ -77,7 +77,7 @@ impl Schedule {
             cluster,
             desired_voters: founders.clone(),
             founders,
-            nodes: create_ids(NODE_COUNT as u64),
+            nodes: create_ids(CLUSTER_SIZE as u64),
             old_disk_node: None,
             has_unreplaced_voter: false,
         };
