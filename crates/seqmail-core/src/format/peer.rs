@@ -76,6 +76,8 @@ pub enum LaneMessage {
         shard: ShardId,
         lane_id: LaneId,
         held: Option<ActorId>,
+        /// The lane stays closed until the sender has this table.
+        min_table_version: u64,
     },
     Release {
         shard: ShardId,

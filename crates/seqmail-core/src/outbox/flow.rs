@@ -52,7 +52,11 @@ impl Outbox {
                 self.schedule_lane(shard);
                 self.update_backlog(shard);
             }
-            LaneMessage::Rewind { shard, lane_id, held } if is_open(shard, lane_id) => {
+            LaneMessage::Rewind { shard, lane_id, held, min_table_version }
+                if is_open(shard, lane_id) =>
+            {
+                self.lanes[shard.to_index()].awaited_table_version =
+                    Some(min_table_version).filter(|version| *version > self.table_version);
                 self.close_lane(shard);
                 held.into_iter().for_each(|recipient| self.hold_recipient(shard, recipient));
             }

@@ -21,6 +21,8 @@ pub(super) struct Lane {
     /// `None` while the lane is closed.
     pub id: Option<LaneId>,
     pub is_ready: bool,
+    /// The receiver takes no data until this node has that table.
+    pub awaited_table_version: Option<u64>,
     /// Every unacknowledged delivery. The first `sent_count` are in `sections`.
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
@@ -56,6 +58,7 @@ impl Lane {
 
     pub fn can_send(&self) -> bool {
         self.target.is_some()
+            && self.awaited_table_version.is_none()
             && self.sent_count < self.queue.len()
             && (self.id.is_none() || self.in_flight_bytes < self.window_bytes)
     }

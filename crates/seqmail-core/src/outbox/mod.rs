@@ -41,6 +41,7 @@ pub(crate) struct Outbox {
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
+    table_version: u64,
     section_buffer: Vec<u8>,
     next_compaction_at: Instant,
     limits: Limits,
@@ -62,6 +63,7 @@ impl Outbox {
             lanes: Vec::new(),
             ready: Vec::new(),
             next_lane_id: 0,
+            table_version: 0,
             section_buffer: Vec::new(),
             next_compaction_at: Instant(0),
             limits,
@@ -92,7 +94,12 @@ impl Outbox {
     /// Points each lane at its shard's current primary.
     pub fn handle_table(&mut self, table: &Table) {
         self.lanes.resize_with(table.assignments.len(), Lane::default);
+        self.table_version = table.version;
         for (shard, assignment) in table.iter_assignments() {
+            let awaited = &mut self.lanes[shard.to_index()].awaited_table_version;
+            if awaited.take_if(|version| *version <= table.version).is_some() {
+                self.schedule_lane(shard);
+            }
             let target =
                 assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch));
             if self.lanes[shard.to_index()].target != target {

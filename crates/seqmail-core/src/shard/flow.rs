@@ -180,6 +180,10 @@ impl ShardHost {
             self.flow.holders.entry(slot).or_default().insert(peer);
         }
         let held = held.map(|slot| self.cells[slot as usize].schedule.id);
-        self.flow.messages.push((peer, LaneMessage::Rewind { shard: self.shard, lane_id, held }));
+        let min_table_version = self.reclamation.min_table_version;
+        self.flow.messages.push((
+            peer,
+            LaneMessage::Rewind { shard: self.shard, lane_id, held, min_table_version },
+        ));
     }
 }

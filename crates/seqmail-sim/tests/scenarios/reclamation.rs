@@ -102,3 +102,37 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
         Ok(())
     });
 }
+
+#[test]
+fn lane_within_a_node_waits_for_the_table_that_a_close_requires() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.timeouts.idle_pair, config.timeouts.failure) = (seconds(2), seconds(15));
+        config.timeouts.rebalance_delay = seconds(15);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        // The leader pushes tables, so it must be neither of the sender's primaries.
+        let leader = world.find_leader().unwrap();
+        let sender = world.add_subject(|[.., standby]| standby == leader);
+        let majority = sender.list_replicas();
+        let recipient =
+            world.add_subject(|nodes| !nodes[..2].iter().any(|node| majority.contains(node)));
+        let [slow, neighbor] = [(); 2].map(|()| world.add_actor(recipient.shard));
+        world.inject(Fault::SlowActor(slow, seconds(12)))?;
+        world.send_and_wait(0, &[sender.actor, recipient.actor])?;
+        let request = world.send(0, &[slow, neighbor]);
+        let message = world.wait_for_attempt(request)?.unwrap();
+        world.run_for(millis(3500))?;
+        // The recipient's node gets the new primary's close, and cannot ask for its table.
+        let minority = [recipient.primary, recipient.backup];
+        world.inject(world.build_block(&minority, &majority))?;
+        world.inject(world.build_block(&[sender.primary, sender.standby], &minority))?;
+        world.restart_machine(sender.primary)?;
+        world.wait_for_takeover(sender)?;
+        world.run_for(seconds(10))?;
+        assert!(world.list_attempts(message).is_empty(), "the node's table is not too old");
+        world.check_convergence()
+    });
+}
