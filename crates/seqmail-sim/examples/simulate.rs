@@ -1,12 +1,17 @@
 //! Runs simulator seeds: `cargo run --release -p seqmail-sim --example simulate -- --seeds 0..1000`.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::process::ExitCode;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seqmail_sim::{SeedReport, Totals, run_seeds};
+use seqmail_sim::{SeedReport, Totals, run_seed};
 use tracing::Level;
+
+const WATCHDOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Parser)]
 #[command(about = "Runs seqmail clusters in a deterministic simulator")]
@@ -17,7 +22,7 @@ struct Arguments {
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
-    /// Prints faults and tables (info), also turns and messages (debug), or also frames (trace).
+    /// Prints faults and tables (info), or also turns, messages and reads (debug).
     #[arg(long, num_args = 0..=1, default_missing_value = "info", value_name = "LEVEL")]
     trace: Option<Level>,
 }
@@ -32,7 +37,17 @@ fn main() -> ExitCode {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count);
     pool.build_global().expect("the thread pool starts");
     let is_single = seeds.end - seeds.start == 1;
-    let reports: Vec<_> = run_seeds(seeds)
+    let running = Arc::new(Mutex::new(BTreeMap::new()));
+    start_watchdog(running.clone());
+    let run_watched = |seed| {
+        running.lock().unwrap().insert(seed, Instant::now());
+        let report = run_seed(seed);
+        running.lock().unwrap().remove(&seed);
+        report
+    };
+    let reports: Vec<_> = seeds
+        .par_bridge()
+        .map(run_watched)
         .inspect(|report| {
             if is_single || report.result.is_err() {
                 println!("{report}");
@@ -45,6 +60,20 @@ fn main() -> ExitCode {
     } else {
         ExitCode::FAILURE
     }
+}
+
+/// Names each seed that is stuck inside one call into the core, where no checker can see it.
+fn start_watchdog(start_times: Arc<Mutex<BTreeMap<u64, Instant>>>) {
+    std::thread::spawn(move || {
+        loop {
+            std::thread::sleep(WATCHDOG_INTERVAL);
+            for (seed, start_time) in start_times.lock().unwrap().iter() {
+                if start_time.elapsed() > WATCHDOG_INTERVAL {
+                    println!("seed {seed} has run for {:.0?}", start_time.elapsed());
+                }
+            }
+        }
+    });
 }
 
 fn print_summary(reports: &[SeedReport]) {

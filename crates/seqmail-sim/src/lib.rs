@@ -24,7 +24,7 @@ pub use config::{NetworkConfig, ProcessConfig, WorkloadConfig, WorldConfig};
 pub use disk::{DiskCondition, DiskImage};
 pub use network::HostId;
 pub use payload::MessageId;
-pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed, run_seeds};
+pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed};
 pub use workload::Reaction;
 pub use workload::steps::{StepGraph, Vertex};
 pub use world::observation::CapturedMessage;

@@ -1,10 +1,8 @@
 //! Runs seeds and scenarios, and turns a panic into a result that names the seed.
 
 use std::fmt;
-use std::ops::Range;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use rayon::prelude::*;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
@@ -23,11 +21,6 @@ pub struct SeedReport {
 /// Runs the cluster, workload and faults that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
     SeedReport { seed, ..run_scenario(WorldConfig::draw(seed), run_random_faults) }
-}
-
-/// Runs `seeds` on the current `rayon` pool. Each seed stays on one thread.
-pub fn run_seeds(seeds: Range<u64>) -> impl ParallelIterator<Item = SeedReport> {
-    seeds.par_bridge().map(run_seed)
 }
 
 /// Runs `script` for several timings of the cluster that `build_config` makes of a seed.

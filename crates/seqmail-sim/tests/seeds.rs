@@ -1,13 +1,11 @@
 //! Random faults, and exact replay.
 
 use rayon::prelude::*;
-use seqmail_sim::{
-    Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed, run_seeds,
-};
+use seqmail_sim::{Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    let failures = run_seeds(0..1000).filter(|report| report.result.is_err());
+    let failures = (0..1000).par_bridge().map(run_seed).filter(|report| report.result.is_err());
     let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
