@@ -7,6 +7,9 @@ pub mod client;
 pub mod config;
 pub mod consensus;
 pub mod format;
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing;
 pub mod id;
 pub mod io;
 pub mod journal;

@@ -45,3 +45,10 @@ pub use query::Usage;
 pub use reply::ReplyTo;
 pub use state::TrackedBuffer;
 pub use step::{StepActor, Votes};
+
+/// Private decoders, for `fuzz/`.
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::transport::framing::FrameDecoder;
+}

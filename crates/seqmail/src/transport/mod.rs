@@ -4,7 +4,7 @@
 //! of its queue. `journal/transport.md` has the measurements behind the design.
 
 mod dialer;
-mod framing;
+pub(crate) mod framing;
 mod listener;
 mod resolver;
 mod setup;

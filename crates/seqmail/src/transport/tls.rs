@@ -38,7 +38,7 @@ pub fn generate_credentials() -> Result<(String, String), rcgen::Error> {
 /// The settings for both ends of a connection.
 #[derive(Clone)]
 pub struct TlsConfig {
-    client: Arc<ClientConfig>,
+    pub(super) client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
 }
 

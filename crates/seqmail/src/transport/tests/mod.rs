@@ -2,6 +2,7 @@
 
 mod authentication;
 mod delivery;
+mod node;
 mod setup;
 
 use std::collections::HashMap;

@@ -1,0 +1,109 @@
+//! The bodies of the fuzz targets. `docs/fuzzing.md` says what each one covers.
+//!
+//! Most targets do not take the input as the bytes to decode. They take it as edits to what a
+//! running cluster really sends and stores, so they pass the outer encodings in any format version.
+
+mod cluster;
+mod edit;
+mod files;
+mod interceptor;
+mod journal;
+mod workload;
+
+use arbitrary::{Arbitrary, Unstructured};
+use bytes::Bytes;
+use seqmail::fuzzing::FrameDecoder;
+use seqmail_core::fuzzing::apply_updates;
+
+use crate::cluster::run_cluster;
+pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
+use crate::interceptor::Traffic;
+pub use crate::journal::fuzz_journal_files;
+
+pub fn fuzz_hello(input: &[u8]) {
+    run_cluster(Traffic::Hello, parse_input(input));
+}
+
+pub fn fuzz_peer_frames(input: &[u8]) {
+    run_cluster(Traffic::Peer, parse_input(input));
+}
+
+pub fn fuzz_consensus_messages(input: &[u8]) {
+    run_cluster(Traffic::Consensus, parse_input(input));
+}
+
+pub fn fuzz_client_requests(input: &[u8]) {
+    run_cluster(Traffic::Request, parse_input(input));
+}
+
+pub fn fuzz_client_responses(input: &[u8]) {
+    run_cluster(Traffic::Response, parse_input(input));
+}
+
+pub fn fuzz_journal_entries(input: &[u8]) {
+    run_cluster(Traffic::JournalEntry, parse_input(input));
+}
+
+/// The input is a series of updates, separated by the byte 0xfe.
+pub fn fuzz_updates(input: &[u8]) {
+    apply_updates(input.split(|byte| *byte == 0xfe).map(Bytes::copy_from_slice));
+}
+
+/// The first byte is the size of each read. The frames must be exactly those in the stream.
+pub fn fuzz_framing(input: &[u8]) {
+    let Some((&read_bytes, stream)) = input.split_first() else { return };
+    let (mut decoder, mut frames) = (FrameDecoder::default(), Vec::new());
+    let mut reads = stream.chunks(usize::from(read_bytes) + 1);
+    let result = reads.try_for_each(|bytes| decoder.decode(bytes, &mut frames));
+    let mut remainder = stream;
+    for frame in frames {
+        let encoded = [&(frame.len() as u32).to_le_bytes(), &frame[..]].concat();
+        remainder = remainder.strip_prefix(&encoded[..]).expect("the frame is in the stream");
+    }
+    if let Some((header, body)) = remainder.split_first_chunk() {
+        let length = u32::from_le_bytes(*header) as usize;
+        assert!(length > body.len(), "a complete frame of {length} bytes was not returned");
+        assert_eq!(result.is_err(), length > seqmail_core::io::MAX_FRAME_BYTES);
+    }
+}
+
+/// Reads values until the input ends.
+fn parse_input<'a, T: Arbitrary<'a>>(input: &'a [u8]) -> Vec<T> {
+    /// Keeps one run short.
+    const MAX_COUNT: usize = 24;
+    let mut input = Unstructured::new(input);
+    let values = std::iter::from_fn(|| (!input.is_empty()).then(|| input.arbitrary().ok())?);
+    values.take(MAX_COUNT).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without coverage guidance this is shallow. It keeps the targets running.
+    #[test]
+    fn every_target_survives_seeded_random_input() {
+        let targets = [
+            fuzz_client_requests,
+            fuzz_client_responses,
+            fuzz_cluster_file,
+            fuzz_consensus_messages,
+            fuzz_framing,
+            fuzz_hello,
+            fuzz_identity_file,
+            fuzz_journal_entries,
+            fuzz_journal_files,
+            fuzz_peer_frames,
+            fuzz_updates,
+        ];
+        for (index, target) in targets.into_iter().enumerate() {
+            for seed in 0..100 {
+                println!("target {index}, seed {seed}");
+                let mut random = fastrand::Rng::with_seed(seed);
+                let mut input = vec![0; random.usize(..300)];
+                random.fill(&mut input);
+                target(&input);
+            }
+        }
+    }
+}
