@@ -103,6 +103,9 @@ pub struct Timeouts {
     pub cold_start: Duration,
     /// How long membership must be stable before shards move to restore balance.
     pub rebalance_delay: Duration,
+    /// How long a node must be overloaded before it gives a shard to a partner with spare time, and
+    /// the least time between two such moves of one node. `Duration::MAX` turns them off.
+    pub overload: Duration,
 }
 
 impl Default for Timeouts {
@@ -115,6 +118,7 @@ impl Default for Timeouts {
             standby_interval: Duration::from_secs(1),
             cold_start: Duration::from_secs(4),
             rebalance_delay: Duration::from_secs(2),
+            overload: Duration::from_secs(5),
         }
     }
 }

@@ -182,6 +182,7 @@ fn draw_timeouts(rng: &mut Rng) -> Timeouts {
         idle_pair: rng.draw_duration(millis(20), millis(2000)),
         standby_interval: rng.draw_duration(millis(20), millis(2000)),
         rebalance_delay: rng.draw_duration(millis(100), millis(2000)),
+        overload: millis(250),
         ..Timeouts::default()
     }
 }

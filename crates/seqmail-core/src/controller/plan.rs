@@ -29,6 +29,13 @@ pub(super) fn plan_table(
                 && assignment.primary == Some(report.node_id)
             {
                 apply_shard_report(assignment, shard_report);
+                if let ShardReport::Overloaded { target, table_version } = shard_report
+                    && table_version == table.version
+                    && may_rebalance
+                    && [report.node_id, target].iter().all(|id| next.can_start_load_move(*id))
+                {
+                    next.assignments[shard.to_index()].load_home = Some(target);
+                }
             }
         }
     }

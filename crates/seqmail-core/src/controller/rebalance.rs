@@ -1,5 +1,5 @@
-//! Moves shards toward their preferred replicas, one safe step at a time. Rejoin, drain and adding
-//! a node all work this way.
+//! Moves shards toward their preferred replicas, one safe step at a time. Rejoin, drain, adding
+//! a node and relieving an overloaded one all work this way.
 //!
 //! A node enters as the standby, becomes the backup once it is filled, and becomes the primary once
 //! it is complete. Each step is an ordinary takeover, so a fault at any point is an ordinary fault.
@@ -25,7 +25,12 @@ pub(super) fn balance_homes(assignments: &mut [Assignment], table: &Table, ring:
         if let Some(member) = table.members.get(&assignment.home) {
             assignment.home = by_address[&member.address];
         }
+        assignment.load_home.take_if(|node_id| !table.members.contains_key(node_id));
         homes.entry(assignment.home).or_default().push(index);
+    }
+    // A shard that was moved for load is the last to be given away.
+    for shards in homes.values_mut() {
+        shards.sort_by_key(|index| assignments[*index].load_home.is_none());
     }
     loop {
         let eligible = homes.iter().filter(|(node_id, _)| ring.is_eligible(**node_id));
@@ -37,7 +42,7 @@ pub(super) fn balance_homes(assignments: &mut [Assignment], table: &Table, ring:
         else {
             return;
         };
-        assignments[index].home = recipient;
+        (assignments[index].home, assignments[index].load_home) = (recipient, None);
         homes.entry(recipient).or_default().push(index);
     }
 }
@@ -56,7 +61,8 @@ pub(super) fn move_replicas(assignments: &mut [Assignment], ring: &Ring) {
         if assignment.get_health() != ShardHealth::Redundant {
             continue;
         }
-        let preferred = ring.choose_replicas(ShardId(index as u16), assignment.home);
+        let preferred =
+            ring.choose_replicas(ShardId(index as u16), assignment.home, assignment.load_home);
         let Some(next) = choose_step(assignment, preferred, ring) else { continue };
         if list_nodes(&next).all(|node_id| {
             move_counts.get(&node_id).is_none_or(|count| *count < MAX_MOVES_PER_NODE)

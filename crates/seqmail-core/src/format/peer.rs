@@ -33,6 +33,8 @@ pub struct FrameHeader {
     pub echo: u64,
     pub is_echo_requested: bool,
     pub is_disk_stalled: bool,
+    /// The share of recent time in which the sender had no turn to run. Zero if it is unknown.
+    pub idle_percent: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -158,6 +160,12 @@ pub enum ShardReport {
     /// Every reachable complete replica is behind `floor`.
     Stale {
         floor: Position,
+    },
+    /// The primary is overloaded, and `target` has time for this shard. Void in any other table
+    /// version, in which either node may already have given or taken a shard.
+    Overloaded {
+        target: NodeId,
+        table_version: u64,
     },
 }
 

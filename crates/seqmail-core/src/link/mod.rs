@@ -51,6 +51,8 @@ pub(crate) struct Link {
     /// The last dial found the peer's process gone.
     pub has_exited: bool,
     pub table_version: u64,
+    /// From the peer's last frame, with the table version that it had then.
+    pub idle_percent: (u8, u64),
 }
 
 struct Established {
@@ -80,6 +82,8 @@ pub(crate) struct Links {
     partners: BTreeSet<NodeId>,
     next_dial_at: Instant,
     pub traffic: LinkTraffic,
+    /// This node's, for its frames.
+    pub idle_percent: u8,
     pub loopback: VecDeque<(PeerMessage, Bytes)>,
     pub commands: VecDeque<NetworkCommand>,
     pub events: VecDeque<LinkEvent>,
@@ -105,6 +109,7 @@ impl Links {
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
             traffic: LinkTraffic::default(),
+            idle_percent: 0,
             loopback: VecDeque::new(),
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -184,6 +189,7 @@ impl Links {
         let link = self.get_link_mut(peer);
         let Some(established) = &mut link.established else { return };
         link.table_version = link.table_version.max(header.table_version);
+        link.idle_percent = (header.idle_percent, header.table_version);
         established.received_probe = header.probe;
         established.is_echo_owed |= header.is_echo_requested;
         if header.echo > established.received_echo {
@@ -279,6 +285,7 @@ impl Links {
                 echo: established.received_probe,
                 is_echo_requested: link.unanswered_since.is_some(),
                 is_disk_stalled,
+                idle_percent: self.idle_percent,
             });
             let (connection, frame_bytes) = (established.connection, frame.get_length());
             let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;

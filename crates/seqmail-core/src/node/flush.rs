@@ -49,6 +49,7 @@ impl Node {
         self.wake_actors();
         self.wake_late_timers();
         self.truncate_journal();
+        self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
         self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
@@ -91,6 +92,7 @@ impl Node {
         }
         self.outbox.compact_chunks(now, environment.config.timeouts.park_delay);
         self.handle_link_events();
+        self.measure_load();
     }
 
     fn is_disk_stalled(&self) -> bool {
@@ -162,7 +164,8 @@ impl Node {
         else {
             return;
         };
-        let shards = self.shards.iter().filter_map(|local| local.replica.get_report()).collect();
+        let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
+        let shards = shards.chain(self.build_overload_report(table)).collect();
         self.reporter.send_report(table, self.is_joined, shards, &mut self.environment);
     }
 

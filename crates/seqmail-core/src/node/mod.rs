@@ -7,6 +7,7 @@ mod batching;
 mod clients;
 mod dispatch;
 mod flush;
+mod load;
 mod peers;
 mod shards;
 mod table;
@@ -20,6 +21,7 @@ use bytes::Bytes;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
+use self::load::LoadMeter;
 use self::shards::Shards;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -85,6 +87,7 @@ pub struct Node {
     transmit_pending_since: Option<Instant>,
     controller: Controller,
     reporter: Reporter,
+    load: LoadMeter,
     is_report_due: bool,
     sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
     client_context: TurnContext,
@@ -146,6 +149,7 @@ impl Node {
             transmit_pending_since: None,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),
+            load: LoadMeter::default(),
             is_report_due: true,
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
@@ -218,6 +222,7 @@ impl Node {
     /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
+        self.load.record_turn_end(self.environment.now, turn.owner.shard);
         self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
     }
 

@@ -81,6 +81,7 @@ impl Node {
         self.controller.handle_table(table, is_joined, environment);
         self.tables.push_to_children(node_id, false, &mut environment.links);
         self.is_report_due = true;
+        self.measure_load();
         self.update_admission();
     }
 

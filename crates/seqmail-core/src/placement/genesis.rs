@@ -52,7 +52,7 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
 
 fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
     let home = ring.get_nodes()[shard.to_index() / SHARDS_PER_NODE];
-    let [primary, backup, standby] = ring.choose_replicas(shard, home);
+    let [primary, backup, standby] = ring.choose_replicas(shard, home, None);
     Assignment {
         epoch: Epoch(1),
         primary_epoch: Epoch(1),
@@ -65,6 +65,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         floor: Position::default(),
         is_halted: false,
         home,
+        load_home: None,
     }
 }
 

@@ -42,9 +42,8 @@ impl<'a> Ring<'a> {
         &self.nodes
     }
 
-    /// Whether the node is up and may be given replicas.
     pub fn is_eligible(&self, node_id: NodeId) -> bool {
-        self.table.members.get(&node_id).is_some_and(|member| member.is_up && !member.is_draining)
+        self.table.is_eligible(node_id)
     }
 
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
@@ -77,9 +76,16 @@ impl<'a> Ring<'a> {
         })
     }
 
-    /// Returns the preferred primary, backup and standby.
-    pub fn choose_replicas(&self, shard: ShardId, home: NodeId) -> [Option<NodeId>; 3] {
-        let primary = self.choose_node(shard, home, &[]);
+    /// Returns the preferred primary, backup and standby. With a `load_home`, the home keeps its
+    /// copy as the backup.
+    pub fn choose_replicas(
+        &self,
+        shard: ShardId,
+        home: NodeId,
+        load_home: Option<NodeId>,
+    ) -> [Option<NodeId>; 3] {
+        let load_home = load_home.filter(|node_id| self.is_eligible(*node_id));
+        let primary = load_home.or_else(|| self.choose_node(shard, home, &[]));
         let backup = self.choose_node(shard, home, &[primary]);
         [primary, backup, self.choose_node(shard, home, &[primary, backup])]
     }

@@ -52,8 +52,10 @@ pub struct Assignment {
     pub floor: Position,
     /// The primary found only stale replicas, and refuses to continue from them.
     pub is_halted: bool,
-    /// The preferred primary.
+    /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
     pub home: NodeId,
+    /// The node to which an overloaded primary last gave the shard. Preferred while it is eligible.
+    pub load_home: Option<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +100,21 @@ impl Table {
 
     pub fn is_up(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(|member| member.is_up)
+    }
+
+    /// Whether the node is up and may be given replicas.
+    pub fn is_eligible(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_some_and(|member| member.is_up && !member.is_draining)
+    }
+
+    /// Whether the node may give or take a shard for load, which it does one shard at a time.
+    pub(crate) fn can_start_load_move(&self, node_id: NodeId) -> bool {
+        let is_moving = |entry: &Assignment| {
+            entry.load_home.is_some_and(|target| {
+                (target == node_id) != (entry.primary == Some(node_id)) && self.is_eligible(target)
+            })
+        };
+        self.is_eligible(node_id) && !self.assignments.iter().any(is_moving)
     }
 
     /// Checks the references that the rest of the code indexes by.
