@@ -180,12 +180,13 @@ impl DataDirectory {
         self.get_journal_path().join(format!("segment-{index:06}"))
     }
 
+    /// Includes the first missing file that the identity lists, and none after it.
     fn count_segments(&self) -> io::Result<u32> {
-        let mut count = self.identity.segment_count;
+        let mut count = 0;
         loop {
             let path = self.get_segment_path(count);
             if !path.try_exists().with_path("access", &path)? {
-                return Ok(count);
+                return Ok(count + u32::from(count < self.identity.segment_count));
             }
             count += 1;
         }

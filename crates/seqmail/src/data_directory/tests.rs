@@ -104,6 +104,15 @@ fn a_missing_last_segment_or_journal_is_damage() {
 }
 
 #[test]
+fn reading_stops_at_the_first_missing_segment() {
+    let root = tempdir().unwrap();
+    let identity = Identity { segment_count: 1000, ..Identity::generate(CLUSTER_ID).unwrap() };
+    identity.save(root.path()).unwrap();
+    let directory = DataDirectory::open(root.path(), CLUSTER_ID).unwrap();
+    assert_eq!(directory.read_segments().unwrap(), [Bytes::new()]);
+}
+
+#[test]
 fn a_segment_created_just_before_a_crash_keeps_its_size_and_is_counted_on_first_use() {
     let root = tempdir().unwrap();
     let mut directory = DataDirectory::open(root.path(), CLUSTER_ID).unwrap();
