@@ -11,7 +11,7 @@ use seqmail::{Client, ClusterStatus, LinkTraffic, NodeId, ShardHealth};
 
 use super::faults::FaultTargets;
 use super::redundancy::RedundancyTimer;
-use super::timeline::Timeline;
+use super::timeline::{Footprint, Timeline};
 use super::usage::UsageMeter;
 use crate::mesh::latency::{Bucket, Histogram, SampleKey};
 use crate::mesh::workload::read_clock;
@@ -108,12 +108,7 @@ impl Monitor {
                 metrics.usage.add_sample(&node.address, request_time, usage, window);
             }
             if let Some((status, usage)) = node.status.as_ref().zip(node.usage) {
-                metrics.timeline.add_sample(
-                    request_time,
-                    usage.rss_bytes,
-                    status.journal_bytes,
-                    window,
-                );
+                metrics.timeline.add_sample(request_time, Footprint::new(status, usage), window);
                 metrics.link_traffic.insert(status.node_id, status.link_traffic);
             }
         }

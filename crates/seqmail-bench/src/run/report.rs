@@ -7,7 +7,7 @@ use serde::Serialize;
 use super::driver::Outcome;
 use super::faults::InjectedFault;
 use super::monitor::Metrics;
-use super::timeline::Interval;
+use super::timeline::{Footprint, Interval};
 use crate::mesh::workload::Profile;
 
 /// The field names are the JSON keys, which outside scripts rely on. A figure without samples is
@@ -173,13 +173,15 @@ impl Report {
             rows.push(("Worst share", text));
         }
         if self.profile == Profile::Churn || self.worst_share_to_slow.is_some() {
-            let list_sizes = |get_bytes: fn(&Interval) -> u64| {
-                let sizes =
-                    self.timeline.iter().map(|interval| (get_bytes(interval) >> 20).to_string());
+            let list_sizes = |get_bytes: fn(&Footprint) -> u64| {
+                let sizes = self
+                    .timeline
+                    .iter()
+                    .map(|interval| (get_bytes(&interval.maxima) >> 20).to_string());
                 sizes.collect::<Vec<_>>().join(" ") + " (largest node, over time)"
             };
-            rows.push(("Memory (MiB)", list_sizes(|interval| interval.rss_bytes)));
-            rows.push(("Journal (MiB)", list_sizes(|interval| interval.journal_bytes)));
+            rows.push(("Memory (MiB)", list_sizes(|maxima| maxima.rss_bytes)));
+            rows.push(("Journal (MiB)", list_sizes(|maxima| maxima.journal_bytes)));
         }
         rows
     }
