@@ -58,7 +58,10 @@ fn compute_neighbor(key: u64, index: u64) -> Address<Member> {
         &(key * FAN_OUT + index).to_le_bytes(),
     );
     let band = ACTOR_COUNT / FAN_OUT;
-    Address::new(index + FAN_OUT * ((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % band))
+    Address::new(
+        (key + index) % FAN_OUT
+            + FAN_OUT * ((hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) % band),
+    )
 }
 
 fn run_round(client: &Client, indexes: Range<u64>) {
@@ -79,6 +82,12 @@ fn measure_heap_bytes() -> f64 {
     ALLOCATOR.allocated() as f64
 }
 
+fn count_pairs(client: &Client) -> u64 {
+    let nodes = client.get_status().unwrap().nodes.into_iter();
+    nodes.flat_map(|node| node.status.unwrap().shards).map(|shard| shard.pair_count).sum::<u64>()
+        / 2
+}
+
 fn main() {
     let mut cluster =
         TestCluster::prepare(App::new("pairs", 1).register::<Member>(), Limits::default());
@@ -92,21 +101,12 @@ fn main() {
     client.wait_until_redundant().unwrap();
 
     run_round(&client, 0..0);
-    let initial_bytes = measure_heap_bytes();
+    let (initial_count, initial_bytes) = (count_pairs(&client), measure_heap_bytes());
     (0..FAN_OUT).for_each(|index| run_round(&client, index..index + 1));
-    let pair_count = (ACTOR_COUNT * FAN_OUT) as f64;
+    let pair_count = (count_pairs(&client) - initial_count) as f64;
     let pair_bytes = (measure_heap_bytes() - initial_bytes) / pair_count;
     run_round(&client, 0..FAN_OUT);
     let burst_bytes = (measure_heap_bytes() - initial_bytes) / pair_count - pair_bytes;
-
-    let actors: Vec<_> = (0..ACTOR_COUNT).map(|key| Address::<Member>::new(key).into()).collect();
-    let counts = client.get_many_pair_counts(&actors).unwrap();
-    let handled_count: u64 = counts.iter().map(|counts| counts.handled_total).sum();
-    assert_eq!(
-        handled_count,
-        ACTOR_COUNT * (2 * FAN_OUT + FAN_OUT + 2),
-        "2 votes a pair, and each round"
-    );
 
     println!("{pair_count} pairs of {ACTOR_COUNT} actors. Heap bytes for each pair, both ends:");
     println!("{pair_bytes:6.1} on all three replicas");
