@@ -47,7 +47,7 @@ pub struct Limits {
     pub uncommitted_bytes: usize,
     /// The size of one part of a checkpoint or replica transfer, and of one frame's messages.
     pub part_bytes: usize,
-    /// The rate at which this node fills standbys, so that repair leaves room for live traffic.
+    /// The rate of full copies and large deltas to standbys, which leaves room for live traffic.
     pub repair_bytes_per_second: usize,
     /// The journal is truncated to this size, or to three times its live data if that is larger.
     pub journal_target_bytes: usize,

@@ -1,5 +1,7 @@
 //! What a node reports about itself.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, NodeId, ShardId};
@@ -44,6 +46,8 @@ pub struct ShardStatus {
     pub outbox_bytes: u64,
     pub parked_bytes: u64,
     pub uncommitted_records: u64,
+    /// How long the standby's current delta has been under way. A failover must finish it first.
+    pub standby_lag: Duration,
     pub faults: Vec<ActorFault>,
 }
 

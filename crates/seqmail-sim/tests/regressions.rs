@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seqmail_core::id::ShardId;
-use seqmail_sim::{DiskCondition, Fault, World, WorldConfig, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
 
 const fn seconds(count: u64) -> Duration {
     Duration::from_secs(count)
@@ -257,5 +257,34 @@ fn leader_with_a_hung_disk_is_replaced_although_a_follower_has_restarted() {
         world.set_load(true);
         world.run_for(seconds(1))?;
         world.wait_until_delivered()
+    });
+}
+
+#[test]
+fn large_transfer_does_not_hold_back_the_standbys_of_other_shards() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.limits.part_bytes = 1 << 10;
+        config.limits.repair_bytes_per_second = 8 << 10;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let node = (world.get_primary(world.get_client_actor(0)) + 1) % 3;
+        // The node's first shard is the first to ask for the repair budget.
+        let shards = world.get_status(node).unwrap().shards;
+        let (large, small) = (shards[0].shard, shards[1].shard);
+        let get_lag =
+            |world: &World, shard| world.get_shard_status(node, shard).unwrap().standby_lag;
+        let [large_actor, small_actor] = [large, small].map(|shard| world.add_actor(shard));
+        world.send_reaction(0, large_actor, Reaction::Store(vec![1; 100_000]));
+        world.run_until("the large delta is under way", |world| {
+            get_lag(world, large) > seconds(1)
+        })?;
+        world.send_reaction(0, small_actor, Reaction::Store(vec![2; 100]));
+        world.run_for(seconds(3))?;
+        assert!(get_lag(world, large) > seconds(3));
+        assert!(get_lag(world, small) < millis(500));
+        world.check_convergence()
     });
 }

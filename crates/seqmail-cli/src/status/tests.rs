@@ -54,6 +54,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         mailbox_count: 2,
         outbox_bytes: 1 << 16,
         parked_bytes: 0,
+        standby_lag: std::time::Duration::ZERO,
         uncommitted_records: 0,
         faults: Vec::new(),
     });

@@ -253,7 +253,10 @@ impl Node {
             link_traffic: self.environment.links.traffic,
             retransmitted_count: self.outbox.retransmitted_count,
             shards: (self.shards.iter())
-                .filter_map(|local| Some(local.host.as_ref()?.get_status(&local.replica.copy.log)))
+                .filter_map(|local| {
+                    let standby_lag = local.replica.get_standby_lag(self.environment.now);
+                    Some(local.host.as_ref()?.get_status(&local.replica.copy.log, standby_lag))
+                })
                 .collect(),
         }
     }

@@ -68,15 +68,24 @@ impl Feed {
         }
     }
 
-    /// Sends a standby's committed delta, behind live traffic and within the repair rate.
+    /// Sends a standby's committed update behind live traffic, and a large one at the repair rate.
+    ///
+    /// A routine delta that waited behind another shard's full copy would outlive the patch logs,
+    /// and the next one would carry whole states.
     pub fn send_background_updates(&mut self, copy: &LocalCopy, environment: &mut Environment) {
         let part_bytes = environment.config.limits.part_bytes;
-        while self.queue.front().is_some_and(|update| update.end.index <= copy.log.commit_index)
+        while let Some(update) = self.queue.front()
+            && update.end.index <= copy.log.commit_index
             && environment.links.get_backlog(self.peer) < part_bytes
-            && environment.repair_limit.get_ready_at() <= environment.now
         {
+            let is_routine = update.base.is_some() && is_sent_whole(update, part_bytes);
+            if !is_routine && environment.now < environment.repair_limit.get_ready_at() {
+                break;
+            }
             let byte_count = send_fragment(&mut self.queue, self.peer, copy, environment);
-            environment.repair_limit.charge(environment.now, byte_count);
+            environment
+                .repair_limit
+                .charge(environment.now, if is_routine { 0 } else { byte_count });
         }
     }
 }
@@ -105,13 +114,16 @@ fn send_fragment(
 ) -> usize {
     let update = &mut queue[0];
     let part_bytes = environment.config.limits.part_bytes;
-    // An ordinary record travels whole, which saves its receiver a copy.
-    let length =
-        if update.get_length() <= 4 * part_bytes { update.get_length() } else { part_bytes };
+    let length = if is_sent_whole(update, part_bytes) { update.get_length() } else { part_bytes };
     let (header, body) = update.take_fragment(length);
     if header.is_last {
         queue.pop_front();
     }
     copy.send_with_body(peer, ReplicationMessage::Update(header), body, environment);
     length
+}
+
+/// An ordinary record or delta travels whole, which saves its receiver a copy.
+fn is_sent_whole(update: &Update, part_bytes: usize) -> bool {
+    update.get_length() <= 4 * part_bytes
 }

@@ -9,6 +9,7 @@ mod primary;
 mod takeover;
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -104,6 +105,13 @@ impl Replica {
         match &self.role {
             Role::Primary(primary) => primary.get_uncommitted_since(),
             _ => None,
+        }
+    }
+
+    pub fn get_standby_lag(&self, now: Instant) -> Duration {
+        match &self.role {
+            Role::Primary(primary) => primary.get_standby_lag(now),
+            _ => Duration::ZERO,
         }
     }
 

@@ -2,6 +2,7 @@
 //! an epoch whose pair the controller has recorded as complete.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::feed::{Feed, send_urgent_updates};
 use super::{Environment, LocalCopy};
@@ -15,6 +16,7 @@ pub(super) struct Primary {
     epoch_start: Position,
     backup: Option<Feed>,
     standby: Option<Feed>,
+    last_delta_at: Instant,
     next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
@@ -60,6 +62,15 @@ impl Primary {
 
     pub fn get_uncommitted_since(&self) -> Option<Instant> {
         self.uncommitted.front().map(|record| record.sealed_at)
+    }
+
+    pub fn get_standby_lag(&self, now: Instant) -> Duration {
+        let is_sending = |feed: &Feed| feed.queued.is_some_and(|queued| queued != feed.durable);
+        if self.standby.as_ref().is_some_and(is_sending) {
+            now - self.last_delta_at
+        } else {
+            Duration::ZERO
+        }
     }
 
     pub fn seal_open_record(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
@@ -160,6 +171,7 @@ impl Primary {
         {
             return;
         }
+        self.last_delta_at = environment.now;
         self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
         self.seal_open_record(copy, environment);
         if let Some(standby) = &mut self.standby {

@@ -17,6 +17,7 @@ mod turns;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -193,7 +194,7 @@ impl ShardHost {
         }
     }
 
-    pub fn get_status(&self, log: &ShardLog) -> ShardStatus {
+    pub fn get_status(&self, log: &ShardLog, standby_lag: Duration) -> ShardStatus {
         let suspended = self.cells.iter().zip(&log.image.actors).filter_map(|(cell, actor)| {
             let error = cell.failures.as_ref()?.suspension_error.clone()?;
             Some(ActorFault::Suspended { actor: actor.id, error })
@@ -209,6 +210,7 @@ impl ShardHost {
             outbox_bytes: log.get_outbox_bytes() as u64,
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index() - log.commit_index,
+            standby_lag,
             faults: suspended.chain(self.gaps.values().cloned()).collect(),
         }
     }
