@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::id::{ActorId, NodeId, ShardId};
+use crate::id::{ActorId, Incarnation, NodeId, ShardId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,
+    pub incarnation: Incarnation,
     /// Whether the controller has admitted this run of the process.
     pub is_joined: bool,
     pub is_controller_leader: bool,

@@ -11,6 +11,7 @@ use seqmail::{
 use super::churn::ChurnActor;
 use super::latency::{self, Bucket, Recorder, SampleKey};
 use super::lock_step::Cell;
+use super::vote::VoteHeader;
 use super::voter::{Header, VoteSink, Voter};
 use super::workload::{Workload, read_clock, to_system_time};
 
@@ -106,6 +107,7 @@ struct Scratch {
     /// The healthy votes of the current batch, as runs of (tick, count).
     tick_runs: Vec<(u32, u32)>,
     witnessed_senders: Vec<u32>,
+    traced_votes: Vec<VoteHeader>,
     recorder: Recorder,
 }
 
@@ -115,6 +117,7 @@ thread_local! {
         vote_buffer: Vec::new(),
         tick_runs: Vec::new(),
         witnessed_senders: Vec::new(),
+        traced_votes: Vec::new(),
         recorder: Recorder::register(),
     });
 }
@@ -131,6 +134,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         SCRATCH.with_borrow_mut(|scratch| {
             scratch.tick_runs.clear();
             scratch.witnessed_senders.clear();
+            scratch.traced_votes.clear();
             let is_slow = self.0.header.workload.is_slow(self.0.header.key);
             let mut vote_count = 0;
             for (sender, message) in messages {
@@ -149,6 +153,9 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                     if self.0.is_witness(vote) {
                         scratch.witnessed_senders.push(vote.sender);
                     }
+                    if self.0.header.workload.is_traced(vote.sender) {
+                        scratch.traced_votes.push(vote);
+                    }
                 }
             }
             self.measure_batch(scratch, vote_count);
@@ -157,7 +164,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
 
     #[inline]
     fn measure_batch(&mut self, scratch: &Scratch, vote_count: u64) {
-        let Header { workload, max_latency, measured_count, .. } = &mut self.0.header;
+        let Header { workload, key, max_latency, measured_count, .. } = &mut self.0.header;
         // A vote can overtake the start message. It is verified, but has no schedule to be timed by.
         if !workload.is_started() {
             return;
@@ -170,14 +177,27 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                 *max_latency = latency.max(*max_latency);
                 let bucket = Bucket::from_micros(latency);
                 let second = (offset / 1_000_000) as u32;
-                scratch.recorder.record(SampleKey { second, bucket }, count);
+                scratch.recorder.record(SampleKey::Latency { second, bucket }, count);
             }
         }
         if window.contains(&now) {
             *measured_count += vote_count;
         }
+        let (recipient, min_stall) = (*key, 2 * workload.tick_period);
+        for &VoteHeader { sender, tick, .. } in &scratch.traced_votes {
+            let due_time = workload.get_due_time(tick);
+            if due_time >= window.start && now > due_time + u64::from(workload.latency_limit) {
+                let second = ((due_time - window.start) / 1_000_000) as u32;
+                scratch.recorder.record(SampleKey::LateVote { second, sender, recipient }, 1);
+            }
+        }
         for sender in &scratch.witnessed_senders {
-            self.0.record_arrival(*sender, now);
+            let gap = self.0.record_arrival(*sender, now);
+            if gap > min_stall {
+                let decisecond = ((now - gap - window.start) / 100_000) as u32;
+                let bucket = Bucket::from_micros(gap);
+                scratch.recorder.record(SampleKey::Stall { decisecond, bucket }, 1);
+            }
         }
     }
 

@@ -33,6 +33,10 @@ impl Histogram {
         *self.0.entry(bucket).or_default() += count;
     }
 
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(bucket, count)| self.add(*bucket, *count));
+    }
+
     pub fn discard_above(&mut self, limit: Bucket) {
         self.0.retain(|bucket, _| *bucket <= limit);
     }
@@ -53,10 +57,13 @@ impl Histogram {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct SampleKey {
-    /// The second of the measured window in which the votes were due.
-    pub second: u32,
-    pub bucket: Bucket,
+pub enum SampleKey {
+    /// Votes that were due in this second of the measured window.
+    Latency { second: u32, bucket: Bucket },
+    /// Those of a traced sender that were handled after the latency limit.
+    LateVote { second: u32, sender: u32, recipient: u32 },
+    /// A gap between a witnessed sender's votes that began in this tenth of a second.
+    Stall { decisecond: u32, bucket: Bucket },
 }
 
 /// One thread's samples. Its lock is contended only during a collection.

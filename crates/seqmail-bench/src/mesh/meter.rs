@@ -27,7 +27,7 @@ impl Meter {
             let latency = now.saturating_sub(start_time);
             self.max_latency = self.max_latency.max(latency);
             let second = ((start_time - window.start) / 1_000_000) as u32;
-            let key = SampleKey { second, bucket: Bucket::from_micros(latency) };
+            let key = SampleKey::Latency { second, bucket: Bucket::from_micros(latency) };
             RECORDER.with(|recorder| recorder.record(key, count));
         }
     }

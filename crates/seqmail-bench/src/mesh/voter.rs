@@ -164,14 +164,16 @@ impl Voter {
         vote.witness_tag == self.header.key as u8
     }
 
-    /// Notes that a vote of the witnessed `sender` was handled at `now`.
+    /// Notes that a vote of the witnessed `sender` was handled at `now`, and returns the gap.
     ///
     /// A vote arrives only after its sender's commit, so the gap between two covers any time in
     /// which the sender committed nothing, even if it kept running turns.
-    pub fn record_arrival(&mut self, sender: u32, now: u64) {
+    pub fn record_arrival(&mut self, sender: u32, now: u64) -> u64 {
         let previous = std::mem::replace(self.witnessed.get_or_insert(sender), now);
         let gap_start = previous.max(self.header.workload.get_measured_window().start);
-        self.header.max_vote_gap = self.header.max_vote_gap.max(now.saturating_sub(gap_start));
+        let gap = now.saturating_sub(gap_start);
+        self.header.max_vote_gap = self.header.max_vote_gap.max(gap);
+        gap
     }
 
     /// Draws a nonce and passes the reply to `send_reply`, which returns whether it was accepted.

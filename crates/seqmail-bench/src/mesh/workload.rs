@@ -74,6 +74,10 @@ pub struct Workload {
     pub warmup_tick_count: u32,
     /// All ticks, warm-up included.
     pub tick_count: u32,
+    /// A vote that is handled later than this after its due time is late.
+    pub latency_limit: u32,
+    /// The late votes of a sender are reported by pair if its key has none of these bits.
+    pub trace_mask: u32,
     /// Nonzero once the client has cancelled the remaining ticks.
     pub is_cancelled: u32,
 }
@@ -135,6 +139,11 @@ impl Workload {
     #[inline]
     pub fn is_timed(&self, sender: u32, vote_bytes: usize) -> bool {
         vote_bytes != self.large_bytes as usize && !self.is_slow(sender)
+    }
+
+    #[inline]
+    pub fn is_traced(&self, sender: u32) -> bool {
+        sender & self.trace_mask == 0
     }
 
     /// Returns the actor that sends its first neighbor a large vote in `tick`, if any does.

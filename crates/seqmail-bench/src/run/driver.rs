@@ -7,13 +7,13 @@ use seqmail::{Actor, ActorId, Address, Client, ClusterFile, SendFailure};
 
 use super::monitor::Monitor;
 use super::prober::Prober;
-use super::report::{format_count, format_figure};
+use super::progress::{build_eviction_printer, build_progress_printer};
+use super::report::format_count;
 use super::{Run, commanded};
 use crate::mesh::actor::{Control, VoterActor, build_app};
 use crate::mesh::churn::ChurnActor;
 use crate::mesh::command::Command;
 use crate::mesh::graph::compute_neighbors;
-use crate::mesh::latency::Histogram;
 use crate::mesh::lock_step::Cell;
 use crate::mesh::voter::{Header, Voter};
 use crate::mesh::workload::{Profile, Workload, read_clock};
@@ -21,6 +21,8 @@ use crate::verify::{LedgerAudit, Totals, Violations};
 
 pub struct Outcome {
     pub workload: Workload,
+    /// The group of the workload's actors.
+    pub group: u16,
     pub node_count: usize,
     pub totals: Totals,
     pub violations: Violations,
@@ -40,15 +42,20 @@ pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
     let window = workload.get_measured_window();
     std::thread::scope(|scope| {
         let _stop_guard = StopGuard(monitor);
-        scope.spawn(|| monitor.watch_status(&mesh.client, &window));
-        scope.spawn(|| monitor.watch_latency(&mesh.client, &window, build_progress_printer(run)));
+        scope.spawn(|| {
+            monitor.watch_status(&mesh.client, &window, build_eviction_printer(run, &window))
+        });
+        scope.spawn(|| {
+            monitor.watch_latency(&mesh.client, &window, build_progress_printer(run, &window))
+        });
         let (totals, violations, probe_reply_count) = if workload.is_commanded() {
             drive_commanded_actors(run, mesh)
         } else {
             drive_voters(run, mesh)
         }?;
         wait_until(REPAIR_TIMEOUT, || monitor.lock_metrics().redundancy.is_redundant());
-        Ok(Outcome { workload, node_count, totals, violations, probe_reply_count })
+        let group = mesh.get_actor_id(workload.first_key).group;
+        Ok(Outcome { workload, group, node_count, totals, violations, probe_reply_count })
     })
 }
 
@@ -118,8 +125,8 @@ const START_DELAY_PER_ACTOR: u64 = 5;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long to wait for an idle cluster before each reading of the actors.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// How many rounds of polls to wait for an idle cluster before each reading of the actors.
+const IDLE_POLL_COUNT: u32 = 2;
 /// An idle cluster whose ledgers have not changed for this long has nothing more to deliver.
 const IDLE_CONFIRMATION: Duration = Duration::from_secs(10);
 /// How long to wait for full redundancy after the verification.
@@ -261,7 +268,8 @@ fn audit_drained_mesh(
     loop {
         // This saves futile readings, and lets a late duplicate arrive. It never passes a run.
         let poll_count = run.monitor.lock_metrics().poll_count;
-        let is_idle = wait_until(IDLE_TIMEOUT, || {
+        let poll_interval = Duration::from_micros(run.monitor.get_round_interval());
+        let is_idle = wait_until(poll_interval * IDLE_POLL_COUNT, || {
             let metrics = run.monitor.lock_metrics();
             metrics.poll_count > poll_count && metrics.cluster.is_idle
         });
@@ -299,26 +307,4 @@ fn wait_until(timeout: Duration, condition: impl Fn() -> bool) -> bool {
         std::thread::sleep(POLL_INTERVAL);
     }
     true
-}
-
-fn build_progress_printer(run: &Run) -> impl FnMut(&Histogram) {
-    let mut previous_time = read_clock();
-    move |latency| {
-        let Some(mesh) = run.mesh.get() else { return };
-        let (now, window) = (read_clock(), mesh.workload.get_measured_window());
-        let interval = now.saturating_sub(std::mem::replace(&mut previous_time, now));
-        let seconds = now.saturating_sub(window.start) as f64 / 1e6;
-        if seconds < 0.5 || (now > window.end && latency.count_samples() == 0) {
-            return;
-        }
-        let cluster = run.monitor.lock_metrics().cluster.clone();
-        run.print_progress(format!(
-            "{seconds:6.1} s  {:>10} votes/s   p99 {:>5} ms   {} of {} nodes up   {}",
-            format_figure(Some(latency.count_samples() as f64 * 1e6 / interval as f64)),
-            format_figure(latency.get_quantile_millis(0.99)),
-            cluster.reachable_count,
-            cluster.node_count,
-            if cluster.is_redundant { "redundant" } else { "recovering" },
-        ));
-    }
 }

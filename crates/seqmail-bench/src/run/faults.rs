@@ -25,6 +25,7 @@ pub struct Fault {
 pub enum FaultKind {
     Kill,
     Pause,
+    Restart,
     Wipe,
     RestartAll,
 }
@@ -56,9 +57,18 @@ pub struct FaultTargets {
 pub struct FaultInjector {
     /// In time order.
     pending: VecDeque<Fault>,
-    /// Each paused machine, and when it resumes.
+    /// Each machine that is paused or is to restart, and when it runs again.
     resumptions: Vec<(usize, Instant)>,
     rng: fastrand::Rng,
+}
+
+impl Fault {
+    /// Iterates over this fault, and its repetitions before `end`.
+    pub fn iter_repetitions(self, period: Duration, end: Duration) -> impl Iterator<Item = Self> {
+        std::iter::successors(Some(self), move |fault| {
+            Some(Self { time: fault.time + period, ..self }).filter(|next| next.time < end)
+        })
+    }
 }
 
 impl FaultInjector {
@@ -67,7 +77,7 @@ impl FaultInjector {
         Self { pending, resumptions: Vec::new(), rng }
     }
 
-    /// Resumes the machines whose pause is over, and injects at most one fault that is due. A fault
+    /// Resumes the machines whose outage is over, and injects at most one fault that is due. A fault
     /// waits until its target is running, and `:leader` until `targets` names one.
     pub fn inject_due_fault(
         &mut self,
@@ -76,7 +86,10 @@ impl FaultInjector {
         targets: &FaultTargets,
     ) -> Result<Option<InjectedFault>> {
         for (machine, _) in self.resumptions.extract_if(.., |(_, time)| *time <= Instant::now()) {
-            cluster.resume(machine)?;
+            match cluster.get_machine_state(machine) {
+                MachineState::Killed => cluster.restart(machine)?,
+                _ => cluster.resume(machine)?,
+            }
         }
         let Some(&Fault { kind, target, .. }) = self.pending.front().filter(|f| f.time <= elapsed)
         else {
@@ -94,7 +107,11 @@ impl FaultInjector {
             (FaultKind::Kill, Some(machine)) => cluster.kill(machine),
             (FaultKind::Pause, Some(machine)) => {
                 cluster.pause(machine)?;
-                self.resumptions.push((machine, Instant::now() + PAUSE_DURATION));
+                self.resumptions.push((machine, Instant::now() + OUTAGE_DURATION));
+            }
+            (FaultKind::Restart, Some(machine)) => {
+                cluster.kill(machine);
+                self.resumptions.push((machine, Instant::now() + OUTAGE_DURATION));
             }
             (FaultKind::Wipe, Some(machine)) => {
                 cluster.wipe(machine)?;
@@ -103,7 +120,7 @@ impl FaultInjector {
             (FaultKind::RestartAll, _) | (_, None) => {
                 let machines = list_machines(cluster, |state| state != MachineState::Killed);
                 cluster.kill_all();
-                self.resumptions.clear();
+                self.resumptions.retain(|(machine, _)| !machines.contains(machine));
                 machines.into_iter().try_for_each(|machine| cluster.restart(machine))?;
             }
         }
@@ -157,7 +174,10 @@ pub fn validate_faults(faults: &[Fault], machine_count: usize, duration: Duratio
         );
         ensure!(
             remaining_count >= MIN_MACHINES_FOR_LOSS
-                || matches!(fault.kind, FaultKind::Pause | FaultKind::RestartAll),
+                || matches!(
+                    fault.kind,
+                    FaultKind::Pause | FaultKind::Restart | FaultKind::RestartAll
+                ),
             "--fault {fault} needs {MIN_MACHINES_FOR_LOSS} machines, and the cluster has \
              {remaining_count} at that time"
         );
@@ -183,8 +203,9 @@ impl FromStr for Fault {
 
     fn from_str(text: &str) -> Result<Self, String> {
         let (kind, rest) = text.split_once('@').ok_or("expected KIND@SECONDS, such as kill@8")?;
-        let kind = FaultKind::from_str(kind, true)
-            .map_err(|_| format!("the kind {kind:?} is not kill, pause, wipe or restart-all"))?;
+        let kind = FaultKind::from_str(kind, true).map_err(|_| {
+            format!("the kind {kind:?} is not kill, pause, restart, wipe or restart-all")
+        })?;
         let (time, target) = match rest.split_once(':') {
             None => (rest, Target::Seeded),
             Some(_) if kind == FaultKind::RestartAll => {
@@ -228,7 +249,10 @@ impl fmt::Display for InjectedFault {
         match self.kind {
             FaultKind::Kill => write!(formatter, "killed machine {machine}"),
             FaultKind::Pause => {
-                write!(formatter, "paused machine {machine} for {PAUSE_DURATION:?}")
+                write!(formatter, "paused machine {machine} for {OUTAGE_DURATION:?}")
+            }
+            FaultKind::Restart => {
+                write!(formatter, "killed machine {machine} for {OUTAGE_DURATION:?}")
             }
             FaultKind::Wipe => write!(formatter, "restarted machine {machine} with an empty disk"),
             FaultKind::RestartAll => write!(formatter, "killed and restarted every machine"),
@@ -236,7 +260,7 @@ impl fmt::Display for InjectedFault {
     }
 }
 
-const PAUSE_DURATION: Duration = Duration::from_secs(4);
+const OUTAGE_DURATION: Duration = Duration::from_secs(4);
 /// Two machines must remain, for two copies and for a majority of the controller.
 const MIN_MACHINES_FOR_LOSS: usize = 3;
 

@@ -5,12 +5,15 @@
 
 mod commanded;
 mod driver;
+mod failures;
 mod faults;
 mod monitor;
 pub mod options;
 mod prober;
+mod progress;
 mod redundancy;
 mod report;
+mod samples;
 mod timeline;
 mod usage;
 
@@ -134,7 +137,7 @@ fn supervise_driver(
         let run = Arc::clone(run);
         move || driver::drive_run(&run, &cluster_file)
     });
-    let mut injector = FaultInjector::new(&run.options.faults, run.options.seed);
+    let mut injector = FaultInjector::new(&run.options.list_faults(), run.options.seed);
     let mut injected_faults = Vec::new();
     while !driver.is_finished() {
         std::thread::sleep(SUPERVISION_INTERVAL);
@@ -159,6 +162,6 @@ fn supervise_driver(
         bail!("--fault {fault} was not injected: its machine was not running during the run");
     }
     let mut metrics = run.monitor.lock_metrics();
-    metrics.discard_uncommitted_samples(outcome.totals.max_latency);
+    metrics.samples.discard_uncommitted(outcome.totals.max_latency, outcome.totals.max_vote_gap);
     Ok(Report::new(outcome, &metrics, injected_faults))
 }

@@ -9,11 +9,13 @@ use std::time::Duration;
 
 use seqmail::{Client, ClusterStatus, LinkTraffic, NodeId, ShardHealth};
 
+use super::failures::FailureLog;
 use super::faults::FaultTargets;
 use super::redundancy::RedundancyTimer;
+use super::samples::SampleLog;
 use super::timeline::{Footprint, Timeline};
 use super::usage::UsageMeter;
-use crate::mesh::latency::{Bucket, Histogram, SampleKey};
+use crate::mesh::latency::SampleKey;
 use crate::mesh::workload::read_clock;
 
 #[derive(Default)]
@@ -29,9 +31,8 @@ pub struct Metrics {
     pub timeline: Timeline,
     /// Since each node last started.
     pub link_traffic: BTreeMap<NodeId, LinkTraffic>,
-    pub latency: Histogram,
-    /// By the second of the measured window in which the votes were due.
-    pub latency_by_second: BTreeMap<u32, Histogram>,
+    pub samples: SampleLog,
+    pub failures: FailureLog,
     pub cluster: ClusterSummary,
     pub poll_count: u64,
 }
@@ -41,14 +42,6 @@ impl Metrics {
         let cpu_seconds = self.usage.node_cpu_seconds.clone().into_iter().collect();
         FaultTargets { leader_address: self.cluster.leader_address.clone(), cpu_seconds }
     }
-
-    /// Discards the samples above the largest latency in any committed state. They come from turns
-    /// that never committed, such as those of a paused primary that wakes up after its takeover.
-    pub fn discard_uncommitted_samples(&mut self, max_latency: u64) {
-        for histogram in self.latency_by_second.values_mut().chain([&mut self.latency]) {
-            histogram.discard_above(Bucket::from_micros(max_latency));
-        }
-    }
 }
 
 /// The result of the latest status poll.
@@ -56,6 +49,7 @@ impl Metrics {
 pub struct ClusterSummary {
     pub node_count: usize,
     pub reachable_count: usize,
+    pub table_version: u64,
     pub leader_address: Option<String>,
     /// Every shard has all its copies, on nodes that answer.
     pub is_redundant: bool,
@@ -69,36 +63,49 @@ impl Monitor {
         self.metrics.lock().expect("no thread panics while it holds the metrics")
     }
 
-    /// Polls status and usage until `stop`.
-    pub fn watch_status(&self, client: &Client, window: &Range<u64>) {
+    /// Polls status and usage until `stop`, and calls `on_evictions` with newly evicted addresses.
+    pub fn watch_status(
+        &self,
+        client: &Client,
+        window: &Range<u64>,
+        on_evictions: impl Fn(&[String]),
+    ) {
         while !self.should_stop.load(Ordering::Relaxed) {
-            self.poll_status(client, window);
-            let node_count = self.lock_metrics().cluster.node_count;
-            let interval = if node_count <= SMALL_CLUSTER_NODES { 100_000 } else { 1_000_000 };
-            // The ends of the window then fall on a poll, so usage needs no interpolation.
-            sleep_until_multiple(window.start, interval);
+            let evicted = self.poll_status(client, window);
+            if !evicted.is_empty() {
+                on_evictions(&evicted);
+            }
+            let is_small = self.lock_metrics().cluster.node_count <= SMALL_CLUSTER_NODES;
+            sleep_until_poll(window, if is_small { 100_000 } else { self.get_round_interval() });
         }
     }
 
-    /// Collects latency samples until `stop`, and calls `on_collection` with each second's.
+    /// Collects samples until `stop`, and calls `on_collection` with each collection's.
     pub fn watch_latency(
         &self,
         client: &Client,
         window: &Range<u64>,
-        mut on_collection: impl FnMut(&Histogram),
+        mut on_collection: impl FnMut(&SampleLog),
     ) {
         while !self.should_stop.load(Ordering::Relaxed) {
-            on_collection(&self.collect_latency(client));
-            sleep_until_multiple(window.start, 1_000_000);
+            on_collection(&self.collect_samples(client));
+            sleep_until_poll(window, self.get_round_interval());
         }
-        self.collect_latency(client);
+        self.collect_samples(client);
+    }
+
+    /// Returns the microseconds between two rounds of requests to every node.
+    pub fn get_round_interval(&self) -> u64 {
+        let node_count = self.lock_metrics().cluster.node_count;
+        node_count.div_ceil(MAX_NODES_PER_SECOND).max(1) as u64 * 1_000_000
     }
 
     pub fn stop(&self) {
         self.should_stop.store(true, Ordering::Relaxed);
     }
 
-    fn poll_status(&self, client: &Client, window: &Range<u64>) {
+    /// Returns the newly evicted addresses.
+    fn poll_status(&self, client: &Client, window: &Range<u64>) -> Vec<String> {
         let request_time = read_clock();
         let status = client.get_status().ok();
         let summary = status.as_ref().map(summarize_status).unwrap_or_default();
@@ -112,21 +119,23 @@ impl Monitor {
                 metrics.link_traffic.insert(status.node_id, status.link_traffic);
             }
         }
-        metrics.redundancy.record_poll(request_time, read_clock(), summary.is_redundant);
+        let (now, is_redundant) = (read_clock(), summary.is_redundant);
+        metrics.redundancy.record_poll(request_time, now, is_redundant);
         metrics.cluster = summary;
         metrics.poll_count += 1;
+        status
+            .map_or_else(Vec::new, |status| metrics.failures.record_poll(now, status, is_redundant))
     }
 
-    fn collect_latency(&self, client: &Client) -> Histogram {
+    fn collect_samples(&self, client: &Client) -> SampleLog {
         let answers = client.query_nodes(&[]).unwrap_or_default();
-        let mut collected = Histogram::default();
+        let mut collected = SampleLog::default();
         for (_, answer) in answers {
             let samples: Vec<(SampleKey, u64)> = postcard::from_bytes(&answer).unwrap_or_default();
             let mut metrics = self.lock_metrics();
-            for (SampleKey { second, bucket }, count) in samples {
-                collected.add(bucket, count);
-                metrics.latency.add(bucket, count);
-                metrics.latency_by_second.entry(second).or_default().add(bucket, count);
+            for (key, count) in samples {
+                collected.add(key, count);
+                metrics.samples.add(key, count);
             }
         }
         collected
@@ -135,11 +144,15 @@ impl Monitor {
 
 /// A larger cluster is polled less often, because each poll is a request to every node.
 const SMALL_CLUSTER_NODES: usize = 32;
+const MAX_NODES_PER_SECOND: usize = 500;
 
-/// Sleeps until the next time that differs from `origin` by a multiple of `interval`.
-fn sleep_until_multiple(origin: u64, interval: u64) {
-    let phase = (read_clock() + interval - origin % interval) % interval;
-    std::thread::sleep(Duration::from_micros(interval - phase));
+/// Sleeps until the next multiple of `interval` from the window's start, or until its end. Both
+/// ends of the window thus fall on a poll, and usage needs no interpolation.
+fn sleep_until_poll(window: &Range<u64>, interval: u64) {
+    let now = read_clock();
+    let delay = interval - (now + interval - window.start % interval) % interval;
+    let until_end = window.end.checked_sub(now + 1).map_or(delay, |remaining| remaining + 1);
+    std::thread::sleep(Duration::from_micros(delay.min(until_end)));
 }
 
 fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
@@ -161,6 +174,7 @@ fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
     ClusterSummary {
         node_count: status.nodes.len(),
         reachable_count: reachable.len(),
+        table_version: status.table.as_ref().map_or(0, |table| table.version),
         leader_address: (leaders.max_by_key(|(_, node)| node.table_version))
             .map(|(address, _)| (*address).clone()),
         is_redundant,

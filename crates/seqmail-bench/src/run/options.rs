@@ -53,10 +53,18 @@ pub struct BenchOptions {
     /// Each second, one actor also sends a vote of this size, whose own latency is not reported
     #[arg(long, value_parser = value_parser!(u32).range(..=MAX_PAYLOAD_BYTES))]
     pub large_bytes: Option<u32>,
-    /// A fault, SECONDS into the measured window. KIND is kill, pause, wipe or restart-all. MACHINE
-    /// is a number, `leader` or `busiest`; by default the seed chooses it. Repeatable
+    /// A fault, SECONDS into the measured window. KIND is kill, pause, restart, wipe or
+    /// restart-all. MACHINE is a number, `leader` or `busiest`; by default the seed chooses it.
+    /// Repeatable
     #[arg(long = "fault", value_name = "KIND@SECONDS[:MACHINE]")]
     pub faults: Vec<Fault>,
+    /// Inject each fault again at this interval, until the window ends
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds, requires = "faults")]
+    pub fault_period: Option<Duration>,
+    /// The latency above which a vote is late, and a failure is not over
+    #[arg(long, value_name = "MILLISECONDS", default_value_t = 150,
+          value_parser = value_parser!(u32).range(1..=1_000_000))]
+    pub latency_limit: u32,
     /// Where to create the nodes' temporary directory [default: the first of $TMPDIR, /var/tmp and
     /// the working directory that is on a disk]
     #[arg(long, value_name = "DIR")]
@@ -112,7 +120,16 @@ impl BenchOptions {
              cluster needs at least 2"
         );
         self.build_workload(nodes as usize)?;
-        validate_faults(&self.faults, machine_count, self.duration)
+        if let Some(period) = self.fault_period {
+            ensure!(period >= Duration::from_secs(1), "--fault-period {period:?} is under 1s");
+        }
+        validate_faults(&self.list_faults(), machine_count, self.duration)
+    }
+
+    /// Returns the faults with their repetitions.
+    pub fn list_faults(&self) -> Vec<Fault> {
+        let period = self.fault_period.unwrap_or(self.duration);
+        self.faults.iter().flat_map(|fault| fault.iter_repetitions(period, self.duration)).collect()
     }
 
     /// The caller sets `first_key` and `start_time`.
@@ -162,6 +179,9 @@ impl BenchOptions {
             state_bytes: self.state_bytes,
             warmup_tick_count: warmup_tick_count as u32,
             tick_count: tick_count as u32,
+            latency_limit: self.latency_limit * 1000,
+            trace_mask: (actor_count / MAX_TRACED_COUNT).next_power_of_two().max(MIN_TRACE_STRIDE)
+                - 1,
             ..Workload::default()
         })
     }
@@ -201,6 +221,9 @@ pub fn parse_seconds(text: &str) -> Result<Duration, String> {
 
 /// Lab density.
 const ACTORS_PER_NODE: u32 = 1500;
+/// Tracing a fraction of the senders bounds the samples of a cluster in which every vote is late.
+const MAX_TRACED_COUNT: u32 = 2048;
+const MIN_TRACE_STRIDE: u32 = 64;
 const DEFAULT_WARMUP: Duration = Duration::from_secs(2);
 const SHORT_RUN: Duration = Duration::from_secs(5);
 const MAX_SECONDS: f64 = 1e7;

@@ -5,6 +5,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::driver::Outcome;
+use super::failures::{FailureReport, merge_steady_latency};
 use super::faults::InjectedFault;
 use super::monitor::Metrics;
 use super::timeline::{Footprint, Interval};
@@ -41,6 +42,8 @@ pub struct Report {
     duration_seconds: f64,
     seed: u64,
     faults: Vec<InjectedFault>,
+    failures: Vec<FailureReport>,
+    table_changes: u64,
     is_redundant: bool,
     probe_replies: u64,
     violation_count: u64,
@@ -53,18 +56,25 @@ struct Latency {
     p99: Option<f64>,
     p9999: Option<f64>,
     worst_second_p99: Option<f64>,
+    steady_p99: Option<f64>,
+    steady_seconds: u32,
+    limit: f64,
     max: f64,
     sample_count: u64,
 }
 
 impl Report {
     pub fn new(outcome: Outcome, metrics: &Metrics, faults: Vec<InjectedFault>) -> Self {
-        let Outcome { workload, node_count, totals, violations, probe_reply_count } = outcome;
+        let Outcome { workload, group, node_count, totals, violations, probe_reply_count } =
+            outcome;
         let window = workload.get_measured_window();
         let duration_seconds = (window.end - window.start) as f64 / 1e6;
         let (usage, measured_votes) = (metrics.usage.totals, totals.measured as f64);
+        let samples = &metrics.samples;
+        let failures = metrics.failures.build_reports(&workload, group, samples);
+        let (steady_latency, steady_seconds) = merge_steady_latency(samples, &failures);
         let second_p99s =
-            metrics.latency_by_second.values().filter_map(|each| each.get_quantile_millis(0.99));
+            samples.latency_by_second.values().filter_map(|each| each.get_quantile_millis(0.99));
         let mut errors: Vec<_> = violations.examples.iter().map(ToString::to_string).collect();
         errors.extend(metrics.cluster.actor_faults.iter().take(MAX_LISTED_FAULTS).cloned());
         Self {
@@ -83,12 +93,15 @@ impl Report {
             votes_per_second: measured_votes / duration_seconds,
             votes_per_cpu_second: compute_ratio(measured_votes, usage.cpu_seconds),
             latency_ms: Latency {
-                p50: metrics.latency.get_quantile_millis(0.5),
-                p99: metrics.latency.get_quantile_millis(0.99),
-                p9999: metrics.latency.get_quantile_millis(0.9999),
+                p50: samples.latency.get_quantile_millis(0.5),
+                p99: samples.latency.get_quantile_millis(0.99),
+                p9999: samples.latency.get_quantile_millis(0.9999),
                 worst_second_p99: second_p99s.reduce(f64::max),
+                steady_p99: steady_latency.get_quantile_millis(0.99),
+                steady_seconds,
+                limit: f64::from(workload.latency_limit) / 1000.0,
                 max: totals.max_latency as f64 / 1000.0,
-                sample_count: metrics.latency.count_samples(),
+                sample_count: samples.latency.count_samples(),
             },
             max_stall_ms: (workload.profile != Profile::Churn)
                 .then_some(totals.max_vote_gap as f64 / 1000.0),
@@ -109,6 +122,8 @@ impl Report {
             duration_seconds,
             seed: workload.seed,
             faults,
+            failures,
+            table_changes: metrics.failures.count_table_changes(),
             is_redundant: metrics.redundancy.is_redundant(),
             probe_replies: probe_reply_count,
             violation_count: violations.count,
@@ -141,10 +156,38 @@ impl Report {
         ];
         rows.extend(self.list_profile_rows());
         rows.extend(self.faults.iter().map(|f| ("Fault", format!("{f} at {:.1} s", f.seconds))));
+        rows.extend(self.list_failure_rows());
         match self.redundancy_recovery_ms {
             Some(millis) => rows.push(("Redundancy", format!("regained after {millis:.0} ms"))),
             None if !self.is_redundant => rows.push(("Redundancy", "not regained".into())),
             None => {}
+        }
+        rows
+    }
+
+    fn list_failure_rows(&self) -> Vec<(&'static str, String)> {
+        let mut rows = Vec::new();
+        let Latency { steady_p99, steady_seconds, limit, .. } = self.latency_ms;
+        for failure in &self.failures {
+            let FailureReport { seconds, table_changes, .. } = failure;
+            let addresses: Vec<_> = failure.evictions.iter().map(|it| it.address.clone()).collect();
+            let late_percent = failure.late_share_unaffected.map(|share| 100.0 * share);
+            let [stall, recovery, late_percent] =
+                [failure.stall_ms, failure.latency_recovery_ms, late_percent].map(format_figure);
+            rows.extend([
+                ("Failure", format!("at {seconds} s, evicted {}", format_list(&addresses))),
+                ("", format!("stall {stall} ms, p99 within {limit} ms after {recovery} ms")),
+                (
+                    "",
+                    format!(
+                        "{late_percent}% of unaffected votes late, {table_changes} table changes"
+                    ),
+                ),
+            ]);
+        }
+        if !self.failures.is_empty() {
+            let p99 = format_figure(steady_p99);
+            rows.push(("Steady p99", format!("{p99} ms over {steady_seconds} s")));
         }
         rows
     }
@@ -218,6 +261,15 @@ pub fn format_figure(figure: Option<f64>) -> String {
     }
 }
 
+/// Joins the first few items.
+pub fn format_list(items: &[String]) -> String {
+    match items.split_at_checked(MAX_LISTED_ITEMS) {
+        Some((listed, rest @ [_, ..])) => format!("{} and {} more", listed.join(", "), rest.len()),
+        _ => items.join(", "),
+    }
+}
+
+const MAX_LISTED_ITEMS: usize = 8;
 const MAX_LISTED_FAULTS: usize = 20;
 
 fn compute_ratio(numerator: f64, denominator: f64) -> Option<f64> {

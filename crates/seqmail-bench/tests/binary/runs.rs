@@ -53,6 +53,15 @@ fn large_state_survives_a_kill() {
 }
 
 #[test]
+fn repeated_restart_is_reported_as_evictions() {
+    let report = run_bench("--duration 7 --warmup 0 --fault restart@0.5:1 --fault-period 6");
+    assert_eq!(report["faults"].as_array().unwrap().len(), 2, "{report}");
+    let failure = &report["failures"][0];
+    assert_eq!(failure["evictions"][0]["was_running"], false, "{report}");
+    assert!(failure["table_changes"].as_u64() > Some(0), "{report}");
+}
+
+#[test]
 fn pairs_with_a_slow_actor_are_verified_but_not_timed() {
     let report = run_bench("--duration 1 --warmup 0.5 --slow-actors 2 --fan-out 99");
     assert!((1..=98 * 97 * 10).contains(&count_latency_samples(&report)), "{report}");

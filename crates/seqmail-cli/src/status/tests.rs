@@ -60,6 +60,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     });
     NodeStatus {
         node_id,
+        incarnation: Incarnation(node_id.0),
         is_joined: true,
         is_controller_leader: node_id == NodeId(2),
         controller_voters: table.controllers.clone(),

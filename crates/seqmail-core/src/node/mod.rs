@@ -245,6 +245,7 @@ impl Node {
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
             node_id: self.environment.config.node_id,
+            incarnation: self.environment.config.incarnation,
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),

@@ -48,6 +48,7 @@ impl Script {
             let voters = (index < durable_count).then(|| self.get_table().controllers.clone());
             let status = NodeStatus {
                 node_id: self.nodes[index].hello.node_id,
+                incarnation: self.nodes[index].hello.incarnation,
                 is_joined: true,
                 is_controller_leader: false,
                 controller_voters: voters.unwrap_or_default(),
