@@ -45,7 +45,7 @@ pub(super) fn plan_table(
     let joins = reports
         .iter()
         .filter(|report| !is_admitted(table, report))
-        .filter_map(|report| report.join.as_ref());
+        .filter_map(|report| report.join.as_ref().filter(|hello| hello.node_id != NodeId(0)));
     let joined: BTreeSet<_> = joins.map(|hello| admit_node(&mut next, hello)).collect();
     administration.iter().for_each(|request| apply_administration(&mut next, request));
 

@@ -122,6 +122,7 @@ impl Table {
         let shard_count = self.shard_map.shard_count;
         let is_valid = self.version > 0
             && shard_count > 0
+            && is_valid_controller_list(&self.controllers)
             && self.assignments.len() == usize::from(shard_count)
             && self.shard_map.graphs.values().all(|graph| self.shard_map.is_valid_graph(graph));
         if is_valid { Ok(()) } else { Err(DecodeError("inconsistent placement table")) }
@@ -131,6 +132,7 @@ impl Table {
     pub fn apply_delta(&mut self, delta: &TableDelta) -> bool {
         if delta.base_version != self.version
             || self.version == u64::MAX
+            || delta.controllers.as_deref().is_some_and(|list| !is_valid_controller_list(list))
             || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
             || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
         {
@@ -223,5 +225,36 @@ impl ShardMap {
 
     pub(crate) fn is_valid_graph(&self, graph: &[ShardId]) -> bool {
         graph.iter().all(|shard| shard.0 < self.shard_count)
+    }
+}
+
+/// Raft needs a voter, and takes the id 0 for none.
+fn is_valid_controller_list(controllers: &[NodeId]) -> bool {
+    !controllers.is_empty() && !controllers.contains(&NodeId(0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::placement::build_genesis_table;
+
+    #[test]
+    fn controllers_that_raft_cannot_run_are_rejected() {
+        let hellos = [1, 2].map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("node{id}:1"),
+            machine: id.to_string(),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&hellos).unwrap();
+        table.validate().unwrap();
+        for controllers in [vec![], vec![NodeId(0), NodeId(1)]] {
+            let invalid = Table { controllers, ..table.clone() };
+            assert!(invalid.validate().is_err());
+            let delta = table.compute_delta(&invalid).unwrap();
+            assert!(!table.apply_delta(&delta));
+        }
     }
 }
