@@ -303,7 +303,8 @@ impl Cluster {
                 self.inbound_traffic.insert(socket, traffic);
                 hello.is_err()
             }
-            Traffic::Peer => decode_frame(&frame).is_err(),
+            Traffic::Peer => !decode_frame(&frame)
+                .is_ok_and(|(_, mut messages)| messages.all(|result| result.is_ok())),
             Traffic::Request => decode_value::<Request>(&frame).is_err(),
             _ => false,
         };

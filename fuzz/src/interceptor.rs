@@ -70,13 +70,13 @@ impl Interceptor {
     /// Edits the parts separately, so that an edit leaves the lengths around it valid.
     fn intercept_peer_frame(&mut self, frame: Bytes) -> Bytes {
         // An edited `Hello` can make a client's frames pass for a peer's.
-        let Ok((header, messages)) = decode_frame(&frame) else { return frame };
+        let Ok((header, messages)) = decode_frame(&frame) else { return frame.clone() };
         let is_general = self.traffic == Traffic::Peer;
         let mut edited = encode_value(&header);
         if is_general {
             edited = self.edit((Part::Header, [0, 0]), edited);
         }
-        for (message, body) in messages {
+        for (message, body) in messages.flatten() {
             let (mut encoded, mut body) = (encode_value(&message), Vec::from(body));
             let variant = match &message {
                 PeerMessage::Replication { message, .. } => encode_value(message)[0],

@@ -217,15 +217,39 @@ impl FrameBuilder {
     }
 }
 
-/// Splits a frame into its header and its messages. Bodies refer into `frame`.
+/// Splits a frame into its header and its messages, and stops after the first error. Messages are
+/// decoded one at a time, because a list of the shortest ones would take 48 times the frame's size.
 pub fn decode_frame(
     frame: &Bytes,
-) -> Result<(FrameHeader, Vec<(PeerMessage, Bytes)>), DecodeError> {
+) -> Result<(FrameHeader, impl Iterator<Item = Result<MessageWithBody, DecodeError>>), DecodeError>
+{
     let mut reader = Reader::new(frame);
     let header = reader.read_value()?;
-    let mut messages = Vec::new();
-    while !reader.is_empty() {
-        messages.push((reader.read_value()?, frame.slice_ref(reader.read_bytes()?)));
-    }
+    let mut remaining = Some(reader);
+    let messages = std::iter::from_fn(move || {
+        let mut reader = remaining.take().filter(|reader| !reader.is_empty())?;
+        let mut read_message = || Ok((reader.read_value()?, frame.slice_ref(reader.read_bytes()?)));
+        let result = read_message();
+        remaining = result.is_ok().then_some(reader);
+        Some(result)
+    });
     Ok((header, messages))
+}
+
+/// The body refers into its frame.
+type MessageWithBody = (PeerMessage, Bytes);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn messages_are_decoded_one_at_a_time_up_to_the_first_error() {
+        let mut builder = FrameBuilder::default();
+        builder.push(&PeerMessage::Consensus, vec![]);
+        let valid = builder.finish(&FrameHeader::default()).parts.concat();
+        let frame = Bytes::from([valid, vec![0xff; 100]].concat());
+        let (_, messages) = decode_frame(&frame).unwrap();
+        assert_eq!(messages.map(|result| result.is_ok()).collect::<Vec<_>>(), [true, false]);
+    }
 }

@@ -21,7 +21,8 @@ impl Node {
             self.known_graph_count = header.graph_count.into();
             self.update_admission();
         }
-        for (message, body) in messages {
+        for result in messages {
+            let (message, body) = result?;
             self.handle_peer_message(peer, message, body)?;
         }
         self.tables.pull_from(

@@ -73,7 +73,8 @@ pub(crate) fn capture_frame(
     frame: &Bytes,
 ) -> impl Iterator<Item = CapturedMessage> {
     let (_, messages) = decode_frame(frame).expect("a node's frames are well formed");
-    messages.into_iter().map(move |(message, body)| {
+    messages.map(move |result| {
+        let (message, body) = result.expect("a node's messages are well formed");
         let payloads = find_markers(&body).collect();
         CapturedMessage { source, destination, message, payloads }
     })
