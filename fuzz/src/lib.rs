@@ -8,6 +8,7 @@ mod edit;
 mod files;
 mod interceptor;
 mod journal;
+mod state;
 mod workload;
 
 use arbitrary::{Arbitrary, Unstructured};
@@ -19,6 +20,7 @@ use crate::cluster::run_cluster;
 pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
 use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
+pub use crate::state::fuzz_saved_state;
 
 pub fn fuzz_hello(input: &[u8]) {
     run_cluster(Traffic::Hello, parse_input(input));
@@ -94,6 +96,7 @@ mod tests {
             fuzz_journal_entries,
             fuzz_journal_files,
             fuzz_peer_frames,
+            fuzz_saved_state,
             fuzz_updates,
         ];
         for (index, target) in targets.into_iter().enumerate() {
