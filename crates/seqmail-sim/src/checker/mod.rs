@@ -34,6 +34,8 @@ pub enum Property {
     Step,
     /// A stalled actor stops only the traffic that is addressed to it.
     Isolation,
+    /// A backlog that other senders have caused refuses nothing from a light sender.
+    Fairness,
     /// Queues and journals stay within their limits.
     Bounded,
     /// One version means one table, and successive tables keep the placement invariants.

@@ -64,6 +64,8 @@ pub(crate) struct Workload {
     pub shard_map: ShardMap,
     /// Whether clients and handlers start new work by themselves.
     pub is_generating: bool,
+    /// Whether an actor can reach its parking quota, beyond which all its senders are refused.
+    pub is_inbox_small: bool,
     pub slow_actors: BTreeMap<ActorId, Duration>,
     pub failing_actors: BTreeSet<ActorId>,
     pub turn: TurnEnvironment,
@@ -128,6 +130,7 @@ impl SharedWorkload {
             clients: Vec::new(),
             shard_map: ShardMap { shard_count: 1, graphs: BTreeMap::new() },
             is_generating: false,
+            is_inbox_small: false,
             slow_actors: BTreeMap::new(),
             failing_actors: BTreeSet::new(),
             turn: TurnEnvironment::default(),

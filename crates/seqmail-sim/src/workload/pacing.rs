@@ -10,6 +10,8 @@ use crate::checker::{Violation, ensure, violation};
 use crate::random::Draw;
 
 const RETRY_TIMER: TimerId = 101;
+/// A pair with no more messages than this is never paused.
+const LIGHT_PAIR_COUNT: usize = 2;
 
 impl Handler<'_> {
     pub(super) fn handle_timer(&mut self, timer: Timer) -> Result<(), Violation> {
@@ -63,15 +65,24 @@ impl Handler<'_> {
         }
     }
 
-    /// Checks a refusal against what the turn has waited for. `is_first` is for its first send.
+    /// Checks a refusal for pacing and for fairness. `is_first` is for the turn's first send.
     pub(super) fn check_refusal(&mut self, recipient: ActorId, error: SendError, is_first: bool) {
+        let (actor, pacing) = (self.context.get_actor(), self.pacing);
         let has_room = self.pacing == Pacing::AllRecipients
             || (is_first && self.pacing == Pacing::Recipient(recipient));
         if has_room && !matches!(error, SendError::GraphNotPlaced(_)) {
-            let (actor, pacing) = (self.context.get_actor(), self.pacing);
             self.workload.turn.violation = Some(violation!(
                 Pacing,
                 "{actor} waited for {pacing:?}, and its send to {recipient} is refused: {error}"
+            ));
+        }
+        if error == SendError::RecipientBacklogged
+            && !self.workload.is_inbox_small
+            && self.workload.history.count_admitted(actor, recipient) <= LIGHT_PAIR_COUNT
+        {
+            self.workload.turn.violation = Some(violation!(
+                Fairness,
+                "{actor} has sent little to {recipient}, and is refused"
             ));
         }
     }

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::client::{ClientCore, OperationId};
+use seqmail_core::config::Limits;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::{ActorId, NodeId, ShardId};
 use seqmail_core::node::Node;
@@ -86,6 +87,8 @@ impl World {
     pub fn new(config: WorldConfig) -> Self {
         let mut rng = Rng::with_seed(config.seed);
         let workload = SharedWorkload::new(config.workload.clone(), rng.fork());
+        workload.lock().is_inbox_small =
+            config.limits.shard_inbox_bytes < Limits::default().shard_inbox_bytes;
         let mut environment = Environment {
             scheduler: Scheduler::default(),
             network: Network::new(config.network.clone(), rng.fork()),

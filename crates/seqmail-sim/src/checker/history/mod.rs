@@ -82,7 +82,8 @@ struct Pair {
     sent: Vec<MessageId>,
     /// How many of `sent` are handled or skipped.
     next_index: usize,
-    /// The refusals of a handler's sends, in any turn.
+    /// A handler's sends and their refusals, in any turn.
+    send_count: usize,
     refused_count: usize,
 }
 
@@ -123,6 +124,9 @@ impl History {
         self.sent_bytes += recipients.len() * (length + DELIVERY_OVERHEAD_BYTES);
         if let Some(turn) = source {
             self.turns[turn.0 as usize].outputs.push(id);
+            for recipient in &recipients {
+                self.pairs.entry((sender, *recipient)).or_default().send_count += 1;
+            }
         } else {
             self.add_to_pairs(id, sender, &recipients);
         }

@@ -53,6 +53,11 @@ impl History {
         }
     }
 
+    /// Returns how many of a handler's sends on the pair were not refused, in any turn.
+    pub fn count_admitted(&self, sender: ActorId, recipient: ActorId) -> usize {
+        self.pairs.get(&(sender, recipient)).map_or(0, |pair| pair.send_count - pair.refused_count)
+    }
+
     /// Returns everyone for whom any turn of `sender` has had a send accepted.
     pub fn list_recipients(&self, sender: ActorId) -> BTreeSet<ActorId> {
         let messages = self.messages.iter().filter(|message| message.sender == sender);
