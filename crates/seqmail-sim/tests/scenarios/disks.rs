@@ -2,7 +2,7 @@
 
 use seqmail_core::id::ShardId;
 use seqmail_sim::{
-    DiskCondition, Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario,
+    DiskCondition, Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario, run_scenario,
 };
 
 use crate::support::*;
@@ -330,4 +330,43 @@ fn journal_at_its_target_still_drains_full_queues() {
         assert_eq!(world.get_pair_totals(sender.actor, recipient.actor).handled_count, 800);
         world.check_convergence()
     });
+}
+
+/// Two old disks at once are beyond the guarantee.
+#[test]
+fn pair_that_has_lost_a_message_halts_and_is_reported() {
+    // The copies know nothing of the pair, or have its first message.
+    for copied_count in [0, 1] {
+        let mut config = WorldConfig::new(copied_count, 8);
+        config.timeouts.standby_interval = seconds(60);
+        let report = run_scenario(config, |world| {
+            world.create_cluster()?;
+            let client_nodes = world.list_client_nodes();
+            let sender = world.add_subject(|nodes| nodes[..2] == client_nodes);
+            let recipient = world.add_subject_apart(&client_nodes);
+            let mut copies = Vec::new();
+            for count in 0..2 {
+                if count == copied_count {
+                    copies.extend(
+                        [recipient.primary, recipient.backup]
+                            .map(|node| (node, world.copy_disk(node))),
+                    );
+                }
+                world.send_and_wait(0, &[sender.actor, recipient.actor])?;
+                world.run_for(seconds(2))?;
+            }
+            for (node, copy) in copies {
+                world.inject(Fault::PowerLoss(node))?;
+                world.restore_disk(node, copy);
+            }
+            world.lift_all()?;
+            world.send_and_wait(0, &[sender.actor, recipient.actor])?;
+            world.run_for(seconds(20))
+        });
+        let gap = format!("expected: {}, received: 3 }}", copied_count + 1);
+        assert!(
+            report.to_string().contains("SequenceGap") && report.to_string().ends_with(&gap),
+            "{report}"
+        );
+    }
 }
