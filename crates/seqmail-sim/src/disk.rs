@@ -55,6 +55,10 @@ impl DiskImage {
     pub(crate) fn format(node_index: usize, rng: &mut Rng) -> Self {
         Self { node_id: NodeId(rng.u64(1..1 << 56) << 8 | node_index as u64), segments: Vec::new() }
     }
+
+    pub(crate) fn get_node_index(node_id: NodeId) -> usize {
+        usize::from(node_id.0 as u8)
+    }
 }
 
 impl Disk {

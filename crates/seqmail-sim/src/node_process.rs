@@ -59,7 +59,8 @@ struct RunningTurn {
 impl NodeProcess {
     pub fn new(index: usize, machine_index: usize, environment: &mut Environment) -> Self {
         let address = format!("node{index}:7000");
-        let Environment { config, network, rng, .. } = environment;
+        let Environment { config, network, rng, node_machines, .. } = environment;
+        node_machines.push(machine_index);
         Self {
             index,
             machine_index,

@@ -71,7 +71,9 @@ impl TableChecker {
             let is_valid = self.is_apart(first, second)
                 && self.is_apart(entry.primary, entry.backup)
                 && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
-                && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch;
+                && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
+                // A pair is recorded on the evidence of a record of its own epoch.
+                && entry.floor.epoch >= entry.complete_epoch;
             ensure!(
                 is_valid,
                 Placement,

@@ -30,6 +30,7 @@ use crate::checker::tables::TableChecker;
 use crate::checker::{Violation, ensure, violation};
 use crate::client_process::ClientProcess;
 use crate::config::WorldConfig;
+use crate::disk::DiskImage;
 use crate::network::{HostId, Network};
 use crate::node_process::NodeProcess;
 use crate::payload::MessageId;
@@ -68,6 +69,8 @@ pub(crate) struct Environment {
     pub workload: SharedWorkload,
     pub application: Arc<Application>,
     pub seed_addresses: Vec<String>,
+    /// The machine index of each node.
+    pub node_machines: Vec<usize>,
     tables: TableChecker,
 }
 
@@ -95,6 +98,7 @@ impl World {
             application: Arc::new(workload.build_application()),
             workload,
             seed_addresses: Vec::new(),
+            node_machines: Vec::new(),
             tables: TableChecker::default(),
             config: config.clone(),
             rng,
@@ -434,6 +438,8 @@ impl Environment {
         if self.tables.get_newest().is_none_or(|newest| newest.version < table.version) {
             self.workload.lock().shard_map = table.shard_map.clone();
         }
+        let get_machine = |node_id| self.node_machines[DiskImage::get_node_index(node_id)];
+        self.workload.lock().history.record_table(table, get_machine);
         self.tables.check_table(table)
     }
 }

@@ -13,8 +13,8 @@ use std::fmt;
 
 use seqmail_core::format::client::PairCounts;
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
-use seqmail_core::id::{ActorId, CLIENT_GROUP};
-use seqmail_core::placement::ShardMap;
+use seqmail_core::id::{ActorId, CLIENT_GROUP, NodeId};
+use seqmail_core::placement::{ShardMap, Table};
 use seqmail_core::time::Instant;
 use serde::{Deserialize, Serialize};
 
@@ -46,6 +46,8 @@ pub(crate) struct History {
     /// The messages that each client name has received, by number.
     streams: BTreeMap<ActorId, Vec<MessageId>>,
     sent_bytes: usize,
+    /// For each table version, its shard map and each shard's complete replicas as machine bits.
+    complete_machines: BTreeMap<u64, (ShardMap, Vec<u64>)>,
 }
 
 struct TurnRecord {
@@ -74,6 +76,8 @@ struct MessageRecord {
     is_skipped: bool,
     /// A bit for each machine that has had the payload on disk.
     durable_machines: u64,
+    /// The newest table version at the time of the send.
+    table_version: u64,
 }
 
 #[derive(Default)]
@@ -139,6 +143,7 @@ impl History {
             is_handled: false,
             is_skipped: false,
             durable_machines: 0,
+            table_version: self.complete_machines.keys().next_back().copied().unwrap_or(0),
         });
         (id, encode_payload(id, length))
     }
@@ -175,6 +180,16 @@ impl History {
                 message.durable_machines |= 1 << machine_index;
             }
         }
+    }
+
+    /// Records where `table` says that everything committed is. `get_machine` gives an index.
+    pub fn record_table(&mut self, table: &Table, get_machine: impl Fn(NodeId) -> usize) {
+        self.complete_machines.entry(table.version).or_insert_with(|| {
+            let get_bits =
+                |[first, second]: [NodeId; 2]| 1 << get_machine(first) | 1 << get_machine(second);
+            let machines = table.assignments.iter().map(|entry| get_bits(entry.complete));
+            (table.shard_map.clone(), machines.collect())
+        });
     }
 
     /// Records that `turn` was given a message.
@@ -339,6 +354,18 @@ impl History {
             machine_count >= 2,
             Durability,
             "{id:?} from {} was released while it was on the disks of {machine_count} machines",
+            message.sender
+        );
+        // A takeover trusts only the recorded pair, so two other machines are not enough.
+        let is_on_pair = |(shard_map, machines): &(ShardMap, Vec<u64>)| {
+            machines[shard_map.get_shard(message.sender).to_index()] & !message.durable_machines
+                == 0
+        };
+        let mut tables = self.complete_machines.range(message.table_version..);
+        ensure!(
+            self.complete_machines.is_empty() || tables.any(|(_, table)| is_on_pair(table)),
+            Durability,
+            "{id:?} from {} was released while no recorded pair of replicas had it",
             message.sender
         );
         Ok(())
