@@ -33,6 +33,15 @@ pub(crate) enum HostState {
     PoweredOff,
 }
 
+/// What a host has sent and received.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Traffic {
+    pub frame_count: u64,
+    pub byte_count: u64,
+    /// Connections that were dialed, by the host or to it.
+    pub connection_count: u64,
+}
+
 pub(crate) enum Input {
     /// An inbound connection. Pass its new id to `Network::accept`.
     Connection(Socket),
@@ -60,6 +69,7 @@ struct Host {
     sockets: BTreeMap<ConnectionId, Socket>,
     /// What the kernel holds until the process polls.
     inbox: VecDeque<(Socket, Packet)>,
+    traffic: Traffic,
 }
 
 struct End {
@@ -110,6 +120,7 @@ impl Network {
             state: HostState::Stopped,
             sockets: BTreeMap::new(),
             inbox: VecDeque::new(),
+            traffic: Traffic::default(),
         });
         host
     }
@@ -160,6 +171,9 @@ impl Network {
                 let socket = Socket(self.ends.len());
                 self.ends.push(End { id: Some(connection), is_open: true, ..End::new(host) });
                 self.ends.push(End::new(self.addresses[&address]));
+                for end in [host, self.addresses[&address]] {
+                    self.hosts[end.0].traffic.connection_count += 1;
+                }
                 let previous = self.hosts[host.0].sockets.insert(connection, socket);
                 assert!(previous.is_none(), "{host:?} reuses {connection:?}");
                 self.transmit(scheduler, socket, Packet::Syn);
@@ -184,6 +198,10 @@ impl Network {
                 }
             }
         }
+    }
+
+    pub fn take_traffic(&mut self, host: HostId) -> Traffic {
+        std::mem::take(&mut self.hosts[host.0].traffic)
     }
 
     pub fn has_input(&self, host: HostId) -> bool {
@@ -267,6 +285,10 @@ impl Network {
 
     fn record_frame(&mut self, socket: Socket, frame: &Bytes) {
         let hosts = [socket, socket.get_peer()].map(|end| self.ends[end.0].host);
+        for host in hosts {
+            self.hosts[host.0].traffic.frame_count += 1;
+            self.hosts[host.0].traffic.byte_count += frame.len() as u64;
+        }
         if std::mem::replace(&mut self.ends[socket.0].has_sent_hello, true)
             && let Some(capture) = &mut self.capture
             && hosts.iter().all(|host| self.addresses.values().any(|node| node == host))

@@ -45,8 +45,14 @@ pub enum Fault {
 
 impl World {
     pub fn inject(&mut self, fault: Fault) -> Result<(), Violation> {
-        self.record_fault(format_args!("{fault:?}"));
-        self.faults.push(fault);
+        self.inject_all([fault])
+    }
+
+    pub fn inject_all(&mut self, faults: impl IntoIterator<Item = Fault>) -> Result<(), Violation> {
+        for fault in faults {
+            self.record_fault(format_args!("{fault:?}"));
+            self.faults.push(fault);
+        }
         self.apply_faults()
     }
 
@@ -164,8 +170,13 @@ impl World {
     /// Asks again whenever the table differs from the faults: a cancelled request can still arrive.
     pub(super) fn update_drains(&mut self) {
         let Some(table) = self.environment.tables.get_newest() else { return };
-        let members: Vec<_> =
-            table.members.iter().map(|(id, entry)| (*id, entry.is_draining)).collect();
+        let has_drain = self.faults.iter().any(|fault| matches!(fault, Fault::Drain(_)));
+        let members: Vec<_> = (table.members.iter())
+            .filter(|(id, entry)| {
+                has_drain || entry.is_draining || self.drain_operations.contains_key(id)
+            })
+            .map(|(id, entry)| (*id, entry.is_draining))
+            .collect();
         if let Some(watch) = self.table_watch.take() {
             self.administrator.cancel_operation(watch);
         }

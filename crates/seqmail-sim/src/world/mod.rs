@@ -143,9 +143,7 @@ impl World {
     }
 
     pub fn finish_creation(&mut self) -> Result<(), Violation> {
-        self.run_until("the cluster is created", |world| {
-            world.administrator.find_pending_work().is_none()
-        })
+        self.run_until("the cluster is created", Self::is_administrator_idle)
     }
 
     /// Starts to declare a random map for the graph-placed actors. Until then, sends to them are
@@ -154,7 +152,13 @@ impl World {
         let shard_count = self.get_table().shard_map.shard_count;
         let Environment { config, rng, .. } = &mut self.environment;
         let shards = (0..config.workload.actor_count).map(|_| ShardId(rng.u16(..shard_count)));
-        let change = Administration::PlaceGraph { group: GRAPH_GROUP, shards: shards.collect() };
+        let shards = shards.collect();
+        self.place_graph_by(shards);
+    }
+
+    /// Like `place_graph`, with the shard of each key.
+    pub fn place_graph_by(&mut self, shards: Vec<ShardId>) {
+        let change = Administration::PlaceGraph { group: GRAPH_GROUP, shards };
         self.administrator.start_operation(&mut self.environment, |core| core.administer(change));
     }
 
@@ -350,6 +354,10 @@ impl World {
         self.clients[client_index].find_pending_work().is_none()
     }
 
+    pub fn is_administrator_idle(&self) -> bool {
+        self.administrator.find_pending_work().is_none()
+    }
+
     pub fn get_totals(&self) -> Totals {
         let (turn_count, delivery_count) = self.environment.workload.lock().history.get_totals();
         Totals {
@@ -380,8 +388,8 @@ impl World {
                 environment.network.handle_connect_timeout(&mut environment.scheduler, socket);
             }
             Event::Poll(host) => {
-                if let Some(node) = self.nodes.iter_mut().find(|node| node.host == host) {
-                    return node.poll(environment);
+                if let Ok(index) = self.nodes.binary_search_by_key(&host, |node| node.host) {
+                    return self.nodes[index].poll(environment);
                 }
                 let client = self.clients.iter_mut().find(|client| client.host == host);
                 client.unwrap_or(&mut self.administrator).poll(environment)?;

@@ -7,7 +7,7 @@ use seqmail_core::status::ShardStatus;
 
 use super::World;
 use crate::checker::history::{Attempt, PairTotals};
-use crate::network::HostId;
+use crate::network::{HostId, Traffic};
 use crate::payload::{MessageId, find_markers};
 
 /// A protocol message that one node has written to its socket. It may never arrive.
@@ -59,6 +59,20 @@ impl World {
     /// Returns how many writes the node has started.
     pub fn get_write_count(&self, node_index: usize) -> u64 {
         self.nodes[node_index].disk.write_count
+    }
+
+    /// Returns the traffic since the previous call: of each node, and of all clients together.
+    pub fn take_traffic(&mut self) -> (Vec<Traffic>, Traffic) {
+        let network = &mut self.environment.network;
+        let nodes = self.nodes.iter().map(|node| network.take_traffic(node.host)).collect();
+        let mut total = Traffic::default();
+        for client in self.clients.iter().chain([&self.administrator]) {
+            let traffic = network.take_traffic(client.host);
+            total.frame_count += traffic.frame_count;
+            total.byte_count += traffic.byte_count;
+            total.connection_count += traffic.connection_count;
+        }
+        (nodes, total)
     }
 
     pub fn get_disk_bytes(&self, node_index: usize) -> usize {
