@@ -77,8 +77,8 @@ pub struct Node {
     shards: Shards,
     /// Probes that wait for their epoch to arrive in the table and become durable.
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
-    /// The window of each inbound lane.
-    window_bytes: usize,
+    /// One inbound lane from each member to each of this node's primaries.
+    max_lane_count: usize,
     outbox: Outbox,
     batching: Batching,
     received_count: u64,
@@ -141,7 +141,7 @@ impl Node {
             admission_count: 0,
             shards: Shards::new(replicas),
             probes: BTreeMap::new(),
-            window_bytes: 0,
+            max_lane_count: 0,
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
             received_count: 0,

@@ -75,8 +75,7 @@ impl Node {
 
         let primary_count =
             table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();
-        self.window_bytes =
-            environment.config.limits.get_window_bytes(table.members.len() * primary_count);
+        self.max_lane_count = table.members.len() * primary_count;
         self.outbox.handle_table(table);
         self.controller.handle_table(table, is_joined, environment);
         self.tables.push_to_children(node_id, false, &mut environment.links);

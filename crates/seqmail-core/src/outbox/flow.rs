@@ -24,8 +24,7 @@ impl Outbox {
 
     /// Returns the bytes that wait for a window or a link. Stalled lanes do not count.
     pub fn get_unsent_bytes(&self, now: Instant) -> usize {
-        self.lanes
-            .iter()
+        self.iter_used_lanes()
             .filter(|lane| now - lane.acked_at < STALLED_LANE_AGE)
             .map(Lane::get_unsent_bytes)
             .sum()

@@ -21,6 +21,7 @@ pub(super) struct Lane {
     /// `None` while the lane is closed.
     pub id: Option<LaneId>,
     pub is_ready: bool,
+    pub is_used: bool,
     /// The receiver takes no data until this node has that table.
     pub awaited_table_version: Option<u64>,
     /// Every unacknowledged delivery. The first `sent_count` are in `sections`.

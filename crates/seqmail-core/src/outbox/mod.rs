@@ -38,6 +38,8 @@ pub(crate) struct Outbox {
     chunks: ChunkSet,
     /// Indexed by destination shard.
     lanes: Vec<Lane>,
+    /// Lanes that have ever had a delivery. In a large cluster with locality they are very few.
+    used: Vec<ShardId>,
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
@@ -61,6 +63,7 @@ impl Outbox {
         Self {
             chunks: ChunkSet::default(),
             lanes: Vec::new(),
+            used: Vec::new(),
             ready: Vec::new(),
             next_lane_id: 0,
             table_version: 0,
@@ -80,8 +83,7 @@ impl Outbox {
     pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
         let restricted = self.paused_pairs.values().chain(self.held.keys().map(|(shard, _)| shard));
         let restricted = restricted.map(|shard| &self.lanes[shard.to_index()]);
-        self.lanes
-            .iter()
+        self.iter_used_lanes()
             .filter(|lane| lane.is_waiting())
             .chain(restricted)
             .filter_map(Lane::get_peer)
@@ -146,6 +148,9 @@ impl Outbox {
                 if !lane.is_ready {
                     lane.is_ready = true;
                     self.ready.push(shard);
+                    if !mem::replace(&mut lane.is_used, true) {
+                        self.used.push(shard);
+                    }
                 }
                 if lane.queued_bytes > self.limits.lane_queue_bytes {
                     self.is_admission_changed |= self.backlogged_shards.insert(shard);
@@ -218,6 +223,10 @@ impl Outbox {
                 .get_peer()
                 .is_none_or(|peer| self.has_link_room(peer, links))
         })
+    }
+
+    fn iter_used_lanes(&self) -> impl Iterator<Item = &Lane> {
+        self.used.iter().map(|shard| &self.lanes[shard.to_index()])
     }
 
     fn has_link_room(&self, peer: NodeId, links: &Links) -> bool {

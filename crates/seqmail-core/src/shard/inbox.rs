@@ -162,6 +162,10 @@ impl ShardHost {
         self.inbox.window_bytes = window_bytes;
     }
 
+    pub fn get_lane_count(&self) -> usize {
+        self.inbox.lanes.len()
+    }
+
     pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
         self.close_lane(peer);
         self.inbox.opening_count += 1;
