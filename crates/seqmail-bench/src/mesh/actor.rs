@@ -9,6 +9,7 @@ use seqmail::{
 };
 
 use super::churn::ChurnActor;
+use super::graph::find_descendants;
 use super::latency::{self, Bucket, Recorder, SampleKey};
 use super::lock_step::Cell;
 use super::vote::VoteHeader;
@@ -96,8 +97,6 @@ impl<const IS_GRAPH_PLACED: bool> State for VoterActor<IS_GRAPH_PLACED> {
 const TICK_TIMER: TimerId = 0;
 const FORWARD_TIMER: TimerId = 1;
 const FORWARD_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Children of each actor in the start tree: one for each bit of `pending_children`.
-const TREE_DEGREE: u64 = 64;
 
 /// What a handler thread reuses between turns.
 struct Scratch {
@@ -247,17 +246,17 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
 
     fn forward_workload(&mut self, context: &mut Context) {
         let header = &mut self.0.header;
-        let (workload, first_key) = (header.workload, u64::from(header.workload.first_key));
-        let first_child = first_key + (u64::from(header.key) - first_key) * TREE_DEGREE + 1;
-        let children = (first_child..u64::from(workload.get_keys().end))
-            .take(TREE_DEGREE as usize)
-            .filter(|child| header.pending_children >> (child - first_child) & 1 == 1)
-            .map(Address::<Self>::new);
+        let workload = header.workload;
+        let (keys, stride) = find_descendants(workload.get_keys(), header.key);
+        let get_bit = |child: u32| 1 << ((child - keys.start) / stride);
+        let children = (keys.clone().step_by(stride as usize))
+            .filter(|child| header.pending_children & get_bit(*child) != 0)
+            .map(|child| Address::<Self>::new(child.into()));
         let result = context.multicast(children, &Control::SetWorkload(workload).encode());
         header.pending_children = 0;
         if let Err(refusals) = result {
             for (child, _) in refusals.0 {
-                header.pending_children |= 1 << (child.key - first_child);
+                header.pending_children |= get_bit(child.key as u32);
             }
             context.set_timer(FORWARD_TIMER, FORWARD_RETRY_DELAY);
         }

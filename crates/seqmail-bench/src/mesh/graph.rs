@@ -1,5 +1,7 @@
 //! Who votes for whom. Each actor computes its own neighbors, so no one holds the whole graph.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 
 use super::workload::{Profile, Workload};
@@ -28,6 +30,23 @@ pub fn compute_neighbors(workload: &Workload, key: u32) -> Vec<u32> {
     }
     neighbors
 }
+
+/// Returns the keys below `key` in the start tree over `keys`, and the stride of its children among
+/// them. A subtree has consecutive keys, so with locality no node has to dial many others.
+pub fn find_descendants(mut keys: Range<u32>, key: u32) -> (Range<u32>, u32) {
+    loop {
+        let descendants = keys.start + 1..keys.end;
+        let stride = (descendants.len() as u32).div_ceil(TREE_DEGREE).max(1);
+        if key == keys.start {
+            return (descendants, stride);
+        }
+        let child = key - (key - descendants.start) % stride;
+        keys = child..keys.end.min(child.saturating_add(stride));
+    }
+}
+
+/// The most children of an actor in the start tree: one for each bit of `pending_children`.
+const TREE_DEGREE: u32 = 64;
 
 /// The popularity of the first rank over that of the last. The first is then about 40 times the
 /// mean, whatever the number of actors: 215 / ln(216).
@@ -70,6 +89,22 @@ mod tests {
                 assert!(neighbors.is_sorted_by(|left, right| left < right));
                 assert!(neighbors.iter().all(|key| *key != 8 && workload.get_keys().contains(key)));
             }
+        }
+    }
+
+    #[test]
+    fn start_tree_reaches_every_key_once() {
+        for actor_count in [2, 65, 66, 4161, 4162, 30_000] {
+            let keys = 7..7 + actor_count;
+            let mut reached = vec![keys.start];
+            for key in keys.clone() {
+                let (descendants, stride) = find_descendants(keys.clone(), key);
+                let children = descendants.step_by(stride as usize);
+                assert!(children.len() <= TREE_DEGREE as usize);
+                reached.extend(children);
+            }
+            reached.sort_unstable();
+            assert!(reached.into_iter().eq(keys));
         }
     }
 

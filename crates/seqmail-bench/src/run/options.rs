@@ -76,7 +76,8 @@ pub struct BenchOptions {
     #[arg(long, value_name = "CLUSTER_FILE",
           conflicts_with_all = ["nodes", "nodes_per_machine", "faults", "data_dir", "log_dir"])]
     pub connect: Option<PathBuf>,
-    /// Verified but unmeasured load before the window [default: 2; 0 if --duration is under 5]
+    /// Verified but unmeasured load before the window [default: 0.1 for each node, from 2 to 20; 0
+    /// if --duration is under 5]
     #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
     pub warmup: Option<Duration>,
     /// Fail after this long without progress in set-up or drain [default: 60; 600 with --connect]
@@ -154,7 +155,10 @@ impl BenchOptions {
         self.validate_profile()?;
         let tick_period = (1e6 / rate).round() as u64;
         let count_ticks = |duration: Duration| (duration.as_secs_f64() * rate).round() as u64;
-        let default_warmup = if duration < SHORT_RUN { Duration::ZERO } else { DEFAULT_WARMUP };
+        let default_warmup = match duration < SHORT_RUN {
+            true => Duration::ZERO,
+            false => (WARMUP_PER_NODE * node_count as u32).clamp(MIN_WARMUP, MAX_WARMUP),
+        };
         let warmup_tick_count = count_ticks(self.warmup.unwrap_or(default_warmup));
         let tick_count = warmup_tick_count + count_ticks(duration);
         ensure!(
@@ -224,7 +228,10 @@ const ACTORS_PER_NODE: u32 = 1500;
 /// Tracing a fraction of the senders bounds the samples of a cluster in which every vote is late.
 const MAX_TRACED_COUNT: u32 = 2048;
 const MIN_TRACE_STRIDE: u32 = 64;
-const DEFAULT_WARMUP: Duration = Duration::from_secs(2);
+/// The first ticks open every link, and create every pair.
+const WARMUP_PER_NODE: Duration = Duration::from_millis(100);
+const MIN_WARMUP: Duration = Duration::from_secs(2);
+const MAX_WARMUP: Duration = Duration::from_secs(20);
 const SHORT_RUN: Duration = Duration::from_secs(5);
 const MAX_SECONDS: f64 = 1e7;
 /// A pair's count has 32 bits.
