@@ -288,3 +288,29 @@ fn large_transfer_does_not_hold_back_the_standbys_of_other_shards() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn every_standby_is_filled_while_one_shard_could_use_the_whole_repair_rate() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (128, 512);
+        config.timeouts.standby_interval = millis(20);
+        config.timeouts.receipt_delay = millis(1);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        let restart = Fault::Kill(world.get_replicas(ShardId(0))[2].unwrap());
+        world.inject(restart.clone())?;
+        world.run_for(millis(500))?;
+        world.lift(&restart)?;
+        let end = world.get_time() + seconds(60);
+        while let Some(obstacle) = world.find_missing_redundancy() {
+            assert!(world.get_time() < end, "{obstacle}");
+            world.send_reaction(0, actor, Reaction::Store(vec![world.get_time().0 as u8; 600]));
+            world.run_for(millis(41))?;
+        }
+        Ok(())
+    });
+}

@@ -20,6 +20,8 @@ pub(super) struct Feed {
     pub queued: Option<Position>,
     pub durable: Position,
     pub queue: VecDeque<Update>,
+    /// When the next background fragment, which is charged already, may be sent.
+    reserved_at: Option<Instant>,
 }
 
 impl Feed {
@@ -30,6 +32,7 @@ impl Feed {
             queued: None,
             durable: Position::default(),
             queue: VecDeque::new(),
+            reserved_at: None,
         }
     }
 
@@ -79,13 +82,20 @@ impl Feed {
             && environment.links.get_backlog(self.peer) < part_bytes
         {
             let is_routine = update.base.is_some() && is_sent_whole(update, part_bytes);
-            if !is_routine && environment.now < environment.repair_limit.get_ready_at() {
-                break;
+            if !is_routine {
+                // Reservations serve the shards in turn, or the first could use the whole rate.
+                let Environment { now, repair_limit, .. } = environment;
+                let reserved_at = *self.reserved_at.get_or_insert_with(|| {
+                    let ready_at = repair_limit.get_ready_at();
+                    repair_limit.charge(*now, get_fragment_length(update, part_bytes));
+                    ready_at
+                });
+                if *now < reserved_at {
+                    break;
+                }
             }
-            let byte_count = send_fragment(&mut self.queue, self.peer, copy, environment);
-            environment
-                .repair_limit
-                .charge(environment.now, if is_routine { 0 } else { byte_count });
+            self.reserved_at = None;
+            send_fragment(&mut self.queue, self.peer, copy, environment);
         }
     }
 }
@@ -105,22 +115,23 @@ pub(super) fn send_urgent_updates(
     }
 }
 
-/// Returns the number of bytes sent.
 fn send_fragment(
     queue: &mut VecDeque<Update>,
     peer: NodeId,
     copy: &LocalCopy,
     environment: &mut Environment,
-) -> usize {
+) {
     let update = &mut queue[0];
-    let part_bytes = environment.config.limits.part_bytes;
-    let length = if is_sent_whole(update, part_bytes) { update.get_length() } else { part_bytes };
+    let length = get_fragment_length(update, environment.config.limits.part_bytes);
     let (header, body) = update.take_fragment(length);
     if header.is_last {
         queue.pop_front();
     }
     copy.send_with_body(peer, ReplicationMessage::Update(header), body, environment);
-    length
+}
+
+fn get_fragment_length(update: &Update, part_bytes: usize) -> usize {
+    if is_sent_whole(update, part_bytes) { update.get_length() } else { part_bytes }
 }
 
 /// An ordinary record or delta travels whole, which saves its receiver a copy.
