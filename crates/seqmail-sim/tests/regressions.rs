@@ -301,8 +301,10 @@ fn every_standby_is_filled_while_one_shard_could_use_the_whole_repair_rate() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         let actor = world.add_actor(ShardId(0));
-        let restart = Fault::Kill(world.get_replicas(ShardId(0))[2].unwrap());
+        let standby = world.get_replicas(ShardId(0))[2].unwrap();
+        let restart = Fault::Kill(standby);
         world.inject(restart.clone())?;
+        world.wipe_disk(standby);
         world.run_for(millis(500))?;
         world.lift(&restart)?;
         let end = world.get_time() + seconds(60);
