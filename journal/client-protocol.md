@@ -83,7 +83,8 @@ A client that pipelined to 300,000 new actors had up to 1.7% of its sends refuse
 every caller needed a retry loop. Waiting on the node was rejected: it would have to buffer the batch, or
 stop reading the socket that also carries acknowledgements. Retrying at the head of the client's queue
 would stall every recipient behind one slow actor. The client instead moves the affected sends aside, per
-recipient, and queues them again after 20 ms. The protocol is unchanged.
+recipient, and queues them again after 20 ms. The protocol is unchanged. Three runs of the same
+benchmark, on a busier machine, then refused nothing.
 
 ## Replies
 
