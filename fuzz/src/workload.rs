@@ -81,7 +81,7 @@ pub fn start_operations(client: &mut ClientCore, tick: u64, node_address: &str) 
         4 => drop(client.query(node_address, Bytes::from_static(b"query"), timeout)),
         5 => drop(client.resume(FAILING_ACTOR)),
         6 => {
-            let shards = (0..SHARD_COUNT).map(ShardId).collect();
+            let shards = (0..SHARD_COUNT).map(ShardId).collect::<Vec<_>>().into();
             client.administer(Administration::PlaceGraph { group: GRAPH_GROUP, shards });
         }
         _ => {

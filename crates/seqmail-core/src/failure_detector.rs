@@ -6,6 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use rustc_hash::{FxHashMap, FxHashSet};
+
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::Table;
@@ -25,25 +27,39 @@ fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
     replicas.chain(seats).filter(|(left, right)| left != right)
 }
 
-/// Returns the members that are up and monitor `node_id`, which monitors them in turn.
-pub(crate) fn find_partners(table: &Table, node_id: NodeId) -> BTreeSet<NodeId> {
-    let mut partners: BTreeSet<_> = iter_partner_pairs(table)
-        .filter(|(left, right)| *left == node_id || *right == node_id)
-        .map(|(left, right)| if left == node_id { right } else { left })
-        .collect();
-    // A node without replicas, such as a drained one, is still monitored by the controllers.
-    if table.controllers.contains(&node_id) {
-        let mut unmonitored: BTreeMap<_, _> = table.members.iter().collect();
-        for (left, right) in iter_partner_pairs(table) {
-            unmonitored.remove(&left);
-            unmonitored.remove(&right);
-        }
-        partners.extend(unmonitored.into_keys());
-    } else if partners.is_empty() {
-        partners.extend(&table.controllers);
+/// Returns, for each of `node_ids`, the members that are up and monitor it, which it monitors in
+/// turn. The table is read once, however many nodes there are.
+pub(crate) fn find_partners(
+    table: &Table,
+    node_ids: impl IntoIterator<Item = NodeId>,
+) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    let mut all: FxHashMap<_, _> = node_ids.into_iter().map(|id| (id, BTreeSet::new())).collect();
+    if all.is_empty() {
+        return BTreeMap::new();
     }
-    partners.retain(|partner| *partner != node_id && table.is_up(*partner));
-    partners
+    let has_controller = table.controllers.iter().any(|id| all.contains_key(id));
+    let mut monitored = FxHashSet::default();
+    iter_partner_pairs(table).for_each(|(left, right)| {
+        for (node_id, partner) in [(left, right), (right, left)] {
+            if let Some(partners) = all.get_mut(&node_id) {
+                partners.insert(partner);
+            }
+            if has_controller {
+                monitored.insert(node_id);
+            }
+        }
+    });
+    let mut all: BTreeMap<_, _> = all.into_iter().collect();
+    for (node_id, partners) in &mut all {
+        // A node without replicas, such as a drained one, is still monitored by the controllers.
+        if table.controllers.contains(node_id) {
+            partners.extend(table.members.keys().filter(|id| !monitored.contains(id)));
+        } else if partners.is_empty() {
+            partners.extend(&table.controllers);
+        }
+        partners.retain(|partner| partner != node_id && table.is_up(*partner));
+    }
+    all
 }
 
 /// Returns each unresponsive member with the `join_version` that the suspicion is about.

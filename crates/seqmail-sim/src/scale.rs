@@ -58,7 +58,7 @@ pub fn run_scale_scenario(
     on_phase(scenario.finish_phase(Phase::Creation, None)?);
 
     let shard_count = usize::from(scenario.world.get_table().shard_map.shard_count);
-    let get_shard = |key| ShardId((key % shard_count) as u16);
+    let get_shard = |key| ShardId((key / GRAPH_RUN_LENGTH % shard_count) as u16);
     scenario.world.place_graph_by((0..config.graph_key_count).map(get_shard).collect());
     scenario.run_until(|world| world.is_administrator_idle())?;
     on_phase(scenario.finish_phase(Phase::GraphPlacement, None)?);
@@ -91,6 +91,8 @@ pub fn run_scale_scenario(
     scenario.world.wait_until_delivered()
 }
 
+/// As in a sheet whose shards are 10 cells wide.
+const GRAPH_RUN_LENGTH: usize = 10;
 const SAMPLE_INTERVAL: Duration = millis(50);
 const PHASE_TIMEOUT: Duration = Duration::from_secs(90);
 

@@ -14,12 +14,18 @@ use crate::status::NodeStatus;
 use crate::time::Instant;
 
 const REPEAT_DELAY: Duration = Duration::from_millis(250);
+/// The nodes that get the table in one round. They pass it on, so most nodes never need a turn.
+const MAX_RECIPIENTS_PER_ROUND: usize = 8;
+/// A step reads the state of every seed, so with many seeds the steps are spaced.
+const SEEDS_PER_STEP_MILLISECOND: usize = 100;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Creation {
     pub operation_id: OperationId,
-    /// Chosen once, and then sent to each node until it has a table.
+    /// Chosen once, and then sent to the nodes that have no table.
     genesis: Option<Table>,
+    recipients: BTreeSet<ConnectionId>,
+    step_time: Instant,
     repeat_time: Instant,
     poll_time: Instant,
     /// The durable Raft voters that each controller member last reported.
@@ -38,6 +44,8 @@ impl Creation {
         Self {
             operation_id,
             genesis: None,
+            recipients: BTreeSet::new(),
+            step_time: Instant::default(),
             repeat_time: Instant::default(),
             poll_time: Instant::default(),
             voters: BTreeMap::new(),
@@ -50,13 +58,18 @@ impl Creation {
         links: &mut Links,
         routing: &Routing,
     ) -> Option<Result<(), OperationError>> {
+        if links.now < self.step_time {
+            return None;
+        }
+        let millis = routing.get_seed_addresses().len() / SEEDS_PER_STEP_MILLISECOND;
+        self.step_time = links.now + Duration::from_millis(millis as u64);
         let mut seeds = Vec::new();
         for address in routing.get_seed_addresses() {
             if let Some(failure) = links.get_failure(address).filter(|f| f.is_mismatch()) {
                 return Some(Err(OperationError::Node { address: address.clone(), failure }));
             }
             if let Some(connection) = links.connect_shared(address) {
-                links.probe_if_quiet(connection, routing.get_version());
+                links.probe_if_quiet(connection);
                 let node = links.get_node(connection).cloned();
                 seeds.extend(node.map(|node| Seed { address, connection, node }));
             }
@@ -79,16 +92,7 @@ impl Creation {
         }
         if links.now >= self.repeat_time {
             self.repeat_time = links.now + REPEAT_DELAY;
-            let genesis = self.genesis.as_ref()?;
-            let request = Request::Create(Box::new(genesis.clone()));
-            for seed in seeds.iter().filter(|seed| seed.node.table_version == 0) {
-                if genesis.members.contains_key(&seed.node.node_id) {
-                    links.send(seed.connection, &request);
-                } else {
-                    // Its disk was replaced meanwhile, so it joins like any new node.
-                    links.request_table(seed.connection, 0);
-                }
-            }
+            self.send_genesis(&seeds, links);
         }
         None
     }
@@ -106,6 +110,22 @@ impl Creation {
             voters.iter().all(|voter| self.voters.get(voter) == Some(voters))
         };
         self.voters.values().any(is_agreed)
+    }
+
+    /// The founders of the controller come first. A node that the table does not list has had its
+    /// disk replaced meanwhile, and joins like any new node.
+    fn send_genesis(&mut self, seeds: &[Seed], links: &mut Links) {
+        let Some(genesis) = &self.genesis else { return };
+        let mut recipients: Vec<_> = (seeds.iter())
+            .filter(|seed| seed.node.table_version == 0)
+            .filter(|seed| genesis.members.contains_key(&seed.node.node_id))
+            .filter(|seed| !self.recipients.contains(&seed.connection))
+            .collect();
+        recipients.sort_by_key(|seed| !genesis.controllers.contains(&seed.node.node_id));
+        for seed in recipients.into_iter().take(MAX_RECIPIENTS_PER_ROUND) {
+            self.recipients.insert(seed.connection);
+            links.send(seed.connection, &Request::Create(Box::new(genesis.clone())));
+        }
     }
 
     fn request_statuses(&self, seeds: &[Seed], links: &mut Links) {

@@ -13,10 +13,12 @@ use crate::time::Instant;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(320);
-/// A connection that is waited on gets a `GetTable` as a probe after being quiet for this long.
+/// A connection that is waited on is asked for its table version after being quiet for this long.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// Only replaces half-open connections: failover follows the table and does not wait for this.
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A client with more connections than this is slower, and its intervals and timeouts grow.
+const LINKS_PER_TIMEOUT: usize = 500;
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(64);
 /// Other nodes get this long to accept the client after one rejected it, because a single listed
 /// address may have been reused by another cluster.
@@ -108,11 +110,17 @@ impl Links {
         true
     }
 
-    pub fn probe_if_quiet(&mut self, connection: ConnectionId, known_version: u64) {
-        let link = self.links.get(&connection);
-        if link.is_some_and(|link| self.now - link.progress_time >= PROBE_INTERVAL) {
-            self.request_table(connection, known_version);
+    /// A probe asks for no table, or every node of a large cluster would send the same one.
+    pub fn probe_if_quiet(&mut self, connection: ConnectionId) {
+        let interval = PROBE_INTERVAL * self.get_timeout_factor();
+        if self.links.get(&connection).is_some_and(|link| self.now - link.progress_time >= interval)
+        {
+            self.request_table(connection, u64::MAX);
         }
+    }
+
+    pub fn is_awaiting_table(&self, connection: ConnectionId) -> bool {
+        self.links.get(&connection).is_some_and(|link| link.probe_time.is_some())
     }
 
     pub fn is_probe_late(&self, connection: ConnectionId) -> bool {
@@ -125,7 +133,8 @@ impl Links {
         let is_silent = |link: &Link| {
             let wait_start = link.probe_time.or(link.node.is_none().then_some(link.progress_time));
             wait_start.is_some_and(|time| {
-                self.now - time.max(link.progress_time) >= self.peers[&link.address].silence_timeout
+                let timeout = self.peers[&link.address].silence_timeout * self.get_timeout_factor();
+                self.now - time.max(link.progress_time) >= timeout
             })
         };
         self.links.iter().filter(|(_, link)| is_silent(link)).map(|(id, _)| *id).collect()
@@ -200,11 +209,9 @@ impl Links {
         peer.retry_delay = MIN_RETRY_DELAY;
         peer.failure = None;
         match response {
-            Response::Table(table) => {
-                link.probe_time = None;
-                if let Some(table) = table {
-                    node.table_version = table.version;
-                }
+            Response::Table(table) => (link.probe_time, node.table_version) = (None, table.version),
+            Response::TableDeltas { version, .. } => {
+                (link.probe_time, node.table_version) = (None, *version);
             }
             Response::Status { status, .. } => node.table_version = status.table_version,
             Response::Read { .. } | Response::Messages { .. } | Response::Query { .. } => {
@@ -256,6 +263,10 @@ impl Links {
 
     pub fn poll_command(&mut self) -> Option<NetworkCommand> {
         self.commands.pop_front()
+    }
+
+    fn get_timeout_factor(&self) -> u32 {
+        self.links.len().div_ceil(LINKS_PER_TIMEOUT).max(1) as u32
     }
 
     fn get_shared(&self, address: &str) -> Option<ConnectionId> {

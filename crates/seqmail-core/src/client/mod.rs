@@ -376,12 +376,14 @@ impl ClientCore {
     ) -> Result<(), DecodeError> {
         let Self { links, routing, events, .. } = self;
         match response {
-            Response::Table(None) => {}
-            Response::Table(Some(table)) => {
+            Response::Table(table) => {
                 if routing.adopt_table(*table)? {
-                    links.reset_retry_delays();
-                    self.reads.handle_table_change(routing);
-                    events.push_back(Event::TableChanged);
+                    self.handle_table_change();
+                }
+            }
+            Response::TableDeltas { deltas, .. } => {
+                if routing.apply_deltas(&deltas)? {
+                    self.handle_table_change();
                 }
             }
             Response::Status { request_id, status } => {
@@ -408,6 +410,12 @@ impl ClientCore {
         Ok(())
     }
 
+    fn handle_table_change(&mut self) {
+        self.links.reset_retry_delays();
+        self.reads.handle_table_change(&self.routing);
+        self.events.push_back(Event::TableChanged);
+    }
+
     fn handle_failure(&mut self, connection: ConnectionId, failure: NodeFailure) {
         self.node_calls.handle_failure(connection, &failure, &mut self.events);
         self.reads.handle_failure(connection);
@@ -426,7 +434,7 @@ impl ClientCore {
         let session_connection = self.session.as_ref().and_then(Session::get_connection);
         let connections = self.reads.iter_connections().chain(self.node_calls.iter_connections());
         for connection in connections.chain(session_connection) {
-            self.links.probe_if_quiet(connection, self.routing.get_version());
+            self.links.probe_if_quiet(connection);
         }
     }
 

@@ -6,14 +6,16 @@ use std::time::Duration;
 
 use super::links::Links;
 use crate::format::DecodeError;
-use crate::id::{ActorId, Epoch, NodeId, ShardId};
-use crate::placement::Table;
+use crate::id::{ActorId, ConnectionId, Epoch, NodeId, ShardId};
+use crate::placement::{Table, TableDelta};
 use crate::time::Instant;
 
 /// One node is asked per interval, so the load on a cluster does not grow with its size.
 const STALLED_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A primary that is cut off from the cluster still answers probes, with its old table.
 const BACKGROUND_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// How long the answer of a node that has a newer table is awaited before another node is asked.
+const PULL_TIMEOUT: Duration = Duration::from_millis(200);
 /// Controller members learn of changes first. One stalled poll in this many asks another node, in
 /// case they are unreachable or have all been replaced.
 const WIDE_POLL_PERIOD: usize = 4;
@@ -39,6 +41,8 @@ pub(super) struct Routing {
     all_nodes: Rotation,
     poll_count: usize,
     poll_time: Option<Instant>,
+    /// The last request to a node that had shown a newer table, and its time.
+    pull: Option<(ConnectionId, Instant)>,
 }
 
 struct Rotation {
@@ -57,6 +61,7 @@ impl Routing {
             seed_addresses,
             poll_count: 0,
             poll_time: None,
+            pull: None,
         }
     }
 
@@ -104,6 +109,18 @@ impl Routing {
         Ok(true)
     }
 
+    /// Returns whether any of `deltas` is new.
+    pub fn apply_deltas(&mut self, deltas: &[TableDelta]) -> Result<bool, DecodeError> {
+        let version = self.get_version();
+        let mut deltas = deltas.iter().skip_while(|delta| delta.base_version < version).peekable();
+        let Some(table) = deltas.peek().and(self.table.as_deref()) else { return Ok(false) };
+        let mut table = table.clone();
+        if !deltas.all(|delta| table.apply_delta(delta)) {
+            return Err(DecodeError("table deltas that do not apply"));
+        }
+        self.adopt_table(table)
+    }
+
     /// Asks one node for a newer table, if that is due.
     pub fn poll_nodes(&mut self, urgency: Urgency, links: &mut Links) {
         let interval = match urgency {
@@ -111,16 +128,24 @@ impl Routing {
             Urgency::Background => BACKGROUND_POLL_INTERVAL,
             Urgency::Stalled => STALLED_POLL_INTERVAL,
         };
-        if self.poll_time.is_some_and(|time| links.now - time < interval) {
+        let is_pulling = self.pull.is_some_and(|(connection, time)| {
+            links.is_awaiting_table(connection) && links.now - time < PULL_TIMEOUT
+        });
+        let is_due = self.poll_time.is_none_or(|time| links.now - time >= interval);
+        if is_pulling || (!is_due && self.table.is_some()) {
+            return;
+        }
+        if let Some(connection) = links.find_newer_table(self.get_version()) {
+            links.request_table(connection, self.get_version());
+            (self.pull, self.poll_time) = (Some((connection, links.now)), Some(links.now));
+            return;
+        } else if !is_due {
             return;
         }
         self.poll_time = Some(links.now);
         self.poll_count += 1;
-        let version = self.get_version();
-        if let Some(connection) = links.find_newer_table(version) {
-            links.request_table(connection, version);
-            return;
-        }
+        // Many nodes are dialed before the first answers, and only one should send a whole table.
+        let version = self.table.as_ref().map_or(u64::MAX, |table| table.version);
         let is_wide =
             urgency == Urgency::Stalled && self.poll_count.is_multiple_of(WIDE_POLL_PERIOD);
         if is_wide || !self.controllers.poll_next(links, version) {

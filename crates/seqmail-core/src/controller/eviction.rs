@@ -30,17 +30,18 @@ impl Evictions {
     ) -> BTreeSet<NodeId> {
         let accusers = count_accusers(table, reports);
         self.suspected_since.retain(|suspect, _| accusers.contains_key(suspect));
+        let partners = find_partners(table, accusers.keys().copied());
+        let admitted = reports.iter().filter(|report| is_admitted(table, report));
+        let reporting: BTreeSet<_> = admitted.map(|report| report.node_id).collect();
         let mut evicted = BTreeSet::new();
         let mut doubtful = Vec::new();
         for (&suspect, &accuser_count) in &accusers {
             let since = *self.suspected_since.entry(suspect).or_insert(now);
-            let partners = find_partners(table, suspect);
+            let partners = &partners[&suspect];
             let machines: BTreeSet<_> =
                 partners.iter().map(|partner| &table.members[partner].machine).collect();
             let is_confirmed = accuser_count * 2 > machines.len();
-            let is_reporting = reports
-                .iter()
-                .any(|report| report.node_id == suspect && is_admitted(table, report));
+            let is_reporting = reporting.contains(&suspect);
             if is_confirmed && !is_reporting {
                 evicted.insert(suspect);
             } else if is_confirmed

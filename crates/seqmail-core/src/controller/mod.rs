@@ -26,9 +26,17 @@ use crate::placement::{Table, TableDelta};
 use crate::replication::Environment;
 use crate::time::Instant;
 
-/// A node repeats its report at this interval, and a report that is not repeated expires.
+/// A node repeats its report at this interval, and a report expires after several missed repeats.
 const REPORT_INTERVAL: Duration = Duration::from_millis(100);
-const REPORT_LIFETIME: Duration = Duration::from_millis(400);
+const REPORT_LIFETIME_INTERVALS: u32 = 4;
+/// While many nodes report, the interval grows by this much for each, so that a controller member
+/// receives a bounded number of reports a second. Suspicions are never delayed.
+const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
+/// The least time between two plans, for each member. A plan reads the whole table, and every node
+/// acts on its result, so a large cluster gets fewer and larger changes.
+const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(50);
+/// A change that affects more nodes than this spreads only along the tree.
+const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.
 const MAX_ADMINISTRATION_REQUESTS: usize = 64;
 
@@ -44,6 +52,7 @@ pub(crate) struct Controller {
     last_new_join_at: Instant,
     last_membership_change_at: Instant,
     is_plan_due: bool,
+    next_plan_at: Instant,
     /// The last plan changed nothing, and no later one will until the table or a report changes.
     is_settled: bool,
 }
@@ -86,7 +95,9 @@ impl Controller {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.consensus.as_ref().map_or(Instant::NEVER, Consensus::get_deadline)
+        let Some(consensus) = &self.consensus else { return Instant::NEVER };
+        let is_waiting = self.is_plan_due && consensus.can_propose();
+        consensus.get_deadline().min(if is_waiting { self.next_plan_at } else { Instant::NEVER })
     }
 
     /// Founds the Raft group if `table` is the first one and this member has no state. It may exist
@@ -171,7 +182,15 @@ impl Controller {
     }
 
     pub fn handle_tick(&mut self, now: Instant) {
-        self.reports.retain(|_, (_, received_at)| now - *received_at < REPORT_LIFETIME);
+        let table = self.consensus.as_ref().and_then(Consensus::get_state);
+        let max_interval =
+            REPORT_INTERVAL_PER_NODE * table.map_or(0, |table| table.members.len() as u32);
+        self.reports.retain(|_, (report, received_at)| {
+            let is_paced = report.suspects.is_empty() && !report.is_empty();
+            let interval =
+                if is_paced { max_interval.max(REPORT_INTERVAL) } else { REPORT_INTERVAL };
+            now - *received_at < interval * REPORT_LIFETIME_INTERVALS
+        });
         self.is_plan_due |= !self.is_settled || !self.reports.is_empty();
     }
 
@@ -231,6 +250,8 @@ impl Controller {
         if !consensus.can_propose() {
             self.is_plan_due = true;
             return;
+        } else if environment.now < self.next_plan_at {
+            return;
         }
         let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
             return;
@@ -238,6 +259,7 @@ impl Controller {
         let Environment { now, config, .. } = environment;
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         self.is_settled = false;
+        self.next_plan_at = *now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32;
         if is_cold_start(table, &reports, environment)
             && *now - self.last_new_join_at < config.timeouts.cold_start
         {
@@ -276,17 +298,17 @@ fn is_cold_start(table: &Table, reports: &[&ControlReport], environment: &Enviro
         table.members.get(&node_id).is_some_and(|member| member.incarnation == incarnation)
     };
     let mut peers = environment.links.iter_links().filter_map(|(_, link)| link.get_hello());
-    let is_joining = |address: &String| {
-        reports
-            .iter()
-            .any(|report| report.join.as_ref().is_some_and(|hello| hello.address == *address))
+    let has_absent_member = || {
+        let hellos = reports.iter().filter_map(|report| report.join.as_ref());
+        let joining: BTreeSet<_> = hellos.map(|hello| &hello.address).collect();
+        table.members.values().any(|member| member.is_up && !joining.contains(&member.address))
     };
     !is_admitted(environment.config.node_id, environment.config.incarnation)
         && !peers.any(|hello| is_admitted(hello.node_id, hello.incarnation))
-        && table.members.values().any(|member| member.is_up && !is_joining(&member.address))
+        && has_absent_member()
 }
 
-/// Returns the nodes that must act on `delta`. They get it directly, ahead of the tree.
+/// Returns the nodes that must act on `delta`. They get it directly, ahead of the tree, if few.
 fn list_affected_nodes(delta: &TableDelta) -> impl Iterator<Item = NodeId> + use<> {
     let assignments = delta
         .assignments
@@ -298,5 +320,5 @@ fn list_affected_nodes(delta: &TableDelta) -> impl Iterator<Item = NodeId> + use
         .filter(|(_, member)| member.as_ref().is_some_and(|member| member.is_up));
     let nodes: BTreeSet<_> =
         assignments.flatten().chain(joined.map(|(node_id, _)| *node_id)).collect();
-    nodes.into_iter()
+    (nodes.len() <= MAX_DIRECT_RECIPIENTS).then_some(nodes).into_iter().flatten()
 }

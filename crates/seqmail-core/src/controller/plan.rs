@@ -53,7 +53,7 @@ pub(super) fn plan_table(
     let ring = Ring::new(&next);
     balance_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
-        repair_assignment(ShardId(index as u16), assignment, &next, &ring, &joined);
+        repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
     }
     if may_rebalance && next.members == table.members {
         move_replicas(&mut assignments, &ring);
@@ -61,6 +61,7 @@ pub(super) fn plan_table(
     let controllers = ring.choose_controllers(&next.controllers);
     // A disk that was replaced is remembered for as long as anything refers to it.
     let replicas = assignments.iter().flat_map(Assignment::iter_replicas);
+    let replicas = replicas.filter(|node_id| ring.get_index(*node_id).is_none());
     let retained: BTreeSet<_> =
         replicas.chain(ring.get_nodes().iter().chain(&controllers).copied()).collect();
     next.members.retain(|node_id, _| retained.contains(node_id));
@@ -104,7 +105,7 @@ fn apply_administration(table: &mut Table, request: &Administration) {
     match request {
         Administration::PlaceGraph { group, shards } => {
             if table.shard_map.is_valid_graph(shards) {
-                table.shard_map.graphs.entry(*group).or_insert_with(|| shards.as_slice().into());
+                table.shard_map.graphs.entry(*group).or_insert_with(|| shards.clone());
             }
         }
         Administration::SetDraining { node_id, is_draining } => {
@@ -119,12 +120,11 @@ fn apply_administration(table: &mut Table, request: &Administration) {
 fn repair_assignment(
     shard: ShardId,
     assignment: &mut Assignment,
-    table: &Table,
     ring: &Ring,
     joined: &BTreeSet<NodeId>,
 ) {
     let previous = assignment.clone();
-    let is_up = |node_id: &NodeId| table.is_up(*node_id);
+    let is_up = |node_id: &NodeId| ring.is_up(*node_id);
     let has_restarted =
         |node_id: Option<NodeId>| node_id.is_some_and(|node_id| joined.contains(&node_id));
     // A replica that kept running is preferred, since its disk cannot be an old copy.

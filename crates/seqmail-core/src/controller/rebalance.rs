@@ -22,7 +22,9 @@ pub(super) fn balance_homes(assignments: &mut [Assignment], table: &Table, ring:
     let mut homes: BTreeMap<NodeId, Vec<usize>> =
         ring.get_nodes().iter().map(|id| (*id, Vec::new())).collect();
     for (index, assignment) in assignments.iter_mut().enumerate() {
-        if let Some(member) = table.members.get(&assignment.home) {
+        if ring.get_index(assignment.home).is_none()
+            && let Some(member) = table.members.get(&assignment.home)
+        {
             assignment.home = by_address[&member.address];
         }
         assignment.load_home.take_if(|node_id| !table.members.contains_key(node_id));

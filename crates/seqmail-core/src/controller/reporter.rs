@@ -1,20 +1,24 @@
 //! A node's side of the controller protocol: joining, and repeating its report.
 
+use std::mem;
 use std::time::Duration;
 
-use super::REPORT_INTERVAL;
+use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::failure_detector::find_suspects;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage, ShardReport};
 use crate::id::{Epoch, ShardId};
-use crate::placement::Table;
+use crate::placement::{ShardHealth, Table};
 use crate::replication::Environment;
 use crate::time::Instant;
 
 /// An eviction this long after the previous one is treated as the first.
 const EVICTION_MEMORY: Duration = Duration::from_secs(60);
 const MAX_REJOIN_DOUBLINGS: u32 = 4;
-const SEED_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval doubles up to a share for each seed, because while no node has a table, all of
+/// them are dialing.
+const MIN_SEED_INTERVAL: Duration = Duration::from_millis(200);
+const MAX_SEED_INTERVAL_PER_SEED: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Reporter {
@@ -22,12 +26,28 @@ pub(crate) struct Reporter {
     next_report_at: Instant,
     next_seed_at: Instant,
     seed_count: u64,
+    seed_interval: Duration,
+    /// The most nodes that can have a report under the current table, times their share.
+    paced_interval: Duration,
+    last_check_at: Instant,
     evicted_at: Instant,
     /// Evictions in quick succession. Each doubles the delay before the node asks to rejoin.
     eviction_count: u32,
 }
 
 impl Reporter {
+    /// A node that has not joined cannot tell whether all others are joining too.
+    pub fn handle_table(&mut self, table: &Table, is_joined: bool) {
+        let mut reporter_count = table.members.len();
+        if is_joined {
+            let entries = table.assignments.iter();
+            let unfinished = entries.filter(|entry| entry.get_health() != ShardHealth::Redundant);
+            reporter_count = reporter_count.min(unfinished.count());
+            self.seed_interval = Duration::ZERO;
+        }
+        self.paced_interval = REPORT_INTERVAL_PER_NODE * reporter_count as u32;
+    }
+
     pub fn handle_eviction(&mut self, now: Instant) {
         self.eviction_count =
             if now - self.evicted_at < EVICTION_MEMORY { self.eviction_count + 1 } else { 1 };
@@ -41,7 +61,9 @@ impl Reporter {
         if *now < self.next_seed_at || config.seed_addresses.is_empty() {
             return;
         }
-        self.next_seed_at = *now + SEED_INTERVAL;
+        let max_interval = MAX_SEED_INTERVAL_PER_SEED * config.seed_addresses.len() as u32;
+        self.seed_interval = (self.seed_interval * 2).min(max_interval).max(MIN_SEED_INTERVAL);
+        self.next_seed_at = *now + self.seed_interval;
         self.seed_count += 1;
         let index =
             config.incarnation.0.wrapping_add(self.seed_count) % config.seed_addresses.len() as u64;
@@ -81,7 +103,20 @@ impl Reporter {
         };
         let is_changed =
             self.last_report.as_ref().map_or(!report.is_empty(), |last| *last != report);
-        if is_changed || (!report.is_empty() && *now >= self.next_report_at) {
+        let last_check_at = mem::replace(&mut self.last_check_at, *now);
+        let has_suspects = |report: &ControlReport| !report.suspects.is_empty();
+        let is_urgent =
+            has_suspects(&report) || self.last_report.as_ref().is_some_and(has_suspects);
+        let is_due = if self.paced_interval > REPORT_INTERVAL && !is_urgent {
+            // Each node has its own phase, so that the reports arrive evenly.
+            let phase = config.incarnation.0 >> 32;
+            let get_period =
+                |time: Instant| (time.0 + phase) / self.paced_interval.as_micros() as u64;
+            (is_changed || !report.is_empty()) && get_period(*now) != get_period(last_check_at)
+        } else {
+            is_changed || (!report.is_empty() && *now >= self.next_report_at)
+        };
+        if is_due {
             self.next_report_at = *now + REPORT_INTERVAL;
             for &controller in &table.controllers {
                 links.send(controller, PeerMessage::Report(Box::new(report.clone())), vec![]);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
-use crate::placement::Table;
+use crate::placement::{GraphMap, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::SendError;
 
@@ -16,11 +16,12 @@ pub type RequestId = u64;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered by `Response::Table`, which is `None` unless the node's table is newer.
+    /// Answered by `Response::TableDeltas`, or by `Response::Table` if the node no longer has them.
+    /// With `u64::MAX`, it asks only for the node's version.
     GetTable {
         known_version: u64,
     },
-    /// Creates the cluster. A node that has a table ignores it. Answered by `Response::Table`.
+    /// Creates the cluster. A node that has a table ignores it. Answered by the node's version.
     Create(Box<Table>),
     /// Asks the controller for a change. There is no response: repeat it until the table shows it.
     Administer(Administration),
@@ -73,7 +74,7 @@ pub enum Request {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Administration {
     /// Sets a graph-placed group's map, indexed by key. Ignored if the group has one.
-    PlaceGraph { group: GroupId, shards: Vec<ShardId> },
+    PlaceGraph { group: GroupId, shards: GraphMap },
     /// Moves every replica and controller seat off the node, or lets it take them again.
     SetDraining { node_id: NodeId, is_draining: bool },
 }
@@ -99,7 +100,12 @@ pub struct PairCounts {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Response {
-    Table(Option<Box<Table>>),
+    Table(Box<Table>),
+    /// The node's version, 0 without a table, and the deltas after the requested one.
+    TableDeltas {
+        version: u64,
+        deltas: Vec<TableDelta>,
+    },
     Status {
         request_id: RequestId,
         status: NodeStatus,

@@ -35,7 +35,7 @@ impl Node {
                     self.tables.install_table(*table, &mut self.environment.storage);
                     self.apply_table();
                 }
-                self.send_table(connection, 0);
+                self.send_table(connection, u64::MAX);
             }
             // A map would move the addresses of a hashed group away from its actors' states.
             Request::Administer(Administration::PlaceGraph { group, .. })
@@ -148,8 +148,14 @@ impl Node {
     }
 
     fn send_table(&mut self, connection: ConnectionId, known_version: u64) {
-        let table = self.tables.table.as_ref().filter(|table| table.version > known_version);
-        self.respond(connection, &Response::Table(table.cloned().map(Box::new)));
+        let response = match (self.tables.get_deltas(known_version), &self.tables.table) {
+            (None, Some(table)) => Response::Table(Box::new(table.clone())),
+            (deltas, _) => Response::TableDeltas {
+                version: self.tables.get_version(),
+                deltas: deltas.into_iter().flatten().cloned().collect(),
+            },
+        };
+        self.respond(connection, &response);
     }
 
     fn respond(&mut self, connection: ConnectionId, response: &Response) {

@@ -21,16 +21,16 @@ impl Node {
             self.known_graph_count = header.graph_count.into();
             self.update_admission();
         }
-        for result in messages {
+        // A run of deltas is acted on once.
+        let mut messages = messages.peekable();
+        while let Some(result) = messages.next() {
             let (message, body) = result?;
             self.handle_peer_message(peer, message, body)?;
+            if !matches!(messages.peek(), Some(Ok((PeerMessage::Table(_), _)))) {
+                self.apply_table();
+            }
         }
-        self.tables.pull_from(
-            self.environment.now,
-            peer,
-            header.table_version,
-            &mut self.environment.links,
-        );
+        self.tables.pull_from(peer, header.table_version, &mut self.environment);
         Ok(())
     }
 
@@ -74,7 +74,6 @@ impl Node {
                     &mut environment.links,
                     &mut environment.storage,
                 );
-                self.apply_table();
             }
             PeerMessage::Consensus => {
                 self.controller.handle_consensus_message(peer, &body, environment)?

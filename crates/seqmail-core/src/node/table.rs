@@ -29,11 +29,9 @@ impl Node {
         }
         self.is_joined = is_joined;
         environment.links.get_node_hello().table_version = table.version;
-        environment.links.set_partners(if is_joined {
-            find_partners(table, node_id)
-        } else {
-            Default::default()
-        });
+        let mut partners = find_partners(table, is_joined.then_some(node_id));
+        environment.links.set_partners(partners.remove(&node_id).unwrap_or_default());
+        self.reporter.handle_table(table, is_joined);
         self.join_versions.retain(|member_id, _| table.members.contains_key(member_id));
         for (member_id, member) in &table.members {
             if self.join_versions.insert(*member_id, member.join_version)

@@ -10,13 +10,20 @@ use super::{Table, TableDelta};
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
+use crate::replication::Environment;
 use crate::storage::Storage;
 use crate::time::Instant;
 
 const TREE_FAN_OUT: usize = 8;
 /// A node that is further behind gets the whole table.
 const MAX_RETAINED_DELTAS: usize = 256;
-const PULL_TIMEOUT: Duration = Duration::from_millis(200);
+/// The timeout of a pull grows with the table, because each repeat can cost another copy of it.
+const MIN_PULL_TIMEOUT: Duration = Duration::from_millis(200);
+const PULL_TIMEOUT_PER_SEED: Duration = Duration::from_micros(500);
+/// Every reporting node hears of a version from the controller before the tree brings it. In a large
+/// cluster it waits for the tree, or five nodes would send the change to all.
+const MAX_UNDELAYED_MEMBER_COUNT: usize = 32;
+const TREE_DELAY_PER_MEMBER: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub(crate) struct TableCopy {
@@ -25,6 +32,8 @@ pub(crate) struct TableCopy {
     deltas: VecDeque<TableDelta>,
     /// The version asked for, and when to ask another peer.
     pull: Option<(u64, Instant)>,
+    /// When a controller member first showed a version after this one.
+    behind_since: Option<Instant>,
     /// The table has changed since the node last acted on it.
     pub is_changed: bool,
 }
@@ -48,7 +57,7 @@ impl TableCopy {
             storage.append_table(&table);
             self.table = Some(table);
             self.deltas.clear();
-            self.is_changed = true;
+            (self.is_changed, self.behind_since) = (true, None);
         }
     }
 
@@ -60,19 +69,30 @@ impl TableCopy {
                 self.deltas.pop_front();
             }
             self.deltas.push_back(delta);
-            self.is_changed = true;
+            (self.is_changed, self.behind_since) = (true, None);
         }
     }
 
     /// Asks `peer` for its newer table, unless another request is outstanding.
-    pub fn pull_from(&mut self, now: Instant, peer: NodeId, peer_version: u64, links: &mut Links) {
+    pub fn pull_from(&mut self, peer: NodeId, peer_version: u64, environment: &mut Environment) {
+        let Environment { now, config, links, .. } = environment;
         let known_version = self.get_version();
         let is_waiting =
-            self.pull.is_some_and(|(version, timeout)| version > known_version && now < timeout);
-        if peer_version > known_version && !is_waiting {
-            self.pull = Some((peer_version, now + PULL_TIMEOUT));
-            links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }), vec![]);
+            self.pull.is_some_and(|(version, timeout)| version > known_version && *now < timeout);
+        if peer_version <= known_version || is_waiting {
+            return;
         }
+        if let Some(table) = self.table.as_ref().filter(|table| table.controllers.contains(&peer)) {
+            let excess_count = table.members.len().saturating_sub(MAX_UNDELAYED_MEMBER_COUNT);
+            if *now - *self.behind_since.get_or_insert(*now)
+                < TREE_DELAY_PER_MEMBER * excess_count as u32
+            {
+                return;
+            }
+        }
+        let timeout = PULL_TIMEOUT_PER_SEED * config.seed_addresses.len() as u32;
+        self.pull = Some((peer_version, *now + timeout.max(MIN_PULL_TIMEOUT)));
+        links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }), vec![]);
     }
 
     pub fn handle_message(
@@ -126,13 +146,21 @@ impl TableCopy {
         }
     }
 
-    /// Returns false if the deltas from `known_version` onward are no longer retained.
-    fn send_deltas(&self, peer: NodeId, known_version: u64, links: &mut Links) -> bool {
+    /// Returns the deltas from `known_version` onward, unless they are no longer retained or would
+    /// be larger than the table.
+    pub fn get_deltas(&self, known_version: u64) -> Option<impl Iterator<Item = &TableDelta>> {
         let missing_count = self.get_version().saturating_sub(known_version);
-        let Some(start) = (self.deltas.len() as u64).checked_sub(missing_count) else {
-            return false;
-        };
-        for delta in self.deltas.range(start as usize..) {
+        let start = (self.deltas.len() as u64).checked_sub(missing_count)?;
+        let deltas = self.deltas.range(start as usize..);
+        let entry_count: usize = deltas.clone().map(|delta| delta.assignments.len()).sum();
+        let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
+        (entry_count <= 2 * shard_count).then_some(deltas)
+    }
+
+    /// Returns false if the deltas from `known_version` onward are not available.
+    fn send_deltas(&self, peer: NodeId, known_version: u64, links: &mut Links) -> bool {
+        let Some(deltas) = self.get_deltas(known_version) else { return false };
+        for delta in deltas {
             links.send(
                 peer,
                 PeerMessage::Table(TableMessage::Delta(Box::new(delta.clone()))),

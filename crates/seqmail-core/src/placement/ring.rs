@@ -6,6 +6,8 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashMap;
+
 use super::Table;
 use crate::id::{NodeId, ShardId};
 
@@ -15,7 +17,16 @@ const SCATTER_WIDTH: usize = 8;
 pub(crate) struct Ring<'a> {
     table: &'a Table,
     nodes: Vec<NodeId>,
-    indexes: BTreeMap<NodeId, usize>,
+    /// A plan looks up several members for each shard.
+    members: FxHashMap<NodeId, RingMember>,
+}
+
+struct RingMember {
+    /// `None` for a disk that another one at its address has replaced.
+    index: Option<usize>,
+    machine_number: usize,
+    is_up: bool,
+    is_eligible: bool,
 }
 
 impl<'a> Ring<'a> {
@@ -34,26 +45,44 @@ impl<'a> Ring<'a> {
             .collect();
         ranked.sort();
         let nodes: Vec<_> = ranked.into_iter().map(|(_, _, node_id)| node_id).collect();
-        let indexes = nodes.iter().enumerate().map(|(index, id)| (*id, index)).collect();
-        Self { table, nodes, indexes }
+        let indexes: FxHashMap<_, _> = nodes.iter().copied().zip(0..).collect();
+        let mut machine_numbers = FxHashMap::default();
+        let members = table.members.iter().zip(0..).map(|((node_id, member), number)| {
+            let entry = RingMember {
+                index: indexes.get(node_id).copied(),
+                machine_number: *machine_numbers.entry(&member.machine).or_insert(number),
+                is_up: member.is_up,
+                is_eligible: table.is_eligible(*node_id),
+            };
+            (*node_id, entry)
+        });
+        Self { table, members: members.collect(), nodes }
     }
 
     pub fn get_nodes(&self) -> &[NodeId] {
         &self.nodes
     }
 
+    pub fn get_index(&self, node_id: NodeId) -> Option<usize> {
+        self.members.get(&node_id)?.index
+    }
+
+    pub fn is_up(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_some_and(|member| member.is_up)
+    }
+
     pub fn is_eligible(&self, node_id: NodeId) -> bool {
-        self.table.is_eligible(node_id)
+        self.members.get(&node_id).is_some_and(|member| member.is_eligible)
     }
 
     pub fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
-        let get_machine = |node_id| self.table.members.get(&node_id).map(|member| &member.machine);
+        let get_machine = |node_id| self.members.get(&node_id).map(|member| member.machine_number);
         get_machine(left) == get_machine(right)
     }
 
     /// Iterates over all nodes in the shard's order of preference.
     pub fn iter_preferences(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
-        let start = self.indexes.get(&home).copied().unwrap_or_default();
+        let start = self.get_index(home).unwrap_or_default();
         let node_count = self.nodes.len();
         let width = SCATTER_WIDTH.min(node_count.saturating_sub(1));
         (0..node_count).map(move |rank| {
@@ -116,7 +145,7 @@ impl<'a> Ring<'a> {
         // A second seat on one machine would let the loss of that machine take the quorum.
         remaining.retain(|id| !chosen.iter().any(|other| self.is_same_machine(**id, *other)));
         remaining.sort_by_key(|node_id| {
-            (!self.table.is_up(**node_id), !self.indexes.contains_key(node_id))
+            (!self.table.is_up(**node_id), self.get_index(**node_id).is_none())
         });
         chosen.extend(remaining.into_iter().take(size - chosen.len()));
         chosen.sort();

@@ -1,10 +1,10 @@
 //! The placement table: membership, the replicas of each shard, and the map from actors to shards.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::GraphMap;
 use crate::format::DecodeError;
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
@@ -75,7 +75,7 @@ pub enum ShardHealth {
 pub struct ShardMap {
     pub shard_count: u16,
     /// For each graph-placed group, the shards of keys `0..len`. Other keys are hashed.
-    pub graphs: BTreeMap<GroupId, Arc<[ShardId]>>,
+    pub graphs: BTreeMap<GroupId, GraphMap>,
 }
 
 /// The change from one table version to the next.
@@ -86,7 +86,7 @@ pub struct TableDelta {
     pub members: Vec<(NodeId, Option<Member>)>,
     pub controllers: Option<Vec<NodeId>>,
     pub assignments: Vec<(ShardId, Assignment)>,
-    pub graphs: Vec<(GroupId, Arc<[ShardId]>)>,
+    pub graphs: Vec<(GroupId, GraphMap)>,
 }
 
 impl Table {
@@ -223,8 +223,8 @@ impl ShardMap {
         ShardId((((hash >> 32) * u64::from(self.shard_count)) >> 32) as u16)
     }
 
-    pub(crate) fn is_valid_graph(&self, graph: &[ShardId]) -> bool {
-        graph.iter().all(|shard| shard.0 < self.shard_count)
+    pub(crate) fn is_valid_graph(&self, graph: &GraphMap) -> bool {
+        graph.get_max_shard().is_none_or(|shard| shard.0 < self.shard_count)
     }
 }
 

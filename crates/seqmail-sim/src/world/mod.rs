@@ -158,7 +158,7 @@ impl World {
 
     /// Like `place_graph`, with the shard of each key.
     pub fn place_graph_by(&mut self, shards: Vec<ShardId>) {
-        let change = Administration::PlaceGraph { group: GRAPH_GROUP, shards };
+        let change = Administration::PlaceGraph { group: GRAPH_GROUP, shards: shards.into() };
         self.administrator.start_operation(&mut self.environment, |core| core.administer(change));
     }
 

@@ -57,7 +57,10 @@ impl Client {
             let mut shards = build_map(&edges, table.shard_map.shard_count);
             shards.extend(&digest);
             let deadline = self.shared.start_deadline("place_graph");
-            self.administer(Administration::PlaceGraph { group: A::GROUP, shards }, deadline)?;
+            self.administer(
+                Administration::PlaceGraph { group: A::GROUP, shards: shards.into() },
+                deadline,
+            )?;
             table = self.wait_for_table(deadline, 1)?;
         }
         if table.shard_map.graphs[&A::GROUP].ends_with(&digest) {

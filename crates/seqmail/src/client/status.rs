@@ -17,6 +17,11 @@ use crate::{NodeId, NodeStatus, ShardHealth, Table, Usage};
 
 /// How long `get_status` waits for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same for a node that the table lists as down, and that was already silent.
+const DOWN_NODE_TIMEOUT: Duration = Duration::from_millis(200);
+/// Added to `NODE_TIMEOUT` and `POLL_INTERVAL` for each node of the cluster file, because all
+/// requests and answers pass through one machine.
+const TIME_PER_NODE: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
@@ -49,7 +54,7 @@ impl Client {
     /// Asks all nodes in parallel, and waits a second for silent ones. An unreachable node is not
     /// an error; a mismatch of key or handshake is one if no node accepts this client.
     pub fn get_status(&self) -> Result<ClusterStatus, ClientError> {
-        let timeout = NODE_TIMEOUT.min(self.shared.lock().timeout);
+        let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
         let (table, answers) = self.ask_nodes(Some(&Query::Usage), timeout)?;
         let nodes = answers.into_iter().map(|answer| NodeReport {
             address: answer.address,
@@ -99,7 +104,7 @@ impl Client {
 
     /// Returns the newest table of the reachable nodes, waiting for one if none has any.
     pub(super) fn fetch_newest_table(&self, deadline: Deadline) -> Result<Arc<Table>, ClientError> {
-        self.ask_nodes(None, NODE_TIMEOUT)?;
+        self.ask_nodes(None, self.scale_by_nodes(NODE_TIMEOUT))?;
         self.wait_for_table(deadline, 1)
     }
 
@@ -127,12 +132,12 @@ impl Client {
         find_obstacle: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
     ) -> Result<(), ClientError> {
         loop {
-            let (table, answers) = self.ask_nodes(None, NODE_TIMEOUT)?;
+            let (table, answers) = self.ask_nodes(None, self.scale_by_nodes(NODE_TIMEOUT))?;
             let Some(cause) = find_obstacle(table.as_deref(), &answers) else { return Ok(()) };
             if deadline.get_remaining().is_zero() {
                 return Err(deadline.build_error(cause));
             }
-            thread::sleep(POLL_INTERVAL.min(deadline.get_remaining()));
+            thread::sleep(self.scale_by_nodes(POLL_INTERVAL).min(deadline.get_remaining()));
         }
     }
 
@@ -153,9 +158,14 @@ impl Client {
             let answered: BTreeSet<_> = answers.iter().filter_map(Answer::get_node_id).collect();
             let members = members.filter(|(node_id, _)| !answered.contains(node_id));
             let addresses = self.shared.seed_addresses.iter();
+            let silent = self.find_silent_addresses(table.as_deref());
             let calls: Vec<_> = (addresses.chain(members.map(|(_, member)| &member.address)))
                 .filter(|address| asked.insert(String::clone(address)))
-                .map(|address| self.start_call(address, body.clone(), timeout))
+                .map(|address| {
+                    let max_timeout =
+                        if silent.contains(address) { DOWN_NODE_TIMEOUT } else { timeout };
+                    self.start_call(address, body.clone(), timeout.min(max_timeout))
+                })
                 .collect();
             if calls.is_empty() {
                 break table;
@@ -180,6 +190,20 @@ impl Client {
             Some(error) if node_ids.is_empty() => Err(error),
             _ => Ok((table, answers)),
         }
+    }
+
+    fn scale_by_nodes(&self, duration: Duration) -> Duration {
+        duration + TIME_PER_NODE * self.shared.seed_addresses.len() as u32
+    }
+
+    /// Returns the addresses of the members that are down and have not answered an earlier request.
+    fn find_silent_addresses<'a>(&self, table: Option<&'a Table>) -> BTreeSet<&'a String> {
+        let state = self.shared.lock();
+        let members = table.into_iter().flat_map(|table| table.members.values());
+        let addresses = members.filter(|member| !member.is_up).map(|member| &member.address);
+        addresses
+            .filter(|address| state.core.get_node_failure(address) == Some(NodeFailure::Silent))
+            .collect()
     }
 
     fn start_call(&self, address: &str, body: Option<Bytes>, timeout: Duration) -> Call<'_> {

@@ -217,7 +217,11 @@ impl Script {
                     Request::GetTable { known_version } => {
                         node.table_request_count += 1;
                         let table = node.table.clone().filter(|t| t.version > known_version);
-                        let response = Response::Table(table.map(Box::new));
+                        let version = node.table.as_ref().map_or(0, |table| table.version);
+                        let response = match table {
+                            Some(table) => Response::Table(Box::new(table)),
+                            None => Response::TableDeltas { version, deltas: Vec::new() },
+                        };
                         self.deliver(connection, encode_value(&response));
                     }
                     request => self.requests.push((connection, request)),

@@ -30,8 +30,8 @@ impl Script {
         let answer = |(connection, request)| {
             let Request::Create(table) = request else { panic!("unexpected {request:?}") };
             let index = self.connections[&connection];
-            self.nodes[index].table = Some(*table.clone());
-            self.respond(connection, Response::Table(Some(table)));
+            self.nodes[index].table = Some(*table);
+            self.respond(connection, Response::TableDeltas { version: 1, deltas: Vec::new() });
             index
         };
         requests.map(answer).collect()
@@ -116,7 +116,7 @@ fn read_is_split_again_when_a_graph_is_placed() {
     let operation_id = script.client.read((0..4).map(build_actor).collect(), ReadKind::State);
     assert!(script.take_requests().len() > 1);
     script.change_table(|table| {
-        table.shard_map.graphs.insert(1, [ShardId(3); 4].into());
+        table.shard_map.graphs.insert(1, vec![ShardId(3); 4].into());
     });
     script.advance(100);
     for request in script.take_requests() {
