@@ -35,7 +35,9 @@ const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// The least time between two plans, for each member. A plan reads the whole table, and every node
 /// acts on its result, so a large cluster gets fewer and larger changes.
 const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(50);
-/// A change that affects more nodes than this spreads only along the tree.
+/// The same interval is this much longer while many nodes report and none suspects another.
+const BULK_PLAN_INTERVAL_FACTOR: u32 = 5;
+/// If more nodes than this are affected or are reporting, a change spreads only along the tree.
 const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.
 const MAX_ADMINISTRATION_REQUESTS: usize = 64;
@@ -226,7 +228,8 @@ impl Controller {
                         self.last_membership_change_at = *now;
                     }
                     self.is_plan_due = true;
-                    let affected = list_affected_nodes(&delta);
+                    let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
+                    let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
                     tables.install_delta(delta, storage);
                     if consensus.is_leader() {
                         affected
@@ -259,7 +262,10 @@ impl Controller {
         let Environment { now, config, .. } = environment;
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         self.is_settled = false;
-        self.next_plan_at = *now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32;
+        let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS
+            && reports.iter().all(|report| report.suspects.is_empty());
+        let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
+        self.next_plan_at = *now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
         if is_cold_start(table, &reports, environment)
             && *now - self.last_new_join_at < config.timeouts.cold_start
         {

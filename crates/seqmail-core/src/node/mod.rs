@@ -67,8 +67,8 @@ pub struct Node {
     tables: TableCopy,
     /// The table lists this incarnation as up. Until then the node acts for no shard.
     is_joined: bool,
-    /// Each member's `join_version`, to notice readmissions.
-    join_versions: BTreeMap<NodeId, u64>,
+    /// Each member's `join_version`, to notice readmissions. Sorted.
+    join_versions: Vec<(NodeId, u64)>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,
     /// `None` while the node has no table, or lacks a graph map that a peer has.
@@ -135,7 +135,7 @@ impl Node {
             application,
             tables: TableCopy::new(recovered.table),
             is_joined: false,
-            join_versions: BTreeMap::new(),
+            join_versions: Vec::new(),
             known_graph_count: 0,
             admission: None,
             admission_count: 0,

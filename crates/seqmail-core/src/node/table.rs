@@ -32,13 +32,15 @@ impl Node {
         let mut partners = find_partners(table, is_joined.then_some(node_id));
         environment.links.set_partners(partners.remove(&node_id).unwrap_or_default());
         self.reporter.handle_table(table, is_joined);
-        self.join_versions.retain(|member_id, _| table.members.contains_key(member_id));
-        for (member_id, member) in &table.members {
-            if self.join_versions.insert(*member_id, member.join_version)
-                != Some(member.join_version)
+        let join_versions = table.members.iter().map(|(id, member)| (*id, member.join_version));
+        if !join_versions.clone().eq(self.join_versions.iter().copied()) {
+            for entry in join_versions
+                .clone()
+                .filter(|entry| self.join_versions.binary_search(entry).is_err())
             {
-                environment.links.clear_suspicion(*member_id);
+                environment.links.clear_suspicion(entry.0);
             }
+            self.join_versions = join_versions.collect();
         }
 
         let is_replica = |shard| {

@@ -4,6 +4,7 @@
 //! misses pulls what it lacks. No change waits for any node.
 
 use std::collections::VecDeque;
+use std::collections::vec_deque::Iter;
 use std::time::Duration;
 
 use super::{Table, TableDelta};
@@ -17,6 +18,8 @@ use crate::time::Instant;
 const TREE_FAN_OUT: usize = 8;
 /// A node that is further behind gets the whole table.
 const MAX_RETAINED_DELTAS: usize = 256;
+/// A quiet peer may have long had the deltas that it is not known to have, so few are pushed.
+const MAX_SPECULATIVE_ENTRY_COUNT: usize = 256;
 /// The timeout of a pull grows with the table, because each repeat can cost another copy of it.
 const MIN_PULL_TIMEOUT: Duration = Duration::from_millis(200);
 const PULL_TIMEOUT_PER_SEED: Duration = Duration::from_micros(500);
@@ -106,7 +109,7 @@ impl TableCopy {
             TableMessage::Delta(delta) => self.install_delta(*delta, storage),
             TableMessage::Full(table) => self.install_table(*table, storage),
             TableMessage::Request { known_version } => {
-                if !self.send_deltas(peer, known_version, links)
+                if !self.send_deltas(peer, known_version, usize::MAX, links)
                     && let Some(table) = &self.table
                 {
                     let message = TableMessage::Full(Box::new(table.clone()));
@@ -121,8 +124,8 @@ impl TableCopy {
         let version = self.get_version();
         let known_version = links.get_link(peer).map_or(0, |link| link.table_version);
         // If the last delta is not enough, the frame's header makes the peer pull.
-        if !self.send_deltas(peer, known_version, links)
-            && !self.send_deltas(peer, version - 1, links)
+        if !self.send_deltas(peer, known_version, MAX_SPECULATIVE_ENTRY_COUNT, links)
+            && !self.send_deltas(peer, version - 1, usize::MAX, links)
         {
             links.send(
                 peer,
@@ -148,18 +151,28 @@ impl TableCopy {
 
     /// Returns the deltas from `known_version` onward, unless they are no longer retained or would
     /// be larger than the table.
-    pub fn get_deltas(&self, known_version: u64) -> Option<impl Iterator<Item = &TableDelta>> {
+    pub fn get_deltas(&self, known_version: u64) -> Option<Iter<'_, TableDelta>> {
         let missing_count = self.get_version().saturating_sub(known_version);
         let start = (self.deltas.len() as u64).checked_sub(missing_count)?;
         let deltas = self.deltas.range(start as usize..);
-        let entry_count: usize = deltas.clone().map(|delta| delta.assignments.len()).sum();
         let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
-        (entry_count <= 2 * shard_count).then_some(deltas)
+        (count_entries(deltas.clone()) <= 2 * shard_count).then_some(deltas)
     }
 
-    /// Returns false if the deltas from `known_version` onward are not available.
-    fn send_deltas(&self, peer: NodeId, known_version: u64, links: &mut Links) -> bool {
-        let Some(deltas) = self.get_deltas(known_version) else { return false };
+    /// Returns false if the deltas from `known_version` onward are not available, or change more
+    /// than `max_entry_count` assignments.
+    fn send_deltas(
+        &self,
+        peer: NodeId,
+        known_version: u64,
+        max_entry_count: usize,
+        links: &mut Links,
+    ) -> bool {
+        let deltas = self.get_deltas(known_version);
+        let Some(deltas) = deltas.filter(|deltas| count_entries(deltas.clone()) <= max_entry_count)
+        else {
+            return false;
+        };
         for delta in deltas {
             links.send(
                 peer,
@@ -169,4 +182,8 @@ impl TableCopy {
         }
         true
     }
+}
+
+fn count_entries(deltas: Iter<'_, TableDelta>) -> usize {
+    deltas.map(|delta| delta.assignments.len()).sum()
 }
