@@ -41,6 +41,19 @@ fn run_outlasts_an_outage_of_every_node() {
 }
 
 #[test]
+fn run_ends_while_a_machine_is_silent() {
+    let mut cluster = create_cluster();
+    let mut launcher = start_bench(&cluster, "--duration 4");
+    launcher.wait_for_line("votes/s");
+    cluster.pause(1).unwrap();
+    launcher.wait_for_line("2 of 3 nodes up");
+    let report = launcher.finish().parse_verified_report();
+    let evictions = report["failures"][0]["evictions"].as_array().unwrap();
+    let address = &cluster.get_addresses(1)[0];
+    assert!(evictions.iter().any(|eviction| eviction["address"] == **address), "{report}");
+}
+
+#[test]
 fn cluster_that_was_not_created_is_a_clear_error() {
     start_bench(&start_nodes(), "").finish().assert_error("seqmail create");
 }

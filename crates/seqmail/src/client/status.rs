@@ -17,10 +17,11 @@ use crate::{NodeId, NodeStatus, ShardHealth, Table, Usage};
 
 /// How long `get_status` waits for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a node that the table lists as down, and that was already silent.
-const DOWN_NODE_TIMEOUT: Duration = Duration::from_millis(200);
-/// Added to `NODE_TIMEOUT` and `POLL_INTERVAL` for each node of the cluster file, because all
-/// requests and answers pass through one machine.
+/// The same for a node that the table lists as down, and for a query, whose answer may be lost.
+const DOWN_NODE_TIMEOUT: Duration = Duration::from_millis(500);
+const QUERIED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Added to each of these durations for each node of the cluster file, because all requests and
+/// answers pass through one machine.
 const TIME_PER_NODE: Duration = Duration::from_millis(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -158,13 +159,11 @@ impl Client {
             let answered: BTreeSet<_> = answers.iter().filter_map(Answer::get_node_id).collect();
             let members = members.filter(|(node_id, _)| !answered.contains(node_id));
             let addresses = self.shared.seed_addresses.iter();
-            let silent = self.find_silent_addresses(table.as_deref());
+            let down = table.as_deref().map(find_down_addresses).unwrap_or_default();
             let calls: Vec<_> = (addresses.chain(members.map(|(_, member)| &member.address)))
                 .filter(|address| asked.insert(String::clone(address)))
                 .map(|address| {
-                    let max_timeout =
-                        if silent.contains(address) { DOWN_NODE_TIMEOUT } else { timeout };
-                    self.start_call(address, body.clone(), timeout.min(max_timeout))
+                    self.start_call(address, down.contains(address), body.clone(), timeout)
                 })
                 .collect();
             if calls.is_empty() {
@@ -196,21 +195,20 @@ impl Client {
         duration + TIME_PER_NODE * self.shared.seed_addresses.len() as u32
     }
 
-    /// Returns the addresses of the members that are down and have not answered an earlier request.
-    fn find_silent_addresses<'a>(&self, table: Option<&'a Table>) -> BTreeSet<&'a String> {
-        let state = self.shared.lock();
-        let members = table.into_iter().flat_map(|table| table.members.values());
-        let addresses = members.filter(|member| !member.is_up).map(|member| &member.address);
-        addresses
-            .filter(|address| state.core.get_node_failure(address) == Some(NodeFailure::Silent))
-            .collect()
-    }
-
-    fn start_call(&self, address: &str, body: Option<Bytes>, timeout: Duration) -> Call<'_> {
+    /// A query may take all of `timeout`, but only on a node that reports its status in time.
+    fn start_call(
+        &self,
+        address: &str,
+        is_down: bool,
+        body: Option<Bytes>,
+        timeout: Duration,
+    ) -> Call<'_> {
         let shared = &self.shared;
+        let max_timeout = if is_down { DOWN_NODE_TIMEOUT } else { QUERIED_NODE_TIMEOUT };
+        let status_timeout = timeout.min(self.scale_by_nodes(max_timeout));
         Call {
             address: address.to_owned(),
-            status: shared.start_operation(|core| core.request_status(address, timeout)),
+            status: shared.start_operation(|core| core.request_status(address, status_timeout)),
             query: body
                 .map(|body| shared.start_operation(|core| core.query(address, body, timeout))),
         }
@@ -267,6 +265,15 @@ pub(super) fn is_controller_settled<'a>(
     settled.count() == members.len()
 }
 
+/// Returns the addresses at which no member is up. A replaced disk shares its successor's.
+fn find_down_addresses(table: &Table) -> BTreeSet<&String> {
+    let list_addresses = |is_up: bool| -> BTreeSet<_> {
+        let members = table.members.values().filter(|member| member.is_up == is_up);
+        members.map(|member| &member.address).collect()
+    };
+    &list_addresses(false) - &list_addresses(true)
+}
+
 struct Call<'a> {
     address: String,
     status: Operation<'a>,
@@ -289,7 +296,7 @@ impl Call<'_> {
             Err(ClientError::Node { address, failure }) if address == self.address => Err(failure),
             Err(error) => return Err(error),
         };
-        let body = match self.query.map(|query| query.wait(deadline)) {
+        let body = match self.query.filter(|_| status.is_ok()).map(|query| query.wait(deadline)) {
             Some(Ok(Reply::Query(body))) => Some(body),
             _ => None,
         };
