@@ -34,7 +34,7 @@ pub struct Limits {
     pub shard_outbox_bytes: usize,
     /// Unacknowledged sends of this node to one shard. Beyond it, sends to that shard are refused.
     pub lane_queue_bytes: usize,
-    /// Received, unacknowledged messages of this node, shared equally by its inbound lanes.
+    /// Received, unacknowledged messages of this node, shared by its inbound lanes.
     pub receive_window_bytes: usize,
     /// Parked messages of one actor. Beyond it, the senders that fill it are refused.
     pub actor_backlog_bytes: usize,
@@ -77,11 +77,6 @@ impl Limits {
     /// Returns the window of a lane that has just opened, which no lane's window falls below.
     pub(crate) fn get_min_window_bytes(&self) -> usize {
         (self.receive_window_bytes / 16).clamp(1, 64 << 10)
-    }
-
-    /// Returns the window of each of `lane_count` inbound lanes.
-    pub(crate) fn get_window_bytes(&self, lane_count: usize) -> usize {
-        (self.receive_window_bytes / lane_count.max(16)).max(self.get_min_window_bytes())
     }
 }
 

@@ -82,6 +82,7 @@ impl Node {
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
+            host.decay_traffic();
             if is_committing && let Some(admission) = &self.admission {
                 // If no thread is free for turns, messages must still reach parking.
                 host.deliver_arrivals(log);
@@ -113,17 +114,7 @@ impl Node {
         }
     }
 
-    /// With locality few of the possible lanes are open, and each carries a large share. The count
-    /// is rounded up, because every change of the window costs an ack on each lane.
-    fn compute_window_bytes(&self) -> usize {
-        let hosts = self.shards.iter().filter_map(|local| local.host.as_deref());
-        let open_count: usize = hosts.map(ShardHost::get_lane_count).sum();
-        let lane_count = open_count.next_power_of_two().min(self.max_lane_count);
-        self.environment.config.limits.get_window_bytes(lane_count)
-    }
-
     fn flush_shards(&mut self) {
-        let window_bytes = self.compute_window_bytes();
         let is_busy = self.has_ready_turn();
         let Some(table) = &self.tables.table else { return };
         let environment = &mut self.environment;
@@ -164,7 +155,7 @@ impl Node {
                     log,
                 ))
             });
-            host.set_window(window_bytes);
+            host.set_window_budget(self.window_budget);
             host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
         }
     }

@@ -38,6 +38,7 @@ use crate::placement::Table;
 use crate::placement::gossip::TableCopy;
 use crate::rate_limit::RateLimit;
 use crate::replication::{Environment, Replica};
+use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
 use crate::time::{Instant, Now, WallTime};
@@ -77,8 +78,7 @@ pub struct Node {
     shards: Shards,
     /// Probes that wait for their epoch to arrive in the table and become durable.
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
-    /// One inbound lane from each member to each of this node's primaries.
-    max_lane_count: usize,
+    window_budget: WindowBudget,
     outbox: Outbox,
     batching: Batching,
     received_count: u64,
@@ -141,7 +141,7 @@ impl Node {
             admission_count: 0,
             shards: Shards::new(replicas),
             probes: BTreeMap::new(),
-            max_lane_count: 0,
+            window_budget: WindowBudget::default(),
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
             received_count: 0,

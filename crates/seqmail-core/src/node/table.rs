@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Node;
 use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
+use crate::shard::WindowBudget;
 use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
 impl Node {
@@ -75,7 +76,8 @@ impl Node {
 
         let primary_count =
             table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();
-        self.max_lane_count = table.members.len() * primary_count;
+        self.window_budget =
+            WindowBudget::new(&environment.config.limits, table.members.len(), primary_count);
         self.outbox.handle_table(table);
         self.controller.handle_table(table, is_joined, environment);
         self.tables.push_to_children(node_id, false, &mut environment.links);

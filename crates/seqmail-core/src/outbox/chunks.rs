@@ -24,7 +24,38 @@ pub(super) type ChunkKey = u32;
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
     pub chunk: ChunkKey,
-    pub message: u32,
+    /// The message's index in its chunk, and `SHARED_FLAG`.
+    message: u32,
+}
+
+impl Delivery {
+    /// The previous delivery of the lane has the same message, and is charged for its bytes.
+    const SHARED_FLAG: u32 = 1 << 31;
+
+    #[inline(always)]
+    pub fn new(
+        tag: DeliveryTag,
+        chunk: ChunkKey,
+        message_index: u32,
+        previous: Option<&Self>,
+    ) -> Self {
+        let is_shared = previous.is_some_and(|previous| {
+            (previous.chunk, previous.get_message_index()) == (chunk, message_index as usize)
+        });
+        Self { tag, chunk, message: message_index | if is_shared { Self::SHARED_FLAG } else { 0 } }
+    }
+
+    /// Returns what the delivery is charged, if its encoded message is at `start..end`.
+    #[inline(always)]
+    pub fn get_cost(&self, start: u32, end: u32) -> usize {
+        DELIVERY_OVERHEAD_BYTES
+            + if self.message & Self::SHARED_FLAG == 0 { (end - start) as usize } else { 0 }
+    }
+
+    #[inline(always)]
+    fn get_message_index(&self) -> usize {
+        (self.message & !Self::SHARED_FLAG) as usize
+    }
 }
 
 #[derive(Default)]
@@ -69,12 +100,6 @@ struct StoredMessage {
     end_offset: u64,
 }
 
-/// Returns what a delivery of the encoded message at `start..end` is charged.
-#[inline(always)]
-pub(super) fn get_delivery_cost(start: u32, end: u32) -> usize {
-    (end - start) as usize + DELIVERY_OVERHEAD_BYTES
-}
-
 impl MessageLayout {
     #[inline(always)]
     fn get_length(&self) -> usize {
@@ -90,8 +115,9 @@ impl MessagePlacer<'_> {
 
     /// Adds the message unless it is there already. Returns its offset and the delivery's cost.
     #[inline(always)]
-    pub fn place_message(&mut self, index: u32) -> (usize, usize) {
-        let (message, layout) = (&mut self.messages[index as usize], &mut *self.layout);
+    pub fn place_message(&mut self, delivery: &Delivery) -> (usize, usize) {
+        let (message, layout) =
+            (&mut self.messages[delivery.get_message_index()], &mut *self.layout);
         let length = u64::from(message.end - message.start);
         if message.end_offset <= layout.start_offset {
             layout.end_offset += length;
@@ -100,7 +126,7 @@ impl MessagePlacer<'_> {
         }
         (
             (message.end_offset - length - layout.start_offset) as usize,
-            get_delivery_cost(message.start, message.end),
+            delivery.get_cost(message.start, message.end),
         )
     }
 }
@@ -115,8 +141,8 @@ impl ChunkSet {
     }
 
     pub fn get_cost(&self, delivery: &Delivery) -> usize {
-        let message = &self.chunks[delivery.chunk as usize].messages[delivery.message as usize];
-        get_delivery_cost(message.start, message.end)
+        let message = &self.chunks[delivery.chunk as usize].messages[delivery.get_message_index()];
+        delivery.get_cost(message.start, message.end)
     }
 
     pub fn insert(
@@ -217,16 +243,18 @@ impl ChunkSet {
         for (key, mut deliveries) in remaining {
             let chunk = &mut self.chunks[key as usize];
             // The sort is stable and a pair is in one queue, so each pair stays in order.
-            deliveries.sort_by_key(|delivery| delivery.message);
+            deliveries.sort_by_key(|delivery| delivery.get_message_index());
             let mut writer = ChunkWriter::default();
             for (message, group) in
-                (0..).zip(deliveries.chunk_by_mut(|left, right| left.message == right.message))
+                (0..).zip(deliveries.chunk_by_mut(|left, right| {
+                    left.get_message_index() == right.get_message_index()
+                }))
             {
-                let old = chunk.messages[group[0].message as usize];
+                let old = chunk.messages[group[0].get_message_index()];
                 writer.write_item(&chunk.bytes[old.start as usize..old.end as usize], group.len());
                 for delivery in group {
                     writer.write_tag(delivery.tag);
-                    delivery.message = message;
+                    delivery.message = message | delivery.message & Delivery::SHARED_FLAG;
                 }
             }
             (chunk.bytes, chunk.messages) = (writer.bytes.into(), list_messages(&writer.index));

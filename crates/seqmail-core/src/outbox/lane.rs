@@ -121,7 +121,7 @@ impl Lane {
             let mut count = 0;
             for delivery in run {
                 prefetch_line(ptr::from_ref(delivery).wrapping_add(32).cast());
-                let (offset, cost) = placer.place_message(delivery.message);
+                let (offset, cost) = placer.place_message(delivery);
                 delivery.tag.write(data);
                 data.write_length(offset);
                 section.cost += cost;

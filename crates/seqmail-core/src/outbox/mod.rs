@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::chunks::{ChunkSet, Delivery, get_delivery_cost};
+use self::chunks::{ChunkSet, Delivery};
 use self::lane::Lane;
 use crate::config::Limits;
 use crate::format::chunk::ChunkIndex;
@@ -135,16 +135,21 @@ impl Outbox {
             (0..).zip(index.messages.iter().zip(&index.delivery_counts))
         {
             for &tag in tags.by_ref().take(delivery_count as usize) {
-                let (delivery, shard) =
-                    (Delivery { tag, chunk, message }, shard_map.get_shard(tag.get_recipient()));
+                let shard = shard_map.get_shard(tag.get_recipient());
                 if !self.held.is_empty()
                     && let Some(held) = self.held.get_mut(&(shard, tag.get_recipient()))
                 {
-                    held.push(delivery);
+                    held.push(Delivery::new(tag, chunk, message, None));
                     continue;
                 }
                 let lane = &mut self.lanes[shard.to_index()];
-                lane.push(delivery, get_delivery_cost(start, end));
+                let delivery = Delivery::new(
+                    tag,
+                    chunk,
+                    message,
+                    lane.queue.back().filter(|_| delivery_count > 1),
+                );
+                lane.push(delivery, delivery.get_cost(start, end));
                 if !lane.is_ready {
                     lane.is_ready = true;
                     self.ready.push(shard);

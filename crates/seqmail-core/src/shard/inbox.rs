@@ -10,6 +10,7 @@ use bytes::Bytes;
 use slab::Slab;
 
 use super::mailbox::SectionKey;
+use super::window::{RecentBytes, WindowBudget};
 use super::{Effect, ShardHost};
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
 use crate::id::{NodeId, ShardId};
@@ -28,7 +29,8 @@ pub(super) struct Inbox {
     ack_due: BTreeSet<NodeId>,
     /// The number of lanes that have used half of their window.
     congested_count: usize,
-    pub window_bytes: usize,
+    window_budget: WindowBudget,
+    recent_bytes: RecentBytes,
 }
 
 pub(super) struct Section {
@@ -65,6 +67,7 @@ struct InboundLane {
     /// Acknowledged bytes that the sender may not know of, since acks wait for another frame.
     unflushed_bytes: usize,
     acked_at: Instant,
+    recent_bytes: RecentBytes,
     is_congested: bool,
 }
 
@@ -89,7 +92,12 @@ impl Inbox {
         let lane = self.lanes.get_mut(&peer).expect("the lane is open");
         lane.unacked.push_back((cost, false));
         lane.unacked_bytes += cost;
+        lane.recent_bytes.add(cost);
+        self.recent_bytes.add(cost);
         lane.update_congestion(&mut self.congested_count);
+        if lane.is_congested {
+            self.ack_due.insert(peer);
+        }
         LaneSection {
             peer,
             opening: lane.opening,
@@ -124,13 +132,16 @@ impl Inbox {
                 lane.unacked_bytes -= cost;
                 lane.unflushed_bytes += cost;
             }
-            if lane.acked_count == previous_count && lane.window_bytes == self.window_bytes {
+            let window_bytes =
+                self.window_budget.get_window_bytes(lane.recent_bytes, self.recent_bytes);
+            if lane.acked_count == previous_count
+                && window_bytes <= lane.window_bytes + lane.window_bytes / 2
+            {
                 continue;
             }
             let is_urgent = lane.is_congested
-                || lane.window_bytes < self.window_bytes
-                || lane.unflushed_bytes >= lane.window_bytes / 4;
-            lane.window_bytes = self.window_bytes;
+                || lane.unflushed_bytes >= lane.window_bytes.min(window_bytes) / 4;
+            lane.window_bytes = window_bytes;
             let (section_count, window_bytes) = (lane.acked_count, lane.window_bytes as u64);
             let ack = PeerMessage::Lane(LaneMessage::Ack {
                 shard,
@@ -158,12 +169,14 @@ impl InboundLane {
 }
 
 impl ShardHost {
-    pub fn set_window(&mut self, window_bytes: usize) {
-        self.inbox.window_bytes = window_bytes;
+    pub fn set_window_budget(&mut self, window_budget: WindowBudget) {
+        self.inbox.window_budget = window_budget;
     }
 
-    pub fn get_lane_count(&self) -> usize {
-        self.inbox.lanes.len()
+    /// Call once for each tick of the node.
+    pub fn decay_traffic(&mut self) {
+        let lanes = self.inbox.lanes.values_mut().map(|lane| &mut lane.recent_bytes);
+        lanes.chain([&mut self.inbox.recent_bytes]).for_each(RecentBytes::decay);
     }
 
     pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
@@ -178,6 +191,7 @@ impl ShardHost {
             window_bytes: initial_window_bytes,
             unflushed_bytes: 0,
             acked_at: Instant(0),
+            recent_bytes: RecentBytes::default(),
             is_congested: false,
         };
         self.inbox.lanes.insert(peer, lane);

@@ -14,6 +14,7 @@ mod requests;
 mod scheduler;
 mod steps;
 mod turns;
+mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -22,6 +23,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::pacing::Room;
+pub(crate) use self::window::WindowBudget;
 
 use self::delivery::Arrivals;
 use self::flow::FlowControl;
