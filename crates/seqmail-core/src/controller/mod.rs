@@ -34,9 +34,9 @@ const REPORT_LIFETIME_INTERVALS: u32 = 4;
 const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 /// The least time between two plans, for each member. A plan reads the whole table, and every node
 /// acts on its result, so a large cluster gets fewer and larger changes.
-const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(50);
+const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
 /// The same interval is this much longer while many nodes report and none suspects another.
-const BULK_PLAN_INTERVAL_FACTOR: u32 = 5;
+const BULK_PLAN_INTERVAL_FACTOR: u32 = 10;
 /// If more nodes than this are affected or are reporting, a change spreads only along the tree.
 const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.

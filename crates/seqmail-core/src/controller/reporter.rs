@@ -15,6 +15,9 @@ use crate::time::Instant;
 /// An eviction this long after the previous one is treated as the first.
 const EVICTION_MEMORY: Duration = Duration::from_secs(60);
 const MAX_REJOIN_DOUBLINGS: u32 = 4;
+/// After a creation or a restart of the whole cluster, all nodes dial their partners at once. Until
+/// this much time for each member has passed since a node joined, silence is no evidence.
+const STARTUP_TIMEOUT_PER_MEMBER: Duration = Duration::from_millis(5);
 /// The interval doubles up to a share for each seed, because while no node has a table, all of
 /// them are dialing.
 const MIN_SEED_INTERVAL: Duration = Duration::from_millis(200);
@@ -30,6 +33,7 @@ pub(crate) struct Reporter {
     /// The most nodes that can have a report under the current table, times their share.
     paced_interval: Duration,
     last_check_at: Instant,
+    joined_at: Option<Instant>,
     evicted_at: Instant,
     /// Evictions in quick succession. Each doubles the delay before the node asks to rejoin.
     eviction_count: u32,
@@ -37,8 +41,9 @@ pub(crate) struct Reporter {
 
 impl Reporter {
     /// A node that has not joined cannot tell whether all others are joining too.
-    pub fn handle_table(&mut self, table: &Table, is_joined: bool) {
+    pub fn handle_table(&mut self, now: Instant, table: &Table, is_joined: bool) {
         let mut reporter_count = table.members.len();
+        self.joined_at = is_joined.then(|| self.joined_at.unwrap_or(now));
         if is_joined {
             let entries = table.assignments.iter();
             let unfinished = entries.filter(|entry| entry.get_health() != ShardHealth::Redundant);
@@ -82,7 +87,8 @@ impl Reporter {
         environment: &mut Environment,
     ) {
         let Environment { now, config, links, .. } = environment;
-        let mut suspects = find_suspects(*now, config.timeouts.failure, links, table);
+        let timeout = config.timeouts.failure.max(self.get_startup_timeout(*now, table));
+        let mut suspects = find_suspects(*now, timeout, links, table);
         let mut join = None;
         if !is_joined {
             let is_ready = self.eviction_count == 0
@@ -123,6 +129,13 @@ impl Reporter {
             }
             self.last_report = Some(report);
         }
+    }
+
+    /// Returns zero once the node has been joined for longer than the timeout.
+    fn get_startup_timeout(&self, now: Instant, table: &Table) -> Duration {
+        let timeout = STARTUP_TIMEOUT_PER_MEMBER * table.members.len() as u32;
+        let is_starting = self.joined_at.is_some_and(|time| now - time < timeout);
+        if is_starting { timeout } else { Duration::ZERO }
     }
 
     /// An evicted node stays out while the cause lasts, unless a shard cannot commit without it.

@@ -7,7 +7,7 @@ mod chunks;
 mod flow;
 mod lane;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
@@ -112,10 +112,10 @@ impl Outbox {
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
-        for index in 0..self.lanes.len() {
-            if self.lanes[index].get_peer() == Some(peer) {
-                self.reset_lane(ShardId(index as u16));
-            }
+        let shards = self.used.iter().chain(self.paused_pairs.values()).copied();
+        let shards = shards.filter(|shard| self.lanes[shard.to_index()].get_peer() == Some(peer));
+        for shard in shards.collect::<BTreeSet<_>>() {
+            self.reset_lane(shard);
         }
     }
 
