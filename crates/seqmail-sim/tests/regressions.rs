@@ -1,4 +1,4 @@
-//! One scenario for each bug in `journal/bugs-found-by-simulation.md` that needs a cluster.
+//! One scenario for each bug in `journal/` that needs a cluster.
 
 use std::time::Duration;
 
@@ -314,5 +314,33 @@ fn every_standby_is_filled_while_one_shard_could_use_the_whole_repair_rate() {
             world.run_for(millis(41))?;
         }
         Ok(())
+    });
+}
+
+#[test]
+fn new_primary_loads_large_states_before_it_copies_them_to_a_standby() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 4);
+        config.limits.part_bytes = 1 << 10;
+        config.limits.repair_bytes_per_second = 50 << 10;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let shard = find_shard_of_node(world, 0);
+        let actor = world.add_actor(shard);
+        world.send_reaction(0, actor, Reaction::Store(vec![1; 100_000]));
+        world.run_for(seconds(10))?;
+        world.inject(Fault::Kill(0))?;
+        world.run_until("the shard has a new primary", |world| {
+            world.get_assignment(shard).is_active() && world.get_primary(actor) != 0
+        })?;
+        let get_lag = |world: &World| {
+            world.get_shard_status(world.get_primary(actor), shard).unwrap().standby_lag
+        };
+        world.run_for(millis(500))?;
+        assert_eq!(get_lag(world), Duration::ZERO);
+        world.run_until("the copy is under way", |world| get_lag(world) > millis(500))?;
+        world.check_convergence()
     });
 }

@@ -2,6 +2,7 @@
 //! an epoch whose pair the controller has recorded as complete.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
 use super::feed::{Feed, send_urgent_updates};
@@ -16,6 +17,8 @@ pub(super) struct Primary {
     epoch_start: Position,
     backup: Option<Feed>,
     standby: Option<Feed>,
+    /// No update for a standby has been built since the takeover.
+    is_new: bool,
     last_delta_at: Instant,
     next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
@@ -31,7 +34,7 @@ struct UncommittedRecord {
 impl Primary {
     pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
         copy.log.reset_primary_state();
-        let mut primary = Self::default();
+        let mut primary = Self { is_new: true, ..Self::default() };
         primary.handle_assignment(copy, environment);
         primary
     }
@@ -174,8 +177,14 @@ impl Primary {
         self.last_delta_at = environment.now;
         self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
         self.seal_open_record(copy, environment);
-        if let Some(standby) = &mut self.standby {
-            standby.push_update(copy.log.build_transfer(position));
+        let update = copy.log.build_transfer(position);
+        // A transfer shares large states, so loading one meanwhile copies it twice. One that takes
+        // a while anyway lets the actors of a new primary load first.
+        let is_long = update.get_length() > environment.config.limits.repair_bytes_per_second / 4;
+        if !(mem::take(&mut self.is_new) && is_long)
+            && let Some(standby) = &mut self.standby
+        {
+            standby.push_update(update);
         }
     }
 }
