@@ -19,6 +19,7 @@ pub struct FailureLog {
     table: Option<Table>,
     failures: Vec<Failure>,
     first_version: Option<u64>,
+    last_request_time: u64,
 }
 
 /// The field names are JSON keys.
@@ -47,6 +48,8 @@ pub struct Eviction {
 /// Evictions that followed each other closely.
 #[derive(Default)]
 struct Failure {
+    /// The start of the last poll that did not show it.
+    unseen_time: u64,
     /// Of the polls that showed the first and the last eviction.
     first_time: u64,
     last_time: u64,
@@ -62,7 +65,7 @@ impl FailureLog {
     /// Returns the addresses whose eviction this poll is the first to show.
     pub fn record_poll(
         &mut self,
-        time: u64,
+        Range { start: request_time, end: time }: Range<u64>,
         status: ClusterStatus,
         is_redundant: bool,
     ) -> Vec<String> {
@@ -86,7 +89,7 @@ impl FailureLog {
             }
         }
         self.first_version.get_or_insert(table.version);
-        self.table = Some(table);
+        (self.table, self.last_request_time) = (Some(table), request_time);
         addresses
     }
 
@@ -113,7 +116,10 @@ impl FailureLog {
             let previous = index.checked_sub(1).map(|index| &self.failures[index]);
             let earliest = previous.map_or(0.0, |previous| get_offset(previous.last_time));
             let (first, last) = (get_offset(failure.first_time), get_offset(failure.last_time));
-            let stall = samples.find_longest_stall(earliest..last, first - MAX_DETECTION_SECONDS);
+            let stall = samples.find_longest_stall(
+                earliest..last,
+                get_offset(failure.unseen_time) - CLOCK_TOLERANCE_SECONDS,
+            );
             let start = stall.map_or(first, |stall| stall.start_seconds);
             let recovery = samples.find_recovery_second(start.max(0.0) as u32, workload);
             let seconds = start.max(0.0) as u32..recovery.unwrap_or(u32::MAX);
@@ -154,6 +160,7 @@ impl FailureLog {
             if self.failures.last().is_none_or(|last| time > last.last_time + MAX_EVICTION_GAP) {
                 let previous_version = previous.version;
                 self.failures.push(Failure {
+                    unseen_time: self.last_request_time,
                     first_time: time,
                     previous_version,
                     ..Failure::default()
@@ -196,8 +203,9 @@ pub fn merge_steady_latency(samples: &SampleLog, failures: &[FailureReport]) -> 
 
 /// Evictions that are seen within this many microseconds of each other are one failure.
 const MAX_EVICTION_GAP: u64 = 5_000_000;
-/// A stall that ended longer than this before a poll showed the eviction has another cause.
-const MAX_DETECTION_SECONDS: f64 = 10.0;
+/// A stall that ended before the eviction has another cause. The two are dated by different clocks,
+/// and the stall's start is rounded down.
+const CLOCK_TOLERANCE_SECONDS: f64 = 0.2;
 /// How long after the end of its stall a failure is left out of the steady latency. It is fixed, so
 /// that a slow recovery raises that figure.
 const RECOVERY_SECONDS: f64 = 10.0;

@@ -123,8 +123,9 @@ impl Monitor {
         metrics.redundancy.record_poll(request_time, now, is_redundant);
         metrics.cluster = summary;
         metrics.poll_count += 1;
-        status
-            .map_or_else(Vec::new, |status| metrics.failures.record_poll(now, status, is_redundant))
+        status.map_or_else(Vec::new, |status| {
+            metrics.failures.record_poll(request_time..now, status, is_redundant)
+        })
     }
 
     fn collect_samples(&self, client: &Client) -> SampleLog {

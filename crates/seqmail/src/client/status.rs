@@ -52,8 +52,8 @@ impl ClusterStatus {
 }
 
 impl Client {
-    /// Asks all nodes in parallel, and waits a second for silent ones. An unreachable node is not
-    /// an error; a mismatch of key or handshake is one if no node accepts this client.
+    /// Asks all nodes in parallel, and waits about a second for silent ones. An unreachable node is
+    /// not an error; a mismatch of key or handshake is one if no node accepts this client.
     pub fn get_status(&self) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
         let (table, answers) = self.ask_nodes(Some(&Query::Usage), timeout)?;
