@@ -123,6 +123,8 @@ type GraphVoter = VoterActor<true>;
 const START_DELAY: u64 = 300_000;
 const START_DELAY_PER_ACTOR: u64 = 5;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// The first status request dials every node, which in a large cluster can outlast its timeout.
+const STATUS_ATTEMPT_COUNT: usize = 5;
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(2);
 pub const REFUSAL_TIMEOUT: Duration = Duration::from_secs(5);
 /// How many rounds of polls to wait for an idle cluster before each reading of the actors.
@@ -185,7 +187,8 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
     }
     let inspector = Client::connect_anonymous(cluster_file)?;
     inspector.set_timeout(timeout);
-    let table = inspector.get_status()?.table.context(
+    let mut tables = (0..STATUS_ATTEMPT_COUNT).map(|_| inspector.get_status().map(|it| it.table));
+    let table = tables.find_map(Result::transpose).transpose()?.context(
         "no node of the cluster file answers with a placement table: start `seqmail node` on \
          each machine, then run `seqmail create`",
     )?;
