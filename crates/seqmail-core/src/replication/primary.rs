@@ -15,6 +15,7 @@ pub(super) struct Primary {
     epoch_start: Position,
     backup: Option<Feed>,
     standby: Option<Feed>,
+    next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
 }
@@ -39,6 +40,7 @@ impl Primary {
         let is_new_epoch = assignment.epoch != self.epoch_start.epoch;
         if is_new_epoch || self.standby.as_ref().map(|feed| feed.peer) != assignment.standby {
             self.standby = assignment.standby.map(Feed::new);
+            self.next_delta_at = environment.now;
         }
         if is_new_epoch {
             self.backup = assignment.backup.map(Feed::new);
@@ -144,19 +146,24 @@ impl Primary {
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());
         }
-        if let Some(standby) = &mut self.standby {
-            standby.offer_record(&update, environment.config.limits.uncommitted_bytes);
-        }
         copy.append_to_journal(update, environment);
     }
 
-    /// Brings a new or lagging standby to the end of the log, from where it gets every record.
+    /// Coalesces everything since the standby's position, once it has stored the previous delta.
     fn queue_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
-        let base = self.standby.as_ref().and_then(|feed| feed.get_catch_up_base(copy));
-        let Some(base) = base.filter(|_| copy.get_assignment().is_active()) else { return };
+        let Some(standby) = &self.standby else { return };
+        let position = standby.durable;
+        if environment.now < self.next_delta_at
+            || standby.queued != Some(position)
+            || position == copy.log.image.position
+            || !copy.get_assignment().is_active()
+        {
+            return;
+        }
+        self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
         self.seal_open_record(copy, environment);
         if let Some(standby) = &mut self.standby {
-            standby.push_update(copy.log.build_transfer(base));
+            standby.push_update(copy.log.build_transfer(position));
         }
     }
 }
