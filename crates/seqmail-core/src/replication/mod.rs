@@ -120,7 +120,7 @@ impl Replica {
         self.copy.assignment = next.cloned();
         // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
         self.copy.may_be_old &= !next.is_some_and(|next| {
-            next.is_active() && next.complete.contains(&environment.config.node_id)
+            next.is_active() && next.iter_voters().any(|voter| voter == environment.config.node_id)
         });
         let own = next.filter(|next| next.primary == Some(environment.config.node_id));
         match (own.zip(table), &mut self.role) {
@@ -148,7 +148,12 @@ impl Replica {
             let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
             self.copy.send(
                 peer,
-                ReplicationMessage::ProbeReply { nonce, applied, durable },
+                ReplicationMessage::ProbeReply {
+                    nonce,
+                    applied,
+                    durable,
+                    may_be_old: self.copy.may_be_old,
+                },
                 environment,
             );
         }
@@ -167,9 +172,7 @@ impl Replica {
             return Ok(());
         }
         match (&mut self.role, message) {
-            (Role::Primary(primary), message) => {
-                primary.handle_message(peer, &message, copy, environment)
-            }
+            (Role::Primary(primary), message) => primary.handle_message(peer, &message),
             (Role::Candidate(takeover), message) => {
                 takeover.handle_message(peer, message, body, copy, environment)?
             }
