@@ -51,7 +51,6 @@ pub(super) fn plan_table(
     if may_rebalance && next.members == table.members {
         move_replicas(&mut assignments, &ring);
     }
-    assignments.iter_mut().for_each(|assignment| update_third_voter(assignment, &ring));
     let controllers = ring.choose_controllers(&next.controllers);
     // A disk that was replaced is remembered for as long as anything refers to it.
     let replicas = assignments.iter().flat_map(Assignment::iter_replicas);
@@ -65,10 +64,6 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
     match (report, assignment.primary.zip(assignment.backup)) {
         (ShardReport::Complete { position }, Some((primary, backup))) => {
             assignment.complete = [primary, backup];
-            if !assignment.is_active() {
-                // The standby votes again once it has stored a position of this epoch.
-                (assignment.third_voter, assignment.is_standby_ready) = (None, false);
-            }
             assignment.complete_epoch = assignment.epoch;
             assignment.floor = position;
             assignment.is_halted = false;
@@ -155,18 +150,6 @@ fn repair_assignment(
     }
     assignment.is_standby_ready &=
         assignment.standby == previous.standby && !has_restarted(assignment.standby);
-}
-
-/// Lets a ready standby vote, and starts an epoch if the voting one is replaced or has restarted.
-fn update_third_voter(assignment: &mut Assignment, ring: &Ring) {
-    let Some(primary) = assignment.primary.filter(|_| assignment.is_active()) else { return };
-    let candidate = (assignment.standby)
-        .filter(|standby| assignment.is_standby_ready && !ring.is_same_machine(*standby, primary));
-    if assignment.third_voter.is_none() {
-        assignment.third_voter = candidate;
-    } else if assignment.third_voter != candidate {
-        start_epoch(assignment, false);
-    }
 }
 
 pub(super) fn start_epoch(assignment: &mut Assignment, is_new_primary: bool) {

@@ -99,7 +99,7 @@ impl Reporter {
         };
         let is_needed = table.assignments.iter().any(|assignment| match assignment.primary {
             Some(_) if !assignment.is_halted => assignment.backup.is_none(),
-            _ => assignment.iter_voters().any(|voter| voter == config.node_id),
+            _ => assignment.complete.contains(&config.node_id),
         });
         // The table that evicted the node becomes durable only if its disk works.
         storage.is_table_durable()

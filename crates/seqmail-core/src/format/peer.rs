@@ -102,8 +102,6 @@ pub enum ReplicationMessage {
         nonce: u64,
         applied: Position,
         durable: Position,
-        /// The replica has restarted since it was last recorded as a voter.
-        may_be_old: bool,
     },
     /// A primary that is taking over asks for what the replica has beyond `base`.
     Fetch {

@@ -61,7 +61,6 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         standby,
         is_standby_ready: false,
         complete: [primary, backup].map(|node| node.expect("the cluster has two machines")),
-        third_voter: None,
         complete_epoch: Epoch(0),
         floor: Position::default(),
         is_halted: false,

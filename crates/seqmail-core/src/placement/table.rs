@@ -44,12 +44,8 @@ pub struct Assignment {
     pub standby: Option<NodeId>,
     /// Whether the standby holds a recent copy.
     pub is_standby_ready: bool,
-    /// The primary and the backup of `complete_epoch`. The first holds everything that the shard
-    /// has committed. So does the second, or else `third_voter`.
+    /// The two disks that hold everything that the shard has committed.
     pub complete: [NodeId; 2],
-    /// A standby whose fsync may stand in for the backup's in `complete_epoch`. Removing it takes
-    /// a new epoch, whose completion brings the backup up to date.
-    pub third_voter: Option<NodeId>,
     /// The epoch in which `complete` was recorded. No later epoch has released anything.
     pub complete_epoch: Epoch,
     /// A position known to be committed. A replica that is behind it is stale.
@@ -176,18 +172,7 @@ impl Assignment {
 
     /// Iterates over the nodes that must keep their copy. A node can appear twice.
     pub fn iter_replicas(&self) -> impl Iterator<Item = NodeId> + use<> {
-        [self.primary, self.backup, self.standby].into_iter().flatten().chain(self.iter_voters())
-    }
-
-    /// Iterates over the nodes whose disks count toward the commits of `complete_epoch`.
-    pub fn iter_voters(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.complete.into_iter().chain(self.third_voter)
-    }
-
-    /// Whether the nodes that satisfy `is_included` intersect every commit quorum: they include
-    /// the recorded primary, or all of its followers.
-    pub fn is_recovery_quorum(&self, is_included: impl Fn(NodeId) -> bool) -> bool {
-        is_included(self.complete[0]) || self.iter_voters().skip(1).all(is_included)
+        [self.primary, self.backup, self.standby].into_iter().flatten().chain(self.complete)
     }
 
     pub fn get_health(&self) -> ShardHealth {

@@ -19,11 +19,7 @@ pub(super) struct Feed {
     /// The replica's position once it has applied `queue`. `None` until it answers a probe.
     pub queued: Option<Position>,
     pub durable: Position,
-    pub may_be_old: bool,
     pub queue: VecDeque<Update>,
-    /// The end and length of each update that was pushed and is not yet durable on the replica.
-    unsynced: VecDeque<(Position, usize)>,
-    unsynced_bytes: usize,
 }
 
 impl Feed {
@@ -33,10 +29,7 @@ impl Feed {
             probe: None,
             queued: None,
             durable: Position::default(),
-            may_be_old: true,
             queue: VecDeque::new(),
-            unsynced: VecDeque::new(),
-            unsynced_bytes: 0,
         }
     }
 
@@ -46,21 +39,7 @@ impl Feed {
 
     pub fn push_update(&mut self, update: Update) {
         self.queued = Some(update.end);
-        self.unsynced.push_back((update.end, update.get_length()));
-        self.unsynced_bytes += update.get_length();
         self.queue.push_back(update);
-    }
-
-    /// Queues `record`, unless the replica has missed an earlier one or lags by `max_lag_bytes`.
-    pub fn offer_record(&mut self, record: &Update, max_lag_bytes: usize) {
-        if self.queued == record.base && self.unsynced_bytes < max_lag_bytes {
-            self.push_update(record.clone());
-        }
-    }
-
-    /// Returns the replica's position if it has missed records and has stored all that it got.
-    pub fn get_catch_up_base(&self, copy: &LocalCopy) -> Option<Position> {
-        self.queued.filter(|queued| *queued != copy.log.image.position && self.unsynced.is_empty())
     }
 
     pub fn probe_if_unknown(&mut self, copy: &LocalCopy, environment: &mut Environment) {
@@ -78,39 +57,26 @@ impl Feed {
 
     pub fn handle_message(&mut self, message: &ReplicationMessage) {
         match *message {
-            ReplicationMessage::ProbeReply { nonce, applied, durable, may_be_old }
+            ReplicationMessage::ProbeReply { nonce, applied, durable }
                 if self.probe.is_some_and(|(expected, _)| expected == nonce) =>
             {
                 (self.probe, self.queued, self.durable) = (None, Some(applied), durable);
-                self.may_be_old = may_be_old;
             }
-            ReplicationMessage::Durable { position } => {
-                self.durable = position;
-                while let Some(&(end, byte_count)) = self.unsynced.front()
-                    && end <= position
-                {
-                    self.unsynced_bytes -= byte_count;
-                    self.unsynced.pop_front();
-                }
-            }
+            ReplicationMessage::Durable { position } => self.durable = position,
             ReplicationMessage::Mismatch if self.queued.is_some() => self.reset(),
             _ => {}
         }
     }
 
-    /// Sends a standby's committed updates, behind live traffic. Only a full copy is held to the
-    /// repair rate, since the log can exceed it.
+    /// Sends a standby's committed delta, behind live traffic and within the repair rate.
     pub fn send_background_updates(&mut self, copy: &LocalCopy, environment: &mut Environment) {
         let part_bytes = environment.config.limits.part_bytes;
-        while let Some(&Update { base, end, .. }) = self.queue.front()
-            && end.index <= copy.log.commit_index
-            && environment.links.get_backlog(self.peer) < 4 * part_bytes
-            && (base.is_some() || environment.repair_limit.get_ready_at() <= environment.now)
+        while self.queue.front().is_some_and(|update| update.end.index <= copy.log.commit_index)
+            && environment.links.get_backlog(self.peer) < part_bytes
+            && environment.repair_limit.get_ready_at() <= environment.now
         {
             let byte_count = send_fragment(&mut self.queue, self.peer, copy, environment);
-            if base.is_none() {
-                environment.repair_limit.charge(environment.now, byte_count);
-            }
+            environment.repair_limit.charge(environment.now, byte_count);
         }
     }
 }

@@ -120,7 +120,7 @@ impl Replica {
         self.copy.assignment = next.cloned();
         // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
         self.copy.may_be_old &= !next.is_some_and(|next| {
-            next.is_active() && next.iter_voters().any(|voter| voter == environment.config.node_id)
+            next.is_active() && next.complete.contains(&environment.config.node_id)
         });
         let own = next.filter(|next| next.primary == Some(environment.config.node_id));
         match (own.zip(table), &mut self.role) {
@@ -148,12 +148,7 @@ impl Replica {
             let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
             self.copy.send(
                 peer,
-                ReplicationMessage::ProbeReply {
-                    nonce,
-                    applied,
-                    durable,
-                    may_be_old: self.copy.may_be_old,
-                },
+                ReplicationMessage::ProbeReply { nonce, applied, durable },
                 environment,
             );
         }
@@ -172,7 +167,9 @@ impl Replica {
             return Ok(());
         }
         match (&mut self.role, message) {
-            (Role::Primary(primary), message) => primary.handle_message(peer, &message),
+            (Role::Primary(primary), message) => {
+                primary.handle_message(peer, &message, copy, environment)
+            }
             (Role::Candidate(takeover), message) => {
                 takeover.handle_message(peer, message, body, copy, environment)?
             }

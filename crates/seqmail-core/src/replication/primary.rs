@@ -1,5 +1,5 @@
-//! The commit rule: a record is committed once it is durable on the primary and on the backup or
-//! the third voter, in an epoch whose pair the controller has recorded as complete.
+//! The commit rule: a record is committed once it is durable on the primary and on the backup, in
+//! an epoch whose pair the controller has recorded as complete.
 
 use std::collections::VecDeque;
 
@@ -15,6 +15,7 @@ pub(super) struct Primary {
     epoch_start: Position,
     backup: Option<Feed>,
     standby: Option<Feed>,
+    next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
 }
@@ -39,6 +40,7 @@ impl Primary {
         let is_new_epoch = assignment.epoch != self.epoch_start.epoch;
         if is_new_epoch || self.standby.as_ref().map(|feed| feed.peer) != assignment.standby {
             self.standby = assignment.standby.map(Feed::new);
+            self.next_delta_at = environment.now;
         }
         if is_new_epoch {
             self.backup = assignment.backup.map(Feed::new);
@@ -66,9 +68,27 @@ impl Primary {
         }
     }
 
-    pub fn handle_message(&mut self, peer: NodeId, message: &ReplicationMessage) {
-        let feeds = self.backup.iter_mut().chain(&mut self.standby);
-        feeds.filter(|feed| feed.peer == peer).for_each(|feed| feed.handle_message(message));
+    pub fn handle_message(
+        &mut self,
+        peer: NodeId,
+        message: &ReplicationMessage,
+        copy: &mut LocalCopy,
+        environment: &mut Environment,
+    ) {
+        if let Some(standby) = self.standby.as_mut().filter(|feed| feed.peer == peer) {
+            return standby.handle_message(message);
+        }
+        if matches!(message, ReplicationMessage::ProbeReply { .. }) {
+            self.seal_open_record(copy, environment);
+        }
+        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.peer == peer) {
+            backup.handle_message(message);
+            if let Some(position) =
+                backup.queued.filter(|queued| *queued != copy.log.image.position)
+            {
+                backup.push_update(copy.log.build_transfer(position));
+            }
+        }
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
@@ -88,18 +108,14 @@ impl Primary {
                 self.uncommitted.pop_front();
             }
         }
-        self.queue_deltas(copy, environment);
+        self.queue_standby_delta(copy, environment);
         if let Some(backup) = &mut self.backup {
             backup.probe_if_unknown(copy, environment);
             send_urgent_updates(&mut backup.queue, backup.peer, copy, environment);
         }
         if let Some(standby) = &mut self.standby {
             standby.probe_if_unknown(copy, environment);
-            if is_voting(standby, copy) {
-                send_urgent_updates(&mut standby.queue, standby.peer, copy, environment);
-            } else {
-                standby.send_background_updates(copy, environment);
-            }
+            standby.send_background_updates(copy, environment);
         }
     }
 
@@ -114,11 +130,9 @@ impl Primary {
             .then_some(ShardReport::StandbyReady { standby: standby.peer })
     }
 
-    /// Returns the last position of this epoch that is durable here and on a voting follower.
+    /// Returns the last position of this epoch that is durable on both machines.
     fn get_replicated_position(&self, copy: &LocalCopy) -> Option<Position> {
-        let voters =
-            self.backup.iter().chain(self.standby.iter().filter(|feed| is_voting(feed, copy)));
-        let position = copy.durable.min(voters.map(|feed| feed.durable).max()?);
+        let position = copy.durable.min(self.backup.as_ref()?.durable);
         (position >= self.epoch_start).then_some(position)
     }
 
@@ -129,31 +143,27 @@ impl Primary {
         let record =
             UncommittedRecord { index: update.end.index, byte_count, sealed_at: environment.now };
         self.uncommitted.push_back(record);
-        for feed in self.backup.iter_mut().chain(&mut self.standby) {
-            feed.offer_record(&update, environment.config.limits.uncommitted_bytes);
+        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
+            backup.push_update(update.clone());
         }
         copy.append_to_journal(update, environment);
     }
 
-    /// Brings each new or lagging follower to the end of the log, from where it gets every record.
-    fn queue_deltas(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
-        let is_active = copy.get_assignment().is_active();
-        let followers = [self.backup.as_ref(), self.standby.as_ref().filter(|_| is_active)];
-        let bases = followers.map(|feed| feed?.get_catch_up_base(copy));
-        if bases == [None, None] {
+    /// Coalesces everything since the standby's position, once it has stored the previous delta.
+    fn queue_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        let Some(standby) = &self.standby else { return };
+        let position = standby.durable;
+        if environment.now < self.next_delta_at
+            || standby.queued != Some(position)
+            || position == copy.log.image.position
+            || !copy.get_assignment().is_active()
+        {
             return;
         }
+        self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
         self.seal_open_record(copy, environment);
-        for (feed, base) in [&mut self.backup, &mut self.standby].into_iter().zip(bases) {
-            if let Some((feed, base)) = feed.as_mut().zip(base) {
-                feed.push_update(copy.log.build_transfer(base));
-            }
+        if let Some(standby) = &mut self.standby {
+            standby.push_update(copy.log.build_transfer(position));
         }
     }
-}
-
-/// Whether the standby counts toward commits. Otherwise it gets only committed updates.
-fn is_voting(standby: &Feed, copy: &LocalCopy) -> bool {
-    let assignment = copy.get_assignment();
-    assignment.is_active() && assignment.third_voter == Some(standby.peer)
 }

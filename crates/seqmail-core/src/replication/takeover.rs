@@ -3,9 +3,6 @@
 //! It continues from the highest position, provided that the replica which holds it is known to
 //! have everything committed. Otherwise the shard stops. A recent old disk passes that test, so a
 //! replica that has restarted first gives the other complete replica time to return.
-//!
-//! A commit is on the primary and on either follower, so without that primary a takeover needs both
-//! followers.
 
 use std::collections::BTreeSet;
 
@@ -99,7 +96,7 @@ impl Takeover {
         for witness in &self.witnesses {
             let Some(position) = witness.queued else { return false };
             // A position from a later epoch was copied from a primary that passed this check.
-            let is_whole = assignment.iter_voters().any(|voter| voter == witness.peer)
+            let is_whole = assignment.complete.contains(&witness.peer)
                 || position.epoch > assignment.complete_epoch;
             if (position, is_whole) > (best.0, best.1) {
                 best = (position, is_whole, Some(witness.peer));
@@ -114,26 +111,12 @@ impl Takeover {
             self.state = State::Stale { floor: position.max(assignment.floor) };
             return false;
         }
-        // Returns `None` for a replica that is down, and otherwise whether its disk may be old.
-        let get_may_be_old = |node_id| match self.witnesses.iter().find(|feed| feed.peer == node_id)
-        {
-            Some(witness) => Some(witness.may_be_old),
-            None => (node_id == environment.config.node_id).then_some(copy.may_be_old),
-        };
-        let is_present = |node_id| get_may_be_old(node_id).is_some();
-        let is_later_epoch = position.epoch > assignment.complete_epoch;
-        if !is_later_epoch && !assignment.is_recovery_quorum(is_present) {
-            tracing::error!(shard = %copy.shard, "the primary and one of its two followers are down");
-            self.state = State::Stale { floor: assignment.floor };
-            return false;
-        }
         let Some(source) = source else {
-            let is_trusted = (is_later_epoch && !copy.may_be_old)
-                || assignment.is_recovery_quorum(|node_id| get_may_be_old(node_id) == Some(false))
-                || assignment.iter_voters().all(is_present);
+            let is_alone =
+                !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
             let has_waited =
                 environment.now - self.started_at >= environment.config.timeouts.cold_start;
-            return is_trusted || has_waited;
+            return !(copy.may_be_old && is_alone) || has_waited;
         };
         copy.send(source, ReplicationMessage::Fetch { base: own_position }, environment);
         self.state = State::Fetching(source);
