@@ -67,8 +67,8 @@ fn an_error_is_final_and_loses_no_durable_entry() {
     assert!(message.contains(root.path().to_str().unwrap()), "{message}");
     fs::remove_dir(&blocking_path).unwrap();
 
-    // The error stays, although the cause is gone, and the directory is still locked.
-    assert!(matches!(fixture.disk.poll_completion(), Some(Err(_))));
+    // The thread has stopped, although the cause is gone, and the directory is still locked.
+    assert!(fixture.wakeups.recv().is_err());
     assert!(matches!(verify_journal(root.path()), Err(DataDirectoryError::Locked { .. })));
     drop(fixture);
 
@@ -84,6 +84,7 @@ fn an_error_is_final_and_loses_no_durable_entry() {
 struct Fixture {
     journal: Journal,
     disk: Disk,
+    wakeups: Receiver<()>,
 }
 
 impl Fixture {
@@ -92,14 +93,16 @@ impl Fixture {
         let segments = directory.read_segments().unwrap();
         let (journal, entries) =
             Journal::recover(directory.get_node_id(), segment_bytes, segments).unwrap();
-        let disk = Disk::start(directory, segment_bytes, || {}).unwrap();
-        (Self { journal, disk }, entries)
+        let (sender, wakeups) = mpsc::channel();
+        let disk = Disk::start(directory, segment_bytes, move || sender.send(()).unwrap()).unwrap();
+        (Self { journal, disk, wakeups }, entries)
     }
 
     fn sync_journal(&mut self) -> io::Result<()> {
         while let Some(write) = self.journal.poll_write() {
             self.disk.submit(write);
-            self.disk.wait_until_durable()?;
+            self.wakeups.recv().unwrap();
+            self.disk.poll_completion().expect("a wakeup follows a completion")?;
             self.journal.handle_synced();
         }
         Ok(())

@@ -115,7 +115,6 @@ impl Node {
         let wake = move || drop(waker.wake());
         let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
             .map_err(NodeError::Start)?;
-        transport.register_wake_source(disk.get_ring_descriptor()).map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, query_queue);
         let runtime = Arc::new(Runtime::new(core, application, io, clock));

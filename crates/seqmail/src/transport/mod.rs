@@ -103,12 +103,6 @@ impl Transport {
         self.waker.clone()
     }
 
-    /// Makes `poll` return whenever `descriptor` becomes readable.
-    pub fn register_wake_source(&self, descriptor: std::os::fd::RawFd) -> io::Result<()> {
-        let mut source = mio::unix::SourceFd(&descriptor);
-        self.poll.registry().register(&mut source, WAKER_TOKEN, mio::Interest::READABLE)
-    }
-
     /// The bytes written to sockets, TLS overhead included.
     pub fn get_bytes_sent(&self) -> u64 {
         self.bytes_sent
