@@ -63,8 +63,10 @@ impl Transport {
             DialProgress::Started if dialer.has_untried_address() => self.limits.fallback_timeout,
             DialProgress::Started => self.limits.handshake_timeout,
             DialProgress::Connected(socket) => {
-                *state =
-                    State::Connected(Stream::new(socket, self.tls_config.start_client()?)?.into());
+                *state = State::Connected(
+                    Stream::new(socket, self.tls_config.start_client()?, self.poll.registry())?
+                        .into(),
+                );
                 self.limits.handshake_timeout
             }
         };
@@ -107,7 +109,7 @@ impl Transport {
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest).map_err(describe_error)?;
-        let stream = Stream::new(socket, self.tls_config.start_server()?)?;
+        let stream = Stream::new(socket, self.tls_config.start_server()?, self.poll.registry())?;
         let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
         self.set_deadline(index, Some(now + self.limits.handshake_timeout));
         self.schedule_connection(index);
