@@ -1,4 +1,4 @@
-//! Framed, mutually authenticated connections on one io_uring.
+//! Framed, mutually authenticated connections on one readiness loop.
 //!
 //! Connections take turns: each gets one read or one write of bounded size, then goes to the back
 //! of its queue. `journal/transport.md` has the measurements behind the design.
@@ -7,7 +7,6 @@ mod dialer;
 mod framing;
 mod listener;
 mod resolver;
-mod ring;
 mod setup;
 mod stream;
 #[cfg(test)]
@@ -16,7 +15,6 @@ pub mod tls;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
-use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -32,9 +30,8 @@ use self::framing::FrameQueue;
 use self::listener::Listener;
 pub use self::listener::bind_listener;
 use self::resolver::Resolver;
-use self::ring::Ring;
 use self::setup::Limits;
-use self::stream::Stream;
+use self::stream::{Scratch, Stream};
 use self::tls::TlsConfig;
 use crate::cluster_file::ClusterFile;
 
@@ -67,8 +64,7 @@ pub struct Transport {
     inbound_deadlines: BTreeSet<(Instant, usize)>,
     /// Accepted connections that have finished their handshake and wait for an id.
     unadopted: Vec<usize>,
-    ring: Ring,
-    plaintext: Vec<u8>,
+    scratch: Scratch,
     bytes_sent: u64,
 }
 
@@ -97,8 +93,7 @@ impl Transport {
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
-            ring: Ring::new()?,
-            plaintext: Vec::new(),
+            scratch: Scratch::new(),
             bytes_sent: 0,
         })
     }
@@ -127,15 +122,12 @@ impl Transport {
             }
             NetworkCommand::Close { connection } => {
                 if let Some(&index) = self.indexes.get(&connection) {
-                    self.ring.submit_entries();
-                    self.handle_completions();
                     let Connection { state, outgoing, .. } = &mut self.connections[index];
-                    if let State::Connected(stream) = state {
-                        self.bytes_sent += stream.write_before_close(
-                            outgoing,
-                            &mut self.plaintext,
-                            &mut self.ring,
-                        ) as u64;
+                    while let State::Connected(stream) = state
+                        && stream.can_write(outgoing)
+                        && let Ok(byte_count) = stream.write_batch(outgoing, &mut self.scratch)
+                    {
+                        self.bytes_sent += byte_count as u64;
                     }
                     self.remove_connection(index);
                 }
@@ -149,8 +141,11 @@ impl Transport {
             return;
         }
         let end = Instant::now() + TIME_SLICE;
+        for _ in 0..self.write_queue.len() {
+            self.write_next(events);
+        }
         while !self.write_queue.is_empty() && Instant::now() < end {
-            self.write_round(events);
+            self.write_next(events);
         }
     }
 
@@ -162,15 +157,12 @@ impl Transport {
         events: &mut Vec<NetworkEvent>,
     ) -> io::Result<()> {
         let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
-        self.ring.wait_for_completion(self.poll.as_raw_fd(), timeout)?;
-        self.handle_completions();
-        let start = Instant::now();
-        if std::mem::take(&mut self.ring.has_readiness) {
-            match self.poll.poll(&mut self.readiness_events, Some(Duration::ZERO)) {
-                Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
-                _ => self.handle_readiness(start),
-            }
+        match self.poll.poll(&mut self.readiness_events, timeout) {
+            Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
+            _ => {}
         }
+        let start = Instant::now();
+        self.handle_readiness(start);
         while let Some(resolution) = self.resolver.poll_resolution() {
             self.handle_resolution(resolution, events);
         }
@@ -188,9 +180,7 @@ impl Transport {
                 tracing::debug!(?reason, "cannot set up an inbound connection");
             }
             self.read_next(events);
-            if !self.write_queue.is_empty() {
-                self.write_round(events);
-            }
+            self.write_next(events);
             now = Instant::now();
             if now >= start + TIME_SLICE {
                 break;
@@ -233,36 +223,16 @@ impl Transport {
             let Token(index) = event.token();
             if let (LISTENER_TOKEN, Some(listener)) = (event.token(), &mut self.listener) {
                 listener.handle_event(now);
-            } else if self
-                .connections
-                .get(index)
-                .is_some_and(|connection| !matches!(connection.state, State::Connected(_)))
-            {
-                self.schedule_dial(index);
+            } else if let Some(connection) = self.connections.get_mut(index) {
+                if let State::Connected(stream) = &mut connection.state {
+                    stream.handle_event(event);
+                    self.schedule_connection(index);
+                } else {
+                    self.schedule_dial(index);
+                }
             }
         }
         self.readiness_events = readiness_events;
-    }
-
-    fn handle_completions(&mut self) {
-        while let Some((operation, result)) = self.ring.poll_completion() {
-            if let Some(index) = operation.owner
-                && let State::Connected(stream) = &mut self.connections[index].state
-            {
-                self.bytes_sent +=
-                    stream.handle_completion(operation, result, &mut self.ring) as u64;
-                self.schedule_connection(index);
-            }
-        }
-    }
-
-    /// Sends one batch for each queued connection, in one system call.
-    fn write_round(&mut self, events: &mut Vec<NetworkEvent>) {
-        for _ in 0..self.write_queue.len() {
-            self.write_next(events);
-        }
-        self.ring.submit_entries();
-        self.handle_completions();
     }
 
     fn read_next(&mut self, events: &mut Vec<NetworkEvent>) {
@@ -270,7 +240,7 @@ impl Transport {
         let connection = &mut self.connections[index];
         connection.is_read_queued = false;
         let State::Connected(stream) = &mut connection.state else { return };
-        let result = stream.read_batch(index, &mut self.ring, &mut connection.incoming);
+        let result = stream.read_batch(&mut self.scratch, &mut connection.incoming);
         if let Some(id) = connection.id {
             let frames = connection.incoming.drain(..);
             events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
@@ -306,7 +276,7 @@ impl Transport {
         if let State::Connected(stream) = state
             && stream.can_write(outgoing)
         {
-            stream.write_batch(index, outgoing, &mut self.plaintext, &mut self.ring)?;
+            self.bytes_sent += stream.write_batch(outgoing, &mut self.scratch)? as u64;
             if let (Some(connection), byte_count @ 1..) = (*id, outgoing.take_drained_bytes()) {
                 events.push(NetworkEvent::Drained { connection, byte_count });
             }
@@ -348,7 +318,6 @@ impl Transport {
     /// Closes the socket, which also deregisters it, and forgets every reference to `index`.
     fn remove_connection(&mut self, index: usize) {
         self.set_deadline(index, None);
-        self.ring.cancel_operations(index);
         let connection = self.connections.remove(index);
         match connection.id {
             Some(id) => drop(self.indexes.remove(&id)),

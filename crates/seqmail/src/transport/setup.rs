@@ -63,10 +63,8 @@ impl Transport {
             DialProgress::Started if dialer.has_untried_address() => self.limits.fallback_timeout,
             DialProgress::Started => self.limits.handshake_timeout,
             DialProgress::Connected(socket) => {
-                *state = State::Connected(
-                    Stream::new(socket, self.tls_config.start_client()?, self.poll.registry())?
-                        .into(),
-                );
+                *state =
+                    State::Connected(Stream::new(socket, self.tls_config.start_client()?)?.into());
                 self.limits.handshake_timeout
             }
         };
@@ -109,7 +107,7 @@ impl Transport {
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poll.registry().register(&mut socket, token, interest).map_err(describe_error)?;
-        let stream = Stream::new(socket, self.tls_config.start_server()?, self.poll.registry())?;
+        let stream = Stream::new(socket, self.tls_config.start_server()?)?;
         let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
         self.set_deadline(index, Some(now + self.limits.handshake_timeout));
         self.schedule_connection(index);

@@ -1,15 +1,13 @@
 //! A connected socket with its TLS session.
 
-use std::io::{self, Write};
-use std::os::fd::AsRawFd;
+use std::io::{self, Read, Write};
 
 use bytes::{Buf, Bytes};
-use mio::Registry;
+use mio::event::Event;
 use mio::net::TcpStream;
 use seqmail_core::io::CloseReason;
 
 use super::framing::{FrameDecoder, FrameQueue};
-use super::ring::{Operation, Ring};
 use super::tls::{RECORD_BYTES, Session, get_ciphertext_bound};
 
 /// The most bytes in one read or write, and so one connection's share of a scheduling round.
@@ -19,8 +17,22 @@ const BATCH_BYTES: usize = 640 << 10;
 #[cfg(target_os = "linux")]
 const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
-pub const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
-pub const BUFFER_BYTES: usize = MAX_REMAINDER_BYTES + BATCH_BYTES;
+const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
+
+/// Buffers that all streams share. They hold nothing between calls.
+pub struct Scratch {
+    ciphertext: Box<[u8]>,
+    plaintext: Vec<u8>,
+}
+
+impl Scratch {
+    pub fn new() -> Self {
+        Self {
+            ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into(),
+            plaintext: Vec::with_capacity(RECORD_BYTES),
+        }
+    }
+}
 
 pub struct Stream {
     socket: TcpStream,
@@ -30,21 +42,16 @@ pub struct Stream {
     remainder: Vec<u8>,
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
-    /// A completed receive that has not been decrypted.
-    received: Option<(Box<[u8]>, io::Result<usize>)>,
-    is_receiving: bool,
-    is_sending: bool,
+    is_readable: bool,
+    is_writable: bool,
+    /// The end of the stream, or an error, waits behind the data and causes no further event.
+    is_end_pending: bool,
     /// Reported once the data that arrived earlier is read: it may say why the peer closed.
     write_error: Option<io::Error>,
 }
 
 impl Stream {
-    pub fn new(
-        mut socket: TcpStream,
-        mut session: Session,
-        registry: &Registry,
-    ) -> Result<Self, CloseReason> {
-        registry.deregister(&mut socket).map_err(describe_error)?;
+    pub fn new(socket: TcpStream, mut session: Session) -> Result<Self, CloseReason> {
         socket.set_nodelay(true).map_err(describe_error)?;
         // Some sandboxed kernels lack the option, and it affects only latency.
         #[cfg(target_os = "linux")]
@@ -57,9 +64,9 @@ impl Stream {
             decoder: FrameDecoder::default(),
             remainder: Vec::new(),
             backlog: client_hello.into(),
-            received: None,
-            is_receiving: false,
-            is_sending: false,
+            is_readable: true,
+            is_writable: true,
+            is_end_pending: false,
             write_error: None,
         })
     }
@@ -69,73 +76,44 @@ impl Stream {
     }
 
     pub fn can_read(&self) -> bool {
-        !self.is_receiving
+        self.is_readable
     }
 
     pub fn can_write(&self, queue: &FrameQueue) -> bool {
-        !self.is_sending
+        self.is_writable
             && self.write_error.is_none()
             && (!self.backlog.is_empty() || !(queue.is_empty() || self.is_handshaking()))
     }
 
-    /// Returns the number of bytes that the socket accepted.
-    pub fn handle_completion(
-        &mut self,
-        operation: Operation,
-        result: io::Result<usize>,
-        ring: &mut Ring,
-    ) -> usize {
-        let Some(length) = operation.send_length else {
-            (self.received, self.is_receiving) = (Some((operation.buffer, result)), false);
-            return 0;
-        };
-        self.is_sending = false;
-        let written_bytes = self.handle_write_result(result);
-        if written_bytes < length {
-            self.backlog =
-                [&operation.buffer[written_bytes..length], &self.backlog].concat().into();
-        }
-        ring.release_buffer(operation.buffer);
-        written_bytes
+    pub fn handle_event(&mut self, event: &Event) {
+        self.is_end_pending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_end_pending;
+        self.is_writable |= event.is_writable();
     }
 
-    /// Appends the frames of the completed receive to `frames`, also ahead of an error, and queues
-    /// the next receive.
+    /// Reads once, and appends the completed frames to `frames`, also ahead of an error.
     pub fn read_batch(
         &mut self,
-        index: usize,
-        ring: &mut Ring,
+        scratch: &mut Scratch,
         frames: &mut Vec<Bytes>,
     ) -> Result<(), CloseReason> {
-        if self.is_receiving {
-            return Ok(());
-        }
-        let buffer = match self.received.take() {
-            None => ring.take_buffer(),
-            Some((mut buffer, Ok(length @ 1..))) => {
-                let start = MAX_REMAINDER_BYTES - self.remainder.len();
-                self.decrypt_input(&mut buffer[start..MAX_REMAINDER_BYTES + length], frames)?;
-                buffer
+        let start = self.remainder.len();
+        let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
+            Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
+            Ok(length) => length,
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                self.is_readable = false;
+                return self.write_error.take().map(describe_error).map_or(Ok(()), Err);
             }
-            Some((_, Ok(_))) => {
-                let closed = || CloseReason::Failed("the peer closed the connection".into());
-                return Err(self.write_error.take().map_or_else(closed, describe_error));
-            }
-            Some((buffer, Err(error))) if is_transient(&error) => buffer,
-            Some((_, Err(error))) => return Err(describe_error(error)),
+            Err(error) => return Err(describe_error(error)),
         };
-        self.is_receiving = true;
-        ring.queue_receive(index, self.socket.as_raw_fd(), buffer);
-        Ok(())
-    }
+        // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
+        // that arrived before the last event does not, but that event reported it.
+        self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;
 
-    /// `input` starts with room for the remainder.
-    fn decrypt_input(
-        &mut self,
-        input: &mut [u8],
-        frames: &mut Vec<Bytes>,
-    ) -> Result<(), CloseReason> {
-        input[..self.remainder.len()].copy_from_slice(&self.remainder);
+        let input = &mut scratch.ciphertext[..start + length];
+        input[..start].copy_from_slice(&self.remainder);
         let mut response = Vec::new();
         let result = self
             .session
@@ -144,10 +122,7 @@ impl Stream {
             self.backlog = [&self.backlog[..], &response].concat().into();
         }
         let processed_bytes = result.inspect_err(|_| {
-            if !self.is_sending {
-                // Ends with the alert, which tells the peer the reason.
-                let _ = self.socket.write(&self.backlog);
-            }
+            self.write_backlog(); // Ends with the alert, which tells the peer the reason.
         })?;
         let remainder = &input[processed_bytes..];
         if remainder.len() > MAX_REMAINDER_BYTES {
@@ -159,52 +134,14 @@ impl Stream {
         Ok(())
     }
 
-    /// Queues one send.
+    /// Writes once, and returns the number of bytes that the socket accepted.
     pub fn write_batch(
         &mut self,
-        index: usize,
         queue: &mut FrameQueue,
-        plaintext: &mut Vec<u8>,
-        ring: &mut Ring,
-    ) -> Result<(), CloseReason> {
-        let mut buffer = ring.take_buffer();
-        let length = self.fill_buffer(queue, plaintext, &mut buffer)?;
-        self.is_sending = true;
-        ring.queue_send(index, self.socket.as_raw_fd(), buffer, length);
-        Ok(())
-    }
-
-    /// Writes what the socket takes without blocking, and returns its length.
-    pub fn write_before_close(
-        &mut self,
-        queue: &mut FrameQueue,
-        plaintext: &mut Vec<u8>,
-        ring: &mut Ring,
-    ) -> usize {
-        let (mut buffer, mut total_bytes) = (ring.take_buffer(), 0);
-        while self.can_write(queue)
-            && let Ok(length) = self.fill_buffer(queue, plaintext, &mut buffer)
-        {
-            let written_bytes = self.socket.write(&buffer[..length]).unwrap_or(0);
-            total_bytes += written_bytes;
-            if written_bytes < length {
-                break;
-            }
-        }
-        ring.release_buffer(buffer);
-        total_bytes
-    }
-
-    fn fill_buffer(
-        &mut self,
-        queue: &mut FrameQueue,
-        plaintext: &mut Vec<u8>,
-        buffer: &mut [u8],
+        scratch: &mut Scratch,
     ) -> Result<usize, CloseReason> {
         if !self.backlog.is_empty() {
-            let length = self.backlog.len().min(buffer.len());
-            self.backlog.copy_to_slice(&mut buffer[..length]);
-            return Ok(length);
+            return Ok(self.write_backlog());
         }
         const {
             assert!(
@@ -215,25 +152,44 @@ impl Stream {
         let mut length = 0;
         while length < BATCH_BYTES && !queue.is_empty() {
             let max_bytes = (BATCH_BYTES - length).next_multiple_of(RECORD_BYTES);
-            length += queue.pop_chunk(max_bytes, plaintext, |chunk| {
-                self.session.encrypt(chunk, &mut self.remainder, &mut buffer[length..])
+            length += queue.pop_chunk(max_bytes, &mut scratch.plaintext, |chunk| {
+                self.session.encrypt(chunk, &mut self.remainder, &mut scratch.ciphertext[length..])
             })?;
         }
-        Ok(length)
+        let written_bytes = self.write_socket(&scratch.ciphertext[..length]);
+        if written_bytes < length {
+            self.backlog = Bytes::copy_from_slice(&scratch.ciphertext[written_bytes..length]);
+        }
+        Ok(written_bytes)
     }
 
-    /// A socket that fails a write also ends its outstanding receive.
-    fn handle_write_result(&mut self, result: io::Result<usize>) -> usize {
-        result.unwrap_or_else(|error| {
-            self.write_error = Some(error).filter(|error| !is_transient(error));
-            0
-        })
+    fn write_backlog(&mut self) -> usize {
+        let mut backlog = std::mem::take(&mut self.backlog);
+        let written_bytes = self.write_socket(&backlog);
+        if written_bytes < backlog.len() {
+            backlog.advance(written_bytes);
+            self.backlog = backlog;
+        }
+        written_bytes
     }
-}
 
-/// The kernel cancels the operations of a thread that exits.
-fn is_transient(error: &io::Error) -> bool {
-    matches!(error.raw_os_error(), Some(libc::EINTR | libc::EAGAIN | libc::ECANCELED))
+    fn write_socket(&mut self, bytes: &[u8]) -> usize {
+        match self.socket.write(bytes) {
+            Ok(length) => {
+                // A short write has filled the socket, so free space causes a new event.
+                self.is_writable = length == bytes.len();
+                return length;
+            }
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => self.is_writable = false,
+            Err(error) => {
+                self.write_error = Some(error);
+                self.is_readable = true;
+                self.is_end_pending = true;
+            }
+        }
+        0
+    }
 }
 
 pub fn describe_error(error: io::Error) -> CloseReason {
