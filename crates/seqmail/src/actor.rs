@@ -62,7 +62,7 @@ pub struct Batch<'a, M: ?Sized> {
 impl<'a, M: Payload + ?Sized> Iterator for Batch<'a, M> {
     type Item = (ActorId, M::Decoded<'a>);
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         if self.error.is_some() {
             return None;

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seqmail::{
-    Actor, ActorId, Address, App, Batch, CodecError, Context, Placement, State, Timer, TimerId,
+    Actor, ActorId, Address, App, Batch, CodecError, Context, Payload, Placement, State, Timer,
+    TimerId,
 };
 
 use super::churn::ChurnActor;
@@ -77,7 +78,12 @@ impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
             return self.forward_workload(context);
         }
         SCRATCH.with_borrow_mut(|Scratch { rng, vote_buffer, .. }| {
-            self.0.run_tick(&mut ContextSink::<IS_GRAPH_PLACED>(context), rng, vote_buffer);
+            let is_typed = self.0.header.workload.is_typed != 0;
+            self.0.run_tick(
+                &mut ContextSink::<IS_GRAPH_PLACED> { context, is_typed },
+                rng,
+                vote_buffer,
+            );
         });
         self.schedule_tick(context);
     }
@@ -103,8 +109,8 @@ struct Scratch {
     /// Seeded by the operating system, so a turn that runs again never repeats a nonce.
     rng: Rng,
     vote_buffer: Vec<u8>,
-    /// The healthy votes of the current batch, as runs of (tick, count).
-    tick_runs: Vec<(u32, u32)>,
+    /// The healthy votes of the current batch, as runs of (due time, count).
+    due_runs: Vec<(u64, u32)>,
     witnessed_senders: Vec<u32>,
     traced_votes: Vec<VoteHeader>,
     recorder: Recorder,
@@ -114,7 +120,7 @@ thread_local! {
     static SCRATCH: RefCell<Scratch> = RefCell::new(Scratch {
         rng: Rng::with_seed(getrandom::u64().expect("the operating system has a random source")),
         vote_buffer: Vec::new(),
-        tick_runs: Vec::new(),
+        due_runs: Vec::new(),
         witnessed_senders: Vec::new(),
         traced_votes: Vec::new(),
         recorder: Recorder::register(),
@@ -128,16 +134,19 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         context: &mut Context,
         messages: impl Iterator<Item = (ActorId, &'a [u8])>,
     ) {
-        self.0.received.prefetch();
-        self.0.witnessed.prefetch();
         SCRATCH.with_borrow_mut(|scratch| {
-            scratch.tick_runs.clear();
+            scratch.due_runs.clear();
             scratch.witnessed_senders.clear();
             scratch.traced_votes.clear();
             let is_slow = self.0.header.workload.is_slow(self.0.header.key);
             let mut vote_count = 0;
             for (sender, message) in messages {
-                let Some(vote) = self.0.receive_vote(sender.key, message) else {
+                let vote = match self.0.header.workload.is_typed {
+                    0 => self.0.receive_vote(sender.key, message),
+                    _ => None,
+                };
+                // A vote can overtake the start message, which names the encoding.
+                let Some(vote) = vote.or_else(|| self.receive_typed_vote(sender, message)) else {
                     self.handle_control(context, sender, message, &mut scratch.rng);
                     continue;
                 };
@@ -145,9 +154,12 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                 if is_slow {
                     self.block_on_vote();
                 } else if self.0.header.workload.is_timed(vote.sender, message.len()) {
-                    match scratch.tick_runs.last_mut() {
-                        Some((tick, count)) if *tick == vote.tick => *count += 1,
-                        _ => scratch.tick_runs.push((vote.tick, 1)),
+                    let workload = &self.0.header.workload;
+                    let due_time =
+                        workload.get_due_time(vote.tick) + workload.get_phase(vote.sender);
+                    match scratch.due_runs.last_mut() {
+                        Some((last, count)) if *last == due_time => *count += 1,
+                        _ => scratch.due_runs.push((due_time, 1)),
                     }
                     if self.0.is_witness(vote) {
                         scratch.witnessed_senders.push(vote.sender);
@@ -161,6 +173,17 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         });
     }
 
+    /// Decodes as the runtime does for an actor whose `Message` is a `Vec<f32>`.
+    #[inline(never)]
+    fn receive_typed_vote(&mut self, sender: ActorId, message: &[u8]) -> Option<VoteHeader> {
+        let Header { workload, .. } = &self.0.header;
+        if workload.is_started() && workload.is_typed == 0 {
+            return None;
+        }
+        let values = <Vec<f32>>::decode(message).ok()?;
+        self.0.receive_vote(sender.key, bytemuck::cast_slice(&values))
+    }
+
     #[inline]
     fn measure_batch(&mut self, scratch: &Scratch, vote_count: u64) {
         let Header { workload, key, max_latency, measured_count, .. } = &mut self.0.header;
@@ -169,8 +192,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
             return;
         }
         let (now, window) = (read_clock(), workload.get_measured_window());
-        for &(tick, count) in &scratch.tick_runs {
-            let due_time = workload.get_due_time(tick);
+        for &(due_time, count) in &scratch.due_runs {
             if let Some(offset) = due_time.checked_sub(window.start) {
                 let latency = now.saturating_sub(due_time);
                 *max_latency = latency.max(*max_latency);
@@ -263,13 +285,33 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     }
 }
 
-struct ContextSink<'a, 'b, const IS_GRAPH_PLACED: bool>(&'a mut Context<'b>);
+struct ContextSink<'a, 'b, const IS_GRAPH_PLACED: bool> {
+    context: &'a mut Context<'b>,
+    is_typed: bool,
+}
 
 impl<const IS_GRAPH_PLACED: bool> VoteSink for ContextSink<'_, '_, IS_GRAPH_PLACED> {
-    #[inline]
+    #[inline(always)]
     fn send_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
+        if self.is_typed {
+            self.send_typed_vote(recipients, vote)
+        } else {
+            self.send_bytes(recipients, vote)
+        }
+    }
+}
+
+impl<const IS_GRAPH_PLACED: bool> ContextSink<'_, '_, IS_GRAPH_PLACED> {
+    #[inline(never)]
+    fn send_typed_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
+        let values: Vec<f32> = bytemuck::pod_collect_to_vec(vote);
+        values.encode_with(|bytes| self.send_bytes(recipients, bytes)).expect("numbers serialize")
+    }
+
+    #[inline(always)]
+    fn send_bytes(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
         let to_address = |key: &u32| Address::<VoterActor<IS_GRAPH_PLACED>>::new((*key).into());
-        match self.0.multicast(recipients.iter().map(to_address), vote) {
+        match self.context.multicast(recipients.iter().map(to_address), vote) {
             Ok(()) => Vec::new(),
             Err(refusals) => refusals.0.iter().map(|(actor, _)| actor.key as u32).collect(),
         }

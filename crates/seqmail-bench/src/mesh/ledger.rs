@@ -1,6 +1,7 @@
 //! What each end of a pair remembers about the votes between them.
 
 use bytemuck::{Pod, Zeroable};
+use smallvec::SmallVec;
 
 /// A count and an order-sensitive digest. Both ends of a pair are equal once it has drained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -23,13 +24,14 @@ impl Tally {
 ///
 /// A lookup among 25 peers reads two cache lines of keys, and the bytes that change with each vote
 /// are contiguous. Offsets are stable once every peer is known, which is after the first tick.
+/// A small map is stored inline, because the runtime prefetches an actor but not what it points to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PeerMap<V> {
-    pub keys: Vec<u32>,
-    pub values: Vec<V>,
+pub struct PeerMap<V, const INLINE_LENGTH: usize = 32> {
+    pub keys: SmallVec<[u32; INLINE_LENGTH]>,
+    pub values: SmallVec<[V; INLINE_LENGTH]>,
 }
 
-impl<V: Copy + Default> PeerMap<V> {
+impl<V: Copy + Default, const INLINE_LENGTH: usize> PeerMap<V, INLINE_LENGTH> {
     pub fn get(&self, key: u32) -> Option<V> {
         self.keys.binary_search(&key).ok().map(|index| self.values[index])
     }
@@ -38,14 +40,6 @@ impl<V: Copy + Default> PeerMap<V> {
     pub fn get_or_insert(&mut self, key: u32) -> &mut V {
         let index = self.keys.binary_search(&key).unwrap_or_else(|index| self.insert(index, key));
         &mut self.values[index]
-    }
-
-    /// Starts to load a small map into the cache. An actor is usually cold when its turn begins,
-    /// and a lookup would otherwise wait for each cache line in turn.
-    #[inline(always)]
-    pub fn prefetch(&self) {
-        prefetch_start(&self.keys);
-        prefetch_start(&self.values);
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u32, V)> {
@@ -63,14 +57,5 @@ impl<V: Copy + Default> PeerMap<V> {
 impl PeerMap<Tally> {
     pub fn count_votes(&self) -> u64 {
         self.values.iter().map(|tally| u64::from(tally.count)).sum()
-    }
-}
-
-/// Reads one item from each cache line of the first 256 bytes, or the last item.
-#[inline(always)]
-fn prefetch_start<T: Copy>(items: &[T]) {
-    let Some(last_index) = items.len().checked_sub(1) else { return };
-    for offset in [0, 64, 128, 192, 256] {
-        std::hint::black_box(items[last_index.min(offset / size_of::<T>())]);
     }
 }

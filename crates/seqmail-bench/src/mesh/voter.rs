@@ -5,6 +5,7 @@ use std::ops::Range;
 use bytemuck::{CheckedBitPattern, NoUninit, Pod, Zeroable};
 use fastrand::Rng;
 use seqmail::{CodecError, TrackedBuffer};
+use smallvec::{SmallVec, smallvec};
 
 use super::graph::compute_neighbors;
 use super::ledger::{PeerMap, Tally};
@@ -20,7 +21,7 @@ pub struct Voter {
     /// By sender.
     pub received: PeerMap<Tally>,
     /// For each sender that this actor witnesses, when its last vote was handled.
-    pub witnessed: PeerMap<u64>,
+    pub witnessed: PeerMap<u64, 4>,
     pub model: TrackedBuffer<u64>,
 }
 
@@ -81,23 +82,25 @@ impl Voter {
         let witness = healthy_neighbors.min_by_key(|neighbor| neighbor.wrapping_sub(key));
         self.header.witness_tag = witness.copied().unwrap_or(key);
         self.header.workload = workload;
-        self.sent = PeerMap { values: vec![Tally::default(); neighbors.len()], keys: neighbors };
+        self.sent = PeerMap {
+            values: smallvec![Tally::default(); neighbors.len()],
+            keys: neighbors.into(),
+        };
         self.model = create_model(workload.state_bytes, rng);
         self.header.model_checksum = compute_model_checksum(&self.model);
     }
 
     /// Returns `None` after the last tick.
     pub fn get_next_due_time(&self) -> Option<u64> {
-        let Header { workload, tick_count, .. } = &self.header;
+        let Header { workload, key, tick_count, .. } = &self.header;
         (*tick_count < workload.tick_count && workload.is_cancelled == 0)
-            .then(|| workload.get_due_time(*tick_count))
+            .then(|| workload.get_due_time(*tick_count) + workload.get_phase(*key))
     }
 
     /// Changes the model and sends the next tick's votes, which it builds in `buffer`.
     #[inline]
     pub fn run_tick(&mut self, sink: &mut impl VoteSink, rng: &mut Rng, buffer: &mut Vec<u8>) {
         let Header { workload, key, tick_count: tick, witness_tag, .. } = self.header;
-        self.sent.prefetch();
         let model_change = update_model(&mut self.model, rng);
         self.header.model_checksum = self.header.model_checksum.wrapping_add(model_change);
         self.header.tick_count += 1;
@@ -218,7 +221,7 @@ impl Voter {
         voter.witnessed.keys = read_array(bytes, witnessed_count)?;
         if workload.is_started() {
             workload.is_valid_for(header.key).then_some(())?;
-            voter.sent.keys = compute_neighbors(workload, header.key);
+            voter.sent.keys = compute_neighbors(workload, header.key).into();
         }
         Some(voter)
     }
@@ -236,6 +239,7 @@ fn read_value<T: CheckedBitPattern>(bytes: &mut &[u8]) -> Option<T> {
     bytemuck::checked::try_pod_read_unaligned(bytes.split_off(..size_of::<T>())?).ok()
 }
 
-fn read_array<T: Pod>(bytes: &mut &[u8], count: u32) -> Option<Vec<T>> {
-    Some(bytemuck::pod_collect_to_vec(bytes.split_off(..count as usize * size_of::<T>())?))
+fn read_array<T: Pod, const N: usize>(bytes: &mut &[u8], count: u32) -> Option<SmallVec<[T; N]>> {
+    let items = bytes.split_off(..count as usize * size_of::<T>())?.chunks_exact(size_of::<T>());
+    Some(items.map(bytemuck::pod_read_unaligned).collect())
 }

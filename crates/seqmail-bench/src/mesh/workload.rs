@@ -54,7 +54,7 @@ impl std::fmt::Display for Profile {
 #[repr(C)]
 pub struct Workload {
     pub seed: u64,
-    /// The due time of tick 0, the same for every actor.
+    /// The due time of tick 0, before an actor's phase is added.
     pub start_time: u64,
     pub tick_period: u64,
     pub profile: Profile,
@@ -80,6 +80,10 @@ pub struct Workload {
     pub trace_mask: u32,
     /// Nonzero once the client has cancelled the remaining ticks.
     pub is_cancelled: u32,
+    /// Nonzero if each actor's ticks are offset by its own phase.
+    pub is_unaligned: u32,
+    /// Nonzero if a vote is encoded as a `serde` sequence of `f32`.
+    pub is_typed: u32,
 }
 
 /// The largest `skewed` payload, as a multiple of `payload_bytes`.
@@ -106,6 +110,15 @@ impl Workload {
 
     pub fn get_due_time(&self, tick: u32) -> u64 {
         self.start_time + u64::from(tick) * self.tick_period
+    }
+
+    /// Returns how long after its due time a tick of the actor `key` runs.
+    #[inline]
+    pub fn get_phase(&self, key: u32) -> u64 {
+        if self.is_unaligned == 0 {
+            return 0;
+        }
+        (u64::from(key.wrapping_mul(0x9e37_79b1)) * self.tick_period) >> 32
     }
 
     pub fn get_measured_window(&self) -> Range<u64> {

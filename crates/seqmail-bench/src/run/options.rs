@@ -41,6 +41,12 @@ pub struct BenchOptions {
     /// Neighbors that each actor sends to
     #[arg(long, default_value_t = 25, value_parser = value_parser!(u32).range(1..=10_000))]
     pub fan_out: u32,
+    /// Spread the actors' ticks over the tick period
+    #[arg(long)]
+    pub unaligned: bool,
+    /// Send each vote as a `serde` sequence of `f32` instead of as raw bytes
+    #[arg(long)]
+    pub typed: bool,
     /// Local nodes that share a machine label, and fail together
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub nodes_per_machine: u32,
@@ -186,6 +192,8 @@ impl BenchOptions {
             latency_limit: self.latency_limit * 1000,
             trace_mask: (actor_count / MAX_TRACED_COUNT).next_power_of_two().max(MIN_TRACE_STRIDE)
                 - 1,
+            is_unaligned: self.unaligned.into(),
+            is_typed: self.typed.into(),
             ..Workload::default()
         })
     }
@@ -207,6 +215,18 @@ impl BenchOptions {
             !matches!(profile, Profile::LockStep | Profile::Churn)
                 || (self.slow_actors == 0 && self.large_bytes.is_none()),
             "--profile {profile} takes neither --slow-actors nor --large-bytes"
+        );
+        ensure!(
+            !matches!(profile, Profile::LockStep | Profile::Churn)
+                || !(self.unaligned || self.typed),
+            "--profile {profile} takes neither --unaligned nor --typed"
+        );
+        ensure!(
+            !self.typed
+                || (payload_bytes.is_multiple_of(8)
+                    && payload_bytes <= MAX_TYPED_BYTES
+                    && self.large_bytes.is_none()),
+            "--typed needs --payload-bytes {payload_bytes} to be a multiple of 8 up to {MAX_TYPED_BYTES}, and no --large-bytes"
         );
         let step_vote_bytes = MIN_STEP_VOTE_BYTES as i64..MAX_PAYLOAD_BYTES;
         ensure!(
@@ -238,5 +258,7 @@ const MAX_SECONDS: f64 = 1e7;
 const MAX_TICK_COUNT: u64 = (u32::MAX / MAX_VOTES_PER_NEIGHBOR) as u64;
 /// The runtime's limit for a message.
 const MAX_PAYLOAD_BYTES: i64 = 16 << 20;
+/// Leaves room for the length prefix of the largest `skewed` vote.
+const MAX_TYPED_BYTES: u32 = 2 << 20;
 /// Half of the runtime's limit for a state, which also holds the ledgers.
 const MAX_STATE_BYTES: i64 = 64 << 20;

@@ -19,7 +19,7 @@ const MAX_DELAY: Duration = Duration::from_millis(16);
 const MIN_DELAY: Duration = Duration::from_millis(1);
 const PEERS_PER_TRANSMIT_DELAY: f64 = 64.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
-/// A peer that has sent no data for this long is not waited for.
+/// A peer that has contributed nothing for this long is not waited for.
 const PEER_MEMORY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -27,14 +27,24 @@ pub(super) struct Batching {
     delay: Duration,
     rate_measured_at: Instant,
     measured_count: u64,
-    /// Since when arrivals have been waiting for those of other peers.
-    gathering_since: Option<Instant>,
-    /// When each recent peer last sent data, and whether that was during the current wait.
-    peers: FxHashMap<NodeId, (Instant, bool)>,
-    gathered_count: usize,
+    /// Data messages, so that an actor gets a round's messages in one turn.
+    pub arrivals: Round,
+    /// Updates from other nodes, so that one journal write covers them all.
+    pub updates: Round,
+    /// Since when the idle disk has had entries to write.
+    pub write_pending_since: Option<Instant>,
     timers_fired_at: Instant,
     /// Since when late timers have been waiting for the node to drain.
     pub late_since: Option<Instant>,
+}
+
+/// Waits for one contribution from each peer that has made one recently.
+#[derive(Default)]
+pub(super) struct Round {
+    started_at: Option<Instant>,
+    /// When each recent peer last contributed, and whether that was in this round.
+    peers: FxHashMap<NodeId, (Instant, bool)>,
+    contributor_count: usize,
 }
 
 impl Batching {
@@ -45,7 +55,8 @@ impl Batching {
     /// A second frame on every link costs more the more links there are, and so is worth a longer
     /// wait.
     pub fn get_transmit_delay(&self) -> Duration {
-        self.delay.mul_f64((self.peers.len() as f64 / PEERS_PER_TRANSMIT_DELAY).clamp(1.0, 3.0))
+        let peer_count = self.arrivals.peers.len() as f64;
+        self.delay.mul_f64((peer_count / PEERS_PER_TRANSMIT_DELAY).clamp(1.0, 3.0))
     }
 
     /// `delivery_count` is the total that the node has sent and received.
@@ -58,29 +69,17 @@ impl Batching {
             self.delay = if delay < MIN_DELAY { Duration::ZERO } else { delay.min(MAX_DELAY) };
             self.rate_measured_at = now;
         }
-        self.peers.retain(|_, (data_at, is_gathered)| *is_gathered || now - *data_at < PEER_MEMORY);
+        self.arrivals.forget_silent_peers(now);
+        self.updates.forget_silent_peers(now);
     }
 
-    pub fn handle_data(&mut self, now: Instant, peer: NodeId) {
-        self.gathering_since.get_or_insert(now);
-        let was_gathered =
-            self.peers.insert(peer, (now, true)).is_some_and(|(_, is_gathered)| is_gathered);
-        self.gathered_count += usize::from(!was_gathered);
-    }
-
-    /// Returns when the waiting arrivals should go to their actors: as soon as every recent peer
-    /// has contributed, so that an actor gets a round's messages in one turn.
+    /// Returns when the waiting arrivals should go to their actors.
     pub fn get_arrival_deadline(&self) -> Instant {
-        match self.gathering_since {
-            Some(since) if self.gathered_count < self.peers.len() => since + self.delay,
-            Some(since) => since,
+        match self.arrivals.started_at {
+            Some(since) if self.arrivals.is_complete() => since,
+            Some(since) => since + self.delay,
             None => Instant::NEVER,
         }
-    }
-
-    pub fn finish_gathering(&mut self) {
-        (self.gathering_since, self.gathered_count) = (None, 0);
-        self.peers.values_mut().for_each(|(_, is_gathered)| *is_gathered = false);
     }
 
     /// Returns when timers may fire next. Those that are not aligned then share commits.
@@ -90,5 +89,27 @@ impl Batching {
 
     pub fn handle_timers_fired(&mut self, now: Instant) {
         self.timers_fired_at = now;
+    }
+}
+
+impl Round {
+    pub fn add_contribution(&mut self, now: Instant, peer: NodeId) {
+        self.started_at.get_or_insert(now);
+        let previous = self.peers.insert(peer, (now, true));
+        self.contributor_count += usize::from(!matches!(previous, Some((_, true))));
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.contributor_count == self.peers.len()
+    }
+
+    pub fn start_next(&mut self) {
+        (self.started_at, self.contributor_count) = (None, 0);
+        self.peers.values_mut().for_each(|(_, has_contributed)| *has_contributed = false);
+    }
+
+    fn forget_silent_peers(&mut self, now: Instant) {
+        self.peers
+            .retain(|_, (time, has_contributed)| *has_contributed || now - *time < PEER_MEMORY);
     }
 }

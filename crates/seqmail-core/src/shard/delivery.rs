@@ -26,6 +26,8 @@ use crate::time::Instant;
 
 /// Deliveries are decoded this many at a time, so that their cache misses overlap.
 const BLOCK_LENGTH: usize = 64;
+/// The pair tables and mailboxes of more actors would not stay in a 1 MiB cache.
+const MAX_PRELOADED_ACTORS: usize = 512;
 
 /// Received sections whose deliveries are not in a mailbox yet.
 #[derive(Default)]
@@ -105,6 +107,14 @@ impl ShardHost {
 
     fn deliver_sections(&mut self, sections: &[ArrivedSection], log: &mut ShardLog) {
         let queued_count = self.scheduler.get_ready_count();
+        let delivery_count: usize =
+            sections.iter().map(|section| section.delivery_count as usize).sum();
+        if (self.cells.len() * 4..).contains(&delivery_count)
+            && self.cells.len() <= MAX_PRELOADED_ACTORS
+            && crate::tune(6) > 0
+        {
+            self.preload_actors(log);
+        }
         for (index, section) in sections.iter().enumerate() {
             sections.get(index + 1).into_iter().for_each(|next| prefetch(&next.deliveries[..]));
             let peer = section.lane.peer;
@@ -121,6 +131,15 @@ impl ShardHost {
         }
         self.retire_sections(log);
         self.scheduler.sort_ready_actors(queued_count);
+    }
+
+    /// When nearly every actor gets a delivery, loading them in order is faster than on demand.
+    fn preload_actors(&self, log: &ShardLog) {
+        self.slots.values().for_each(prefetch);
+        for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
+            actor.inbound.prefetch();
+            prefetch_range(cell.mailbox.get_tail_address(), 256);
+        }
     }
 
     fn deliver_section(

@@ -93,7 +93,6 @@ impl ShardHost {
                 .map(|state| state.get_bytes().clone());
         }
         turn.inputs.clear();
-        turn.buffers.clear();
         turn.is_step = false;
         let is_isolating =
             cell.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
@@ -231,19 +230,15 @@ impl ShardHost {
     ) {
         let cell = &mut self.cells[slot as usize];
         let mailbox = &mut cell.mailbox;
-        let mut last_section = None;
-        let add_input = |envelope: &Envelope| {
-            if last_section.replace(envelope.section) != Some(envelope.section) {
-                turn.buffers.push(self.inbox.sections[envelope.section as usize].bytes.clone());
-            }
-            turn.inputs.push((turn.buffers.len() as u32 - 1, envelope.offset));
+        let to_input = |envelope: &Envelope| {
+            turn.buffers
+                .retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
+            (envelope.section, envelope.offset)
         };
         let Some(step) = &mut cell.step else {
-            mailbox
-                .envelopes
-                .range(mailbox.handled_count as usize..)
-                .take(max_count)
-                .for_each(add_input);
+            let start = mailbox.handled_count as usize;
+            let end = mailbox.get_length().min(start + max_count);
+            turn.inputs.extend(mailbox.envelopes.range(start..end).map(to_input));
             mailbox.running_count = turn.inputs.len() as u32;
             return;
         };
@@ -261,7 +256,8 @@ impl ShardHost {
                 self.room_waiters.push(slot, &mut cell.schedule, room);
             }
         }
-        step.selection.iter().map(|index| &mailbox.envelopes[*index as usize]).for_each(add_input);
+        let selected = step.selection.iter().map(|index| &mailbox.envelopes[*index as usize]);
+        turn.inputs.extend(selected.map(to_input));
         turn.should_save &= !turn.inputs.is_empty();
     }
 

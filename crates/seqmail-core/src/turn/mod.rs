@@ -6,6 +6,7 @@
 mod admission;
 mod application;
 mod context;
+mod input_buffers;
 mod unwinding;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -19,13 +20,14 @@ pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, Behavior, Group, Placement, SaveFormat};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
 
+use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
 use crate::id::{ActorId, Epoch, ShardId};
 use crate::prefetch::prefetch_line;
 
 /// How many messages ahead of the handler their payloads are loaded.
-pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 6;
+pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 10;
 
 /// A reusable slot for one turn. Keep one for each thread, so that its buffers stay warm.
 #[derive(Default)]
@@ -37,7 +39,7 @@ pub struct Turn {
     pub(crate) timer: Option<Timer>,
     /// The inputs are one step's votes.
     pub(crate) is_step: bool,
-    pub(crate) buffers: Vec<Bytes>,
+    pub(crate) buffers: InputBuffers,
     /// The messages, as (index in `buffers`, offset).
     pub(crate) inputs: Vec<(u32, u32)>,
     /// Before the run: save even if the turn has no outputs. After it: `state` is filled.
@@ -69,7 +71,7 @@ pub struct Messages<'a> {
 impl<'a> Iterator for Messages<'a> {
     type Item = Message<'a>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Message<'a>> {
         let &(buffer, offset) = self.inputs.get(self.taken_count)?;
         if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
@@ -102,6 +104,10 @@ impl Turn {
         let result =
             catch_unwind(AssertUnwindSafe(|| self.call_handler(application, should_yield)));
         self.error = result.unwrap_or_else(|panic| Err(describe_panic(&*panic))).err();
+    }
+
+    /// Drops the received buffers that earlier turns have read. Call it after a series of turns.
+    pub fn release_buffers(&mut self) {
         self.buffers.clear();
     }
 
@@ -126,14 +132,14 @@ impl Turn {
         } else if self.is_step {
             // A step is never cut short.
             let (buffers, inputs, should_yield) =
-                (&self.buffers, &self.inputs, &AtomicBool::new(false));
+                (self.buffers.as_slice(), &self.inputs, &AtomicBool::new(false));
             behavior.handle_step(
                 &mut self.context,
                 &mut Messages { buffers, inputs, taken_count: 0, should_yield },
             )?;
             self.handled_count = inputs.len();
         } else if !self.inputs.is_empty() {
-            let (buffers, inputs) = (&self.buffers, &self.inputs);
+            let (buffers, inputs) = (self.buffers.as_slice(), &self.inputs);
             let mut messages = Messages { buffers, inputs, taken_count: 0, should_yield };
             behavior.handle_messages(&mut self.context, &mut messages)?;
             if messages.taken_count == 0 {
@@ -167,8 +173,9 @@ impl Turn {
 /// Loads as much as a typical message fills. Its length is not known without a cache miss.
 #[inline(always)]
 pub(crate) fn prefetch_message(buffer: &[u8], offset: u32) {
-    (0..4)
-        .for_each(|line| prefetch_line(buffer.as_ptr().wrapping_add(offset as usize + 64 * line)));
+    for distance in [0, 64, 128, 192, 208] {
+        prefetch_line(buffer.as_ptr().wrapping_add(offset as usize + distance));
+    }
 }
 
 fn describe_panic(panic: &(dyn std::any::Any + Send)) -> String {

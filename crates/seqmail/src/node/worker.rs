@@ -92,6 +92,7 @@ impl<'a> Worker<'a> {
             state.core.finish_turn(turn);
         }
         self.monitor.end_slice();
+        turn.release_buffers();
         let stays_in_loop = last_actor.is_none_or(|actor| {
             let mean_duration = start_time.elapsed() / turn_count;
             let has_ready_turn = state.core.has_ready_turn();

@@ -201,7 +201,8 @@ impl Transport {
         }
     }
 
-    fn has_queued_work(&self) -> bool {
+    /// Whether `poll` has reads or writes to continue.
+    pub fn has_queued_work(&self) -> bool {
         !self.read_queue.is_empty() || !self.write_queue.is_empty()
     }
 
