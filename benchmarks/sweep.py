@@ -16,7 +16,6 @@ from typing import Any
 
 DIRECTORY = Path(__file__).resolve().parent
 DISTINCT = "--profile distinct --actors 6000"
-QUIET = "--actors 16 --fan-out 1 --unaligned"
 
 # Large payloads get fewer actors, so that one shared disk sustains them.
 CASES = {
@@ -34,10 +33,9 @@ CASES = {
     "fan-out-1000": "--actors 1500 --fan-out 1000 --rate 2",
     "actors-x10": "--actors 120000 --rate 1 --unaligned",
     "unaligned": "--unaligned",
+    "unaligned-fan-out-1": "--unaligned --fan-out 1",
     "random-typed": "--typed",
     "random-fsync-10ms": "",
-    "quiet": QUIET,
-    "quiet-fsync-10ms": QUIET,
     "idle": "--actors 2 --fan-out 1 --rate 0.5",
 }
 HEADER = (

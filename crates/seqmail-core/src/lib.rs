@@ -30,15 +30,3 @@ mod rate_limit;
 mod replication;
 mod shard;
 mod storage;
-
-/// TUNE
-pub fn tune(index: usize) -> u64 {
-    static VALUES: std::sync::LazyLock<Vec<u64>> = std::sync::LazyLock::new(|| {
-        std::env::var("T")
-            .unwrap_or("8,1,1,1,640,4,1".into())
-            .split(',')
-            .map(|v| v.parse().unwrap())
-            .collect()
-    });
-    VALUES[index]
-}

@@ -10,16 +10,18 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 use crate::id::NodeId;
-use crate::time::Instant;
+use crate::time::{Instant, Now};
 
 /// The delay reaches its maximum at about 400,000 messages a second in each direction.
 const DELAY_NANOS_PER_DELIVERY_PER_SECOND: u64 = 20;
+/// A timer's turn saves and replicates its actor, so it counts as this many deliveries.
+const DELIVERIES_PER_TIMER: u64 = 24;
 const MAX_DELAY: Duration = Duration::from_millis(16);
 /// A shorter wait is below the resolution of the driver's poll.
 const MIN_DELAY: Duration = Duration::from_millis(1);
 const PEERS_PER_TRANSMIT_DELAY: f64 = 64.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
-/// A peer that has contributed nothing for this long is not waited for.
+/// A peer that has sent no data for this long is not waited for.
 const PEER_MEMORY: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
@@ -27,24 +29,16 @@ pub(super) struct Batching {
     delay: Duration,
     rate_measured_at: Instant,
     measured_count: u64,
-    /// Data messages, so that an actor gets a round's messages in one turn.
-    pub arrivals: Round,
-    /// Updates from other nodes, so that one journal write covers them all.
-    pub updates: Round,
-    /// Since when the idle disk has had entries to write.
-    pub write_pending_since: Option<Instant>,
-    timers_fired_at: Instant,
+    /// Since when arrivals have been waiting for those of other peers.
+    gathering_since: Option<Instant>,
+    /// When each recent peer last sent data, and whether that was during the current wait.
+    peers: FxHashMap<NodeId, (Instant, bool)>,
+    gathered_count: usize,
+    /// The timers that have fired since `rate_measured_at`.
+    timer_count: u64,
+    timer_start: Instant,
     /// Since when late timers have been waiting for the node to drain.
     pub late_since: Option<Instant>,
-}
-
-/// Waits for one contribution from each peer that has made one recently.
-#[derive(Default)]
-pub(super) struct Round {
-    started_at: Option<Instant>,
-    /// When each recent peer last contributed, and whether that was in this round.
-    peers: FxHashMap<NodeId, (Instant, bool)>,
-    contributor_count: usize,
 }
 
 impl Batching {
@@ -55,61 +49,57 @@ impl Batching {
     /// A second frame on every link costs more the more links there are, and so is worth a longer
     /// wait.
     pub fn get_transmit_delay(&self) -> Duration {
-        let peer_count = self.arrivals.peers.len() as f64;
-        self.delay.mul_f64((peer_count / PEERS_PER_TRANSMIT_DELAY).clamp(1.0, 3.0))
+        self.delay.mul_f64((self.peers.len() as f64 / PEERS_PER_TRANSMIT_DELAY).clamp(1.0, 3.0))
     }
 
     /// `delivery_count` is the total that the node has sent and received.
     pub fn handle_tick(&mut self, now: Instant, delivery_count: u64) {
         let elapsed = now - self.rate_measured_at;
         if elapsed >= RATE_INTERVAL {
-            let count = delivery_count - mem::replace(&mut self.measured_count, delivery_count);
+            let count = delivery_count - mem::replace(&mut self.measured_count, delivery_count)
+                + mem::take(&mut self.timer_count) * DELIVERIES_PER_TIMER;
             let rate = (count as f64 / elapsed.as_secs_f64()) as u64;
             let delay = Duration::from_nanos(rate * DELAY_NANOS_PER_DELIVERY_PER_SECOND);
             self.delay = if delay < MIN_DELAY { Duration::ZERO } else { delay.min(MAX_DELAY) };
             self.rate_measured_at = now;
         }
-        self.arrivals.forget_silent_peers(now);
-        self.updates.forget_silent_peers(now);
+        self.peers.retain(|_, (data_at, is_gathered)| *is_gathered || now - *data_at < PEER_MEMORY);
     }
 
-    /// Returns when the waiting arrivals should go to their actors.
+    pub fn handle_data(&mut self, now: Instant, peer: NodeId) {
+        self.gathering_since.get_or_insert(now);
+        let was_gathered =
+            self.peers.insert(peer, (now, true)).is_some_and(|(_, is_gathered)| is_gathered);
+        self.gathered_count += usize::from(!was_gathered);
+    }
+
+    /// Returns when the waiting arrivals should go to their actors: as soon as every recent peer
+    /// has contributed, so that an actor gets a round's messages in one turn.
     pub fn get_arrival_deadline(&self) -> Instant {
-        match self.arrivals.started_at {
-            Some(since) if self.arrivals.is_complete() => since,
-            Some(since) => since + self.delay,
+        match self.gathering_since {
+            Some(since) if self.gathered_count < self.peers.len() => since + self.delay,
+            Some(since) => since,
             None => Instant::NEVER,
         }
     }
 
+    pub fn finish_gathering(&mut self) {
+        (self.gathering_since, self.gathered_count) = (None, 0);
+        self.peers.values_mut().for_each(|(_, is_gathered)| *is_gathered = false);
+    }
+
     /// Returns when timers may fire next. Those that are not aligned then share commits.
     pub fn get_timer_start(&self) -> Instant {
-        self.timers_fired_at + self.delay
+        self.timer_start
     }
 
-    pub fn handle_timers_fired(&mut self, now: Instant) {
-        self.timers_fired_at = now;
-    }
-}
-
-impl Round {
-    pub fn add_contribution(&mut self, now: Instant, peer: NodeId) {
-        self.started_at.get_or_insert(now);
-        let previous = self.peers.insert(peer, (now, true));
-        self.contributor_count += usize::from(!matches!(previous, Some((_, true))));
-    }
-
-    pub fn is_complete(&self) -> bool {
-        self.contributor_count == self.peers.len()
-    }
-
-    pub fn start_next(&mut self) {
-        (self.started_at, self.contributor_count) = (None, 0);
-        self.peers.values_mut().for_each(|(_, has_contributed)| *has_contributed = false);
-    }
-
-    fn forget_silent_peers(&mut self, now: Instant) {
-        self.peers
-            .retain(|_, (time, has_contributed)| *has_contributed || now - *time < PEER_MEMORY);
+    /// The next timers wait for a multiple of a power of two on the wall clock. Nodes with similar
+    /// loads therefore fire together, and their records share journal writes and wake-ups.
+    pub fn handle_timers_fired(&mut self, now: Now, timer_count: usize) {
+        self.timer_count += timer_count as u64;
+        if timer_count > 0 && !self.delay.is_zero() {
+            let period = (self.delay.as_micros() as u64 * 3 / 4).next_power_of_two();
+            self.timer_start = now.monotonic + Duration::from_micros(period - now.wall % period);
+        }
     }
 }

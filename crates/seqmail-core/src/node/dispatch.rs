@@ -1,10 +1,9 @@
-//! When waiting work starts: arrivals, timers, journal writes and transmission.
+//! When waiting work starts: arrivals, timers and transmission.
 
 use std::time::Duration;
 
+use super::Node;
 use super::shards::LocalShard;
-use super::{Node, Output};
-use crate::journal::MAX_WRITE_BYTES;
 use crate::shard::Room;
 use crate::time::{Instant, WallTime};
 
@@ -21,7 +20,7 @@ impl Node {
             .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
         let should_deliver = is_congested || self.batching.get_arrival_deadline() <= now.monotonic;
         if should_deliver {
-            self.batching.arrivals.start_next();
+            self.batching.finish_gathering();
         }
         self.deadline = self.deadline.min(self.batching.get_arrival_deadline());
         let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
@@ -30,8 +29,8 @@ impl Node {
             if should_deliver {
                 host.release_arrivals();
             }
-            if may_fire_timers && host.wake_due_timers(now.wall) {
-                self.batching.handle_timers_fired(now.monotonic);
+            if may_fire_timers {
+                self.batching.handle_timers_fired(now, host.wake_due_timers(now.wall));
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
@@ -76,34 +75,6 @@ impl Node {
         }
     }
 
-    /// A write that is not full waits for the node's running turns and its peers' updates. Their
-    /// commits would otherwise wait for this write and then for another.
-    pub(super) fn start_journal_write(&mut self) {
-        let now = self.environment.now;
-        let queued_bytes = self.environment.storage.get_writable_bytes();
-        if queued_bytes == 0 {
-            return;
-        }
-        let latest =
-            *self.batching.write_pending_since.get_or_insert(now) + self.batching.get_delay() / 2;
-        let is_round_complete = self.batching.updates.is_complete() && !self.has_ready_turn();
-        if now < latest
-            && !is_round_complete
-            && queued_bytes < MAX_WRITE_BYTES
-            && crate::tune(1) > 0
-        {
-            self.deadline = self.deadline.min(latest);
-            return;
-        }
-        let Some(write) = self.environment.storage.poll_write(now) else { return };
-        // What does not fit this write belongs to the same round.
-        if write.get_length() >= queued_bytes {
-            self.batching.write_pending_since = None;
-            self.batching.updates.start_next();
-        }
-        self.outputs.push_back(Output::Write(write));
-    }
-
     /// Data waits for the commits that started before it was ready, so that one frame per link
     /// carries a whole round of turns.
     pub(super) fn transmit_data(&mut self) {
@@ -130,6 +101,7 @@ impl Node {
             self.deadline = self.deadline.min(transmit_at);
             return;
         }
+        self.transmit_pending_since = None;
         let frame_count = self.outbox.transmit(
             &mut self.environment.links,
             self.environment.config.node_id,
@@ -138,8 +110,6 @@ impl Node {
         self.frame_limit.charge(now, frame_count);
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;
-        } else {
-            self.transmit_pending_since = None;
         }
     }
 }

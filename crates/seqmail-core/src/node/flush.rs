@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use super::Node;
+use super::{Node, Output};
 use crate::outbox::ChunkChange;
 use crate::shard::ShardHost;
 use crate::storage::Owner;
@@ -52,7 +52,7 @@ impl Node {
         self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
-        self.start_journal_write();
+        self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
         self.deadline = self
             .deadline
             .min(self.controller.get_deadline())
@@ -129,14 +129,6 @@ impl Node {
             if let Some(open_since) = local.open_since {
                 let delay = match (log.is_awaited(), is_busy) {
                     (true, false) => Duration::ZERO,
-                    // A large record is sent while it is still in the cache.
-                    (true, true)
-                        if log.get_open_bytes() >= limits.part_bytes / 2
-                            && !local.has_ready_turn(limits)
-                            && crate::tune(2) > 0 =>
-                    {
-                        Duration::ZERO
-                    }
                     (true, true) => MIN_BUSY_SEAL_DELAY.max(self.batching.get_delay()),
                     (false, _) => CLEANUP_SEAL_DELAY,
                 };

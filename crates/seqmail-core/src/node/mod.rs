@@ -238,15 +238,6 @@ impl Node {
         self.deadline
     }
 
-    /// Returns how long an idle driver should let input accumulate before it polls again. A
-    /// wake-up costs as much as dozens of messages. Zero on a quiet node.
-    pub fn get_poll_interval(&self) -> Duration {
-        if crate::tune(0) == 0 {
-            return Duration::ZERO;
-        }
-        self.batching.get_delay() / crate::tune(0) as u32
-    }
-
     pub fn get_table(&self) -> Option<&Table> {
         self.tables.table.as_ref()
     }

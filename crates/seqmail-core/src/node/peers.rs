@@ -63,9 +63,6 @@ impl Node {
                     let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
                     *probe = (epoch, peer, nonce).max(*probe);
                 }
-                if let ReplicationMessage::Update(_) = message {
-                    self.batching.updates.add_contribution(environment.now, peer);
-                }
                 if let Some(local) = self.shards.get_mut(shard) {
                     local.replica.handle_message(peer, epoch, message, body, environment)?;
                 }
@@ -113,7 +110,7 @@ impl Node {
         data: &Bytes,
     ) -> Result<(), DecodeError> {
         let now = self.environment.now;
-        self.batching.arrivals.add_contribution(now, peer);
+        self.batching.handle_data(now, peer);
         for section in read_sections(data)? {
             if let Some((host, _)) = self.shards.get_host(section.shard)
                 && host.is_lane_open(peer, section.lane_id)

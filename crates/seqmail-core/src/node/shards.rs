@@ -48,7 +48,7 @@ impl LocalShard {
     }
 
     #[inline]
-    pub fn has_ready_turn(&self, limits: &Limits) -> bool {
+    fn has_ready_turn(&self, limits: &Limits) -> bool {
         self.is_committing
             && self.host.as_ref().is_some_and(|host| host.has_ready_turn())
             && !self.is_record_full(limits)

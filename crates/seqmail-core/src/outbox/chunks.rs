@@ -11,11 +11,11 @@ use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::id::ShardId;
 use crate::image::ChunkId;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::prefetch;
 use crate::time::Instant;
 
 /// How many messages ahead of the copy their bytes are loaded.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 8;
 
 pub(super) type ChunkKey = u32;
 
@@ -111,11 +111,6 @@ impl MessagePlacer<'_> {
     #[inline(always)]
     pub fn get_message_bytes(&self) -> usize {
         self.layout.get_length()
-    }
-
-    #[inline(always)]
-    pub fn prefetch_message(&self, index: u32) {
-        prefetch_line(self.messages.as_ptr().wrapping_add(index as usize).cast());
     }
 
     /// Adds the message unless it is there already. Returns its offset and the delivery's cost.

@@ -117,11 +117,10 @@ impl Lane {
             .flat_map(|part| part.chunk_by(|left, right| left.chunk == right.chunk))
         {
             let mut placer = chunks.start_run(run[0].chunk);
-            run.iter().take(256).for_each(|delivery| placer.prefetch_message(delivery.message));
             let mut is_full = false;
             let mut count = 0;
             for delivery in run {
-                prefetch_line(ptr::from_ref(delivery).wrapping_add(128).cast());
+                prefetch_line(ptr::from_ref(delivery).wrapping_add(32).cast());
                 let (offset, cost) = placer.place_message(delivery);
                 delivery.tag.write(data);
                 data.write_length(offset);

@@ -42,8 +42,6 @@ pub(crate) struct Outbox {
     used: Vec<ShardId>,
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
-    /// The peer after which `transmit` last stopped.
-    last_peer: Option<NodeId>,
     next_lane_id: LaneId,
     table_version: u64,
     section_buffer: Vec<u8>,
@@ -67,7 +65,6 @@ impl Outbox {
             lanes: Vec::new(),
             used: Vec::new(),
             ready: Vec::new(),
-            last_peer: None,
             next_lane_id: 0,
             table_version: 0,
             section_buffer: Vec::new(),
@@ -200,28 +197,21 @@ impl Outbox {
         self.chunks.compact(now, min_age, queued.chain(self.held.values_mut().flatten()));
     }
 
-    /// Puts what the windows and links have room for into one data message per peer. It stops after
-    /// a few hundred kilobytes, which are then encrypted while they are in the cache, and the next
-    /// call continues with the next peer. Returns the number of other nodes written to.
+    /// Puts what the windows and links have room for into one data message per peer.
+    /// Returns the number of other nodes written to.
     pub fn transmit(&mut self, links: &mut Links, node_id: NodeId, table_version: u64) -> usize {
         let mut ready = mem::take(&mut self.ready);
-        ready.sort_by_key(|shard| {
-            let peer = self.lanes[shard.to_index()].get_peer();
-            (peer <= self.last_peer, peer)
-        });
+        ready.sort_by_key(|shard| self.lanes[shard.to_index()].get_peer());
         let peers: Vec<_> =
             ready.iter().map(|shard| self.lanes[shard.to_index()].get_peer()).collect();
-        let (mut start, mut remote_count, mut total_bytes) = (0, 0, 0);
+        let (mut start, mut remote_count) = (0, 0);
         for group in peers.chunk_by(PartialEq::eq) {
             let shards = &ready[start..start + group.len()];
             start += group.len();
-            let Some(peer) = group[0] else { continue };
-            let byte_count = self.transmit_to_peer(peer, shards, table_version, links);
-            remote_count += usize::from(byte_count > 0 && peer != node_id);
-            total_bytes += byte_count;
-            if total_bytes >= self.limits.part_bytes / 2 && crate::tune(3) > 0 {
-                self.last_peer = Some(peer);
-                break;
+            if let Some(peer) = group[0]
+                && self.transmit_to_peer(peer, shards, table_version, links)
+            {
+                remote_count += usize::from(peer != node_id);
             }
         }
         for shard in ready {
@@ -248,16 +238,15 @@ impl Outbox {
         links.get_backlog(peer) < 2 * self.limits.part_bytes
     }
 
-    /// Returns the length of the data message, or 0 if there is none.
     fn transmit_to_peer(
         &mut self,
         peer: NodeId,
         shards: &[ShardId],
         table_version: u64,
         links: &mut Links,
-    ) -> usize {
+    ) -> bool {
         if !self.has_link_room(peer, links) {
-            return 0;
+            return false;
         }
         self.section_buffer.clear();
         start_sections(&mut self.section_buffer);
@@ -281,11 +270,10 @@ impl Outbox {
         }
         finish_sections(&mut self.section_buffer);
         let Some(data) = self.chunks.finish_data_message(&self.section_buffer) else {
-            return 0;
+            return false;
         };
-        let byte_count = data.len();
         links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), vec![data.into()]);
-        byte_count
+        true
     }
 
     fn close_lane(&mut self, shard: ShardId) {

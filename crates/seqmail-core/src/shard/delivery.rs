@@ -111,7 +111,6 @@ impl ShardHost {
             sections.iter().map(|section| section.delivery_count as usize).sum();
         if (self.cells.len() * 4..).contains(&delivery_count)
             && self.cells.len() <= MAX_PRELOADED_ACTORS
-            && crate::tune(6) > 0
         {
             self.preload_actors(log);
         }

@@ -108,8 +108,8 @@ impl Scheduler {
         }
     }
 
-    /// Returns true if it queued an actor. If the timer has been replaced, the turn does nothing.
-    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> bool {
+    /// Returns the number of actors queued. If a timer has been replaced, its turn does nothing.
+    pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> usize {
         let queued_count = self.run_queue.len();
         while let Some(&Reverse((due, slot))) = self.timers.peek()
             && due <= now
@@ -121,7 +121,7 @@ impl Scheduler {
                 self.wake_actor(slot, schedule);
             }
         }
-        self.run_queue.len() > queued_count
+        self.run_queue.len() - queued_count
     }
 
     pub fn has_late_actor(&self) -> bool {

@@ -46,8 +46,8 @@ impl ShardHost {
         self.scheduler.get_next_timer()
     }
 
-    /// Returns true if it queued an actor.
-    pub fn wake_due_timers(&mut self, now: WallTime) -> bool {
+    /// Returns the number of actors that it queued.
+    pub fn wake_due_timers(&mut self, now: WallTime) -> usize {
         self.scheduler.wake_due_timers(now, &mut self.cells)
     }
 

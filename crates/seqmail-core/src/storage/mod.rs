@@ -99,20 +99,6 @@ impl Storage {
         self.journal.get_retained_bytes()
     }
 
-    /// Returns how much waits for [`poll_write`](Self::poll_write), or 0 during a write.
-    pub fn get_writable_bytes(&self) -> usize {
-        match self.write_started_at {
-            Some(_) => 0,
-            None => {
-                self.journal.get_queued_bytes()
-                    + self
-                        .checkpoint
-                        .as_ref()
-                        .map_or(0, |checkpoint| checkpoint.update.get_length())
-            }
-        }
-    }
-
     pub fn get_write_started_at(&self) -> Option<Instant> {
         self.write_started_at
     }

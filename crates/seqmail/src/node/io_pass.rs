@@ -28,20 +28,11 @@ pub(super) struct Io {
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
-    was_pause_empty: bool,
 }
 
 impl Io {
     pub fn new(transport: Transport, disk: Disk, queries: QueryQueue) -> Self {
-        Self {
-            transport,
-            disk,
-            queries,
-            outputs: vec![],
-            events: vec![],
-            answers: vec![],
-            was_pause_empty: false,
-        }
+        Self { transport, disk, queries, outputs: vec![], events: vec![], answers: vec![] }
     }
 
     pub fn get_waker(&self) -> Arc<mio::Waker> {
@@ -55,7 +46,6 @@ impl Io {
         mut state: StateGuard<'a>,
     ) -> Result<StateGuard<'a>, Stopped> {
         state.core.set_time(runtime.clock.get_now());
-        let poll_interval = state.core.get_poll_interval();
         let mut timeout = self.execute_outputs(runtime, state);
         if !timeout.is_zero() && self.has_inputs() {
             // Writes report their progress, which the core must see before the poll may block.
@@ -67,45 +57,20 @@ impl Io {
         if self.has_inputs() {
             timeout = Duration::ZERO;
         }
-        let is_synced =
-            (self.wait_for_input(timeout, poll_interval)).map_err(|error| runtime.fail(error))?;
+        (self.transport.poll(Some(timeout), &mut self.events))
+            .map_err(|error| runtime.fail(NodeError::Network(error)))?;
+        let completion = (self.disk.poll_completion().transpose())
+            .map_err(|error| runtime.fail(NodeError::Disk(error)))?;
 
         let mut state = runtime.lock_state()?;
         state.is_poll_blocking = false;
         state.core.set_time(runtime.clock.get_now());
         self.deliver_inputs(&mut state);
         self.transport.adopt_connections(|| state.core.accept_connection());
-        if is_synced {
+        if completion.is_some() {
             state.core.handle_journal_synced();
         }
         Ok(state)
-    }
-
-    /// Returns whether the journal write has completed. It can return early and without input.
-    ///
-    /// A busy node that runs out of input sleeps for `poll_interval` before it blocks in a poll.
-    /// Input does not end the sleep, so a burst of frames costs one wake-up instead of one each.
-    fn wait_for_input(
-        &mut self,
-        timeout: Duration,
-        poll_interval: Duration,
-    ) -> Result<bool, NodeError> {
-        let pause = poll_interval.min(timeout);
-        if std::mem::take(&mut self.was_pause_empty) || pause.is_zero() {
-            return self.poll_input(timeout);
-        }
-        let mut is_synced = self.poll_input(Duration::ZERO)?;
-        if !is_synced && self.events.is_empty() && !self.transport.has_queued_work() {
-            std::thread::sleep(pause);
-            is_synced = self.poll_input(Duration::ZERO)?;
-            self.was_pause_empty = !is_synced && self.events.is_empty();
-        }
-        Ok(is_synced)
-    }
-
-    fn poll_input(&mut self, timeout: Duration) -> Result<bool, NodeError> {
-        self.transport.poll(Some(timeout), &mut self.events).map_err(NodeError::Network)?;
-        Ok(self.disk.poll_completion().transpose().map_err(NodeError::Disk)?.is_some())
     }
 
     /// Releases the lock before any I/O. Returns how long a poll may wait.

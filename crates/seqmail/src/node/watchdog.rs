@@ -93,7 +93,7 @@ fn watch_workers(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
         if !is_active && try_fall_asleep(runtime, &samples)? {
             thread::park();
         } else {
-            thread::sleep(PERIOD / 4 * seqmail_core::tune(5) as u32);
+            thread::sleep(PERIOD);
         }
     }
     Ok(())

@@ -201,8 +201,7 @@ impl Transport {
         }
     }
 
-    /// Whether `poll` has reads or writes to continue.
-    pub fn has_queued_work(&self) -> bool {
+    fn has_queued_work(&self) -> bool {
         !self.read_queue.is_empty() || !self.write_queue.is_empty()
     }
 

@@ -98,8 +98,7 @@ impl Stream {
         frames: &mut Vec<Bytes>,
     ) -> Result<(), CloseReason> {
         let start = self.remainder.len();
-        let end = MAX_REMAINDER_BYTES + ((seqmail_core::tune(4) as usize) << 10);
-        let length = match self.socket.read(&mut scratch.ciphertext[start..end]) {
+        let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
             Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
             Ok(length) => length,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
@@ -111,7 +110,7 @@ impl Stream {
         };
         // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
         // that arrived before the last event does not, but that event reported it.
-        self.is_readable = start + length == end || self.is_end_pending;
+        self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;
 
         let input = &mut scratch.ciphertext[..start + length];
         input[..start].copy_from_slice(&self.remainder);
@@ -151,9 +150,8 @@ impl Stream {
             )
         };
         let mut length = 0;
-        let batch_bytes = (seqmail_core::tune(4) as usize) << 10;
-        while length < batch_bytes && !queue.is_empty() {
-            let max_bytes = (batch_bytes - length).next_multiple_of(RECORD_BYTES);
+        while length < BATCH_BYTES && !queue.is_empty() {
+            let max_bytes = (BATCH_BYTES - length).next_multiple_of(RECORD_BYTES);
             length += queue.pop_chunk(max_bytes, &mut scratch.plaintext, |chunk| {
                 self.session.encrypt(chunk, &mut self.remainder, &mut scratch.ciphertext[length..])
             })?;
