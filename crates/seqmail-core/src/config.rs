@@ -106,7 +106,7 @@ pub struct Timeouts {
 impl Default for Timeouts {
     fn default() -> Self {
         Self {
-            failure: Duration::from_millis(1000),
+            failure: Duration::from_millis(800),
             receipt_delay: Duration::from_millis(150),
             park_delay: Duration::from_secs(2),
             idle_pair: Duration::from_secs(5),
