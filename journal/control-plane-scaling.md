@@ -56,7 +56,7 @@ and 63% of those are within 8 indexes, where the backups already need a link.
 ## The phases now
 
 2,000 nodes on 1,000 machines, with a map of 1.5 million keys and light load. This run had twice the present
-interval between plans outside bulk phases, and no start-up timeout.
+interval between plans outside bulk phases, no pause after a change, and no start-up timeout.
 
 | Phase | All shards active | Last change | Table changes | Median node | Busiest node |
 |-|-:|-:|-:|-:|-:|
@@ -71,8 +71,10 @@ The longest event was 17 and 34 ms in the losses, 115 ms in the returns, which i
 246 ms in the creation. The returning leader had 1,846 connections in its phase. The likely cause is that
 each node still had its idle link from the creation, and tested it on the readmission.
 
-On 200 machines a loss takes 8 or 9 table changes and a return about 30. After a restart of all of them over
-30 s, every shard is active 0.35 s after the last boot, and redundant after 11 changes.
+On 200 machines a loss takes 4 table changes and a return 16 to 21. After a restart of all of them over
+30 s, every shard is active 0.2 s after the last boot, and redundant after 11 changes. With only the interval
+between plans, the loss of two of 120 nodes took 24 changes, one for almost every report. A pause of up to 20 ms
+after each change made that 4 or 5.
 
 200 real processes on loopback, as 100 machines with journals in memory: `create` took 0.9 s and `status`
 0.2 s. A `sheet` run was verified through a kill (8 table changes), a pause and a restart of all nodes.

@@ -37,6 +37,9 @@ const REPORT_INTERVAL_PER_NODE: Duration = Duration::from_millis(1);
 const PLAN_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(25);
 /// The same interval is this much longer while many nodes report and none suspects another.
 const BULK_PLAN_INTERVAL_FACTOR: u32 = 10;
+/// The least time from a change to the next plan, so that the reports that it causes share one.
+const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
+const MAX_CHANGE_INTERVAL: Duration = Duration::from_millis(20);
 /// If more nodes than this are affected or are reporting, a change spreads only along the tree.
 const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.
@@ -279,6 +282,8 @@ impl Controller {
         let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
         self.is_settled = delta.is_none() && may_rebalance;
         if let Some(delta) = delta {
+            let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
+            self.next_plan_at = self.next_plan_at.max(*now + interval.min(MAX_CHANGE_INTERVAL));
             consensus.propose(encode_value(&delta));
         }
         consensus.set_desired_voters(&voters);
