@@ -66,9 +66,13 @@ interval between plans outside bulk phases, no pause after a change, and no star
 | Its return | 1.85 s | 5.95 s | 20 | 24 KiB | 428 KiB |
 | Loss of the leader's machine | 1.25 s | 1.35 s | 3 | 17 KiB | 2,012 KiB |
 | Its return | 1.45 s | 5.35 s | 21 | 30 KiB | 614 KiB |
+| Restart of all, booting over 30 s | 34.35 s | 36.85 s | 11 | 6,021 KiB | 69 MiB |
 
 The longest event was 17 and 34 ms in the losses, 115 ms in the returns, which include a node's recovery, and
-246 ms in the creation. The returning leader had 1,846 connections in its phase. The likely cause is that
+246 ms in the creation. In the restart it was 3 s, but that timer also covers the simulator's power cut of all
+2,000 nodes, so it says nothing about one node. The run was stopped before its final delivery check.
+
+The returning leader had 1,846 connections in its phase. The likely cause is that
 each node still had its idle link from the creation, and tested it on the readmission.
 
 On 200 machines a loss takes 4 table changes and a return 16 to 21. After a restart of all of them over
