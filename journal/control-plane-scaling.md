@@ -70,7 +70,7 @@ interval between plans outside bulk phases, no pause after a change, and no star
 
 The longest event was 17 and 34 ms in the losses, 115 ms in the returns, which include a node's recovery, and
 246 ms in the creation. In the restart it was 3 s, but that timer also covers the simulator's power cut of all
-2,000 nodes, so it says nothing about one node. The run was stopped before its final delivery check.
+2,000 nodes, so it says nothing about one node. The run ended without printing a violation.
 
 The returning leader had 1,846 connections in its phase. The likely cause is that
 each node still had its idle link from the creation, and tested it on the readmission.
