@@ -344,3 +344,59 @@ fn new_primary_loads_large_states_before_it_copies_them_to_a_standby() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn bad_link_to_the_leader_is_reported_through_another_member() {
+    let build_config = |seed| WorldConfig { node_counts: vec![2, 2, 2], ..build_config(seed) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.run_for(seconds(3))?;
+        // Nodes of one machine share no shard, so the leader has no reason to probe this link.
+        let leader = world.find_leader().unwrap();
+        let sibling = leader ^ 1;
+        let route = [sibling, leader].map(|node| world.add_actor(find_shard_of_node(world, node)));
+        let hosts = vec![world.get_node_host(leader), world.get_node_host(sibling)];
+        world.inject(Fault::Block { sources: hosts.clone(), destinations: hosts })?;
+        world.send(0, &route);
+        world.run_for(seconds(1))?;
+        world.wait_until_delivered()
+    });
+}
+
+#[test]
+fn entry_that_only_a_hung_disk_is_writing_does_not_block_an_election() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        let (hung, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
+        let (sources, destinations) =
+            (vec![world.get_node_host(leader)], vec![world.get_node_host(lagging)]);
+        let temporary = [
+            Fault::Block { sources, destinations },
+            Fault::Disk(leader, DiskCondition::Hung),
+            Fault::PowerLoss(leader),
+        ];
+        world.inject(Fault::Disk(hung, DiskCondition::Hung))?;
+        world.inject_all(temporary[..2].to_vec())?;
+        world.place_graph();
+        world.run_for(millis(200))?;
+        world.inject(temporary[2].clone())?;
+        temporary.iter().try_for_each(|fault| world.lift(fault))?;
+        world.run_until("the graph is placed", has_graph)
+    });
+}
+
+#[test]
+fn idle_anonymous_client_follows_the_cluster_to_new_machines() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        for machine in 0..3 {
+            world.add_node(3 + machine)?;
+            world.wait_until_redundant()?;
+            world.run_for(seconds(2))?;
+            world.destroy_machine(machine)?;
+            world.wait_until_redundant()?;
+        }
+        world.check_convergence()
+    });
+}

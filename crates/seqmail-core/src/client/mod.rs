@@ -346,7 +346,7 @@ impl ClientCore {
             self.links.now
         } else if is_busy {
             self.last_tick + BUSY_TICK
-        } else if session.is_some() {
+        } else if self.is_following_table() {
             self.last_tick + IDLE_TICK
         } else {
             Instant::NEVER
@@ -438,6 +438,14 @@ impl ClientCore {
         }
     }
 
+    /// An idle client keeps its table current too, or every node that it knows could be replaced.
+    fn is_following_table(&self) -> bool {
+        match &self.session {
+            Some(session) => !session.has_failed(),
+            None => self.routing.get_table().is_some(),
+        }
+    }
+
     fn get_urgency(&self) -> Urgency {
         let now = self.links.now;
         let session = self.session.as_ref().filter(|session| !session.has_failed());
@@ -448,7 +456,7 @@ impl ClientCore {
             || !self.administrations.is_empty()
         {
             Urgency::Stalled
-        } else if session.is_some() {
+        } else if self.is_following_table() {
             Urgency::Background
         } else {
             Urgency::None

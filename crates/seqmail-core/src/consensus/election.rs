@@ -298,10 +298,12 @@ impl<S: StateMachine> Consensus<S> {
             None => Eligibility::Current,
         };
         let (index, term) = self.node.raft.raft_log.commit_info();
+        let commit = LogPosition { term, index };
         Report {
             term: self.node.raft.term,
-            last: self.get_last_position(),
-            commit: LogPosition { term, index },
+            // A member whose disk hangs cannot campaign, so it holds out only for committed entries.
+            last: if self.is_disk_stalled() { commit } else { self.get_last_position() },
+            commit,
             observed_version: self.observed_version.max(self.get_state().map_or(0, S::get_version)),
             eligibility,
         }

@@ -76,7 +76,7 @@ fn large_read_is_split_by_shard_and_continued_after_partial_responses() {
         script.answer_read(request, 700);
     }
     assert!(script.take_values(operation_id).into_iter().eq((0..120_000).map(encode_key)));
-    assert_eq!(script.client.get_deadline(), Instant::NEVER);
+    assert_eq!(script.client.get_deadline(), script.client.last_tick + crate::client::IDLE_TICK);
 }
 
 #[test]
@@ -135,7 +135,7 @@ fn read_of_a_stopped_shard_waits_until_it_is_cancelled() {
     assert!(script.take_requests().is_empty());
     assert_eq!(script.client.get_pending_shards(operation_id), [shard]);
     script.client.cancel(operation_id);
-    assert_eq!(script.client.get_deadline(), Instant::NEVER);
+    assert_eq!(script.client.get_deadline(), script.client.last_tick + crate::client::IDLE_TICK);
 }
 
 #[test]
