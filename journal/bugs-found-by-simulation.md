@@ -132,3 +132,29 @@ Each of these bugs was planted alone in the core of commit 3887941. The count is
 By inspection, the first three that were missed each have a second guard: the sender and base checks, the
 admission of a restarted node, and the probe after a link reset. The last needs the primary and the new backup
 to fail within one controller round trip while the old backup returns, which takes a scripted scenario.
+
+## Three stalls in seeds 100000..140000
+
+Four of these 40,000 seeds failed, none by losing data.
+
+**A bad link to the controller leader was never reported.** A node sent to a shard on the leader, the
+two shared no shard, and the link between them failed. The node's report could not reach the leader,
+and the leader had no reason to probe that link. Other members now forward a report that suspects the
+leader. Test: `bad_link_to_the_leader_is_reported_through_another_member`.
+
+**A hung disk blocked an election.** Of three voters, one had an entry only in memory, behind a hung
+write, and the leader lost the same entry in a power loss. The hung member could not campaign, and the
+other two would not while it reported the longer log. It now reports its commit position. Test:
+`entry_that_only_a_hung_disk_is_writing_does_not_block_an_election`.
+
+**An idle anonymous client outlived every node that it knew.** This had been put down to the
+simulator, which was changed to restart that client. It is the client's fault: a monitoring tool
+would meet it. Anonymous clients now follow the table like named ones, and the simulator's change is
+reverted. Test: `idle_anonymous_client_follows_the_cluster_to_new_machines`.
+
+## A bad link during a recovery
+
+With one machine dead and a bad link between two survivors, each survivor could be the last complete
+replica of a shard whose new backup was the other. Neither could be evicted, so those shards waited for
+the link. Such a shard now takes another backup. Test:
+`recovering_shard_takes_another_backup_when_the_link_to_its_own_fails`.

@@ -442,7 +442,7 @@ impl ClientCore {
     fn is_following_table(&self) -> bool {
         match &self.session {
             Some(session) => !session.has_failed(),
-            None => self.routing.get_table().is_some(),
+            None => self.creation.is_none(),
         }
     }
 

@@ -31,7 +31,7 @@ use crate::checker::{Violation, ensure, violation};
 use crate::client_process::ClientProcess;
 use crate::config::WorldConfig;
 use crate::disk::DiskImage;
-use crate::network::{HostId, HostState, Network};
+use crate::network::{HostId, Network};
 use crate::node_process::NodeProcess;
 use crate::payload::MessageId;
 use crate::random::{Rng, millis};
@@ -209,18 +209,11 @@ impl World {
     }
 
     /// Starts a node with an empty disk on a new or existing machine, and returns its index.
-    /// Processes that start later, and an idle administrator, have it in their cluster file.
+    /// Processes that start later have it in their cluster file.
     pub fn add_node(&mut self, machine_index: usize) -> Result<usize, Violation> {
         let node = NodeProcess::new(self.nodes.len(), machine_index, &mut self.environment);
         self.environment.seed_addresses.push(node.address.clone());
         self.nodes.push(node);
-        // An idle client learns no table, so it could outlive every node that it knows.
-        if self.is_administrator_idle() {
-            self.administrator.set_state(HostState::Stopped, &mut self.environment);
-            self.drain_operations.clear();
-            self.resume_operations.clear();
-            self.table_watch = None;
-        }
         self.apply_faults()?;
         Ok(self.nodes.len() - 1)
     }

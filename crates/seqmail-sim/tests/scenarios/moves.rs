@@ -224,23 +224,3 @@ fn restarts_faster_than_recovery_cause_no_storm_and_evict_no_healthy_node() {
         assert!(report.result.is_ok(), "{report}");
     }
 }
-
-#[test]
-fn cluster_outlives_all_of_its_founders() {
-    assert_scenario(
-        |seed| WorldConfig::new(seed, 3),
-        |world| {
-            world.create_cluster()?;
-            world.run_load(millis(200))?;
-            for founder in 0..3 {
-                world.add_node(founder + 3)?;
-                world.wait_until_redundant()?;
-                world.destroy_machine(founder)?;
-                world.wait_until_redundant()?;
-                world.run_for(seconds(1))?;
-            }
-            assert!(world.iter_surviving_nodes().eq(3..6));
-            world.check_convergence()
-        },
-    );
-}
