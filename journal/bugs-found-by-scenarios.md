@@ -34,7 +34,8 @@ voter's outbox for each fault or table change. Other shards keep the old bound.
 `mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor` checks that the mailbox levels off.
 
 **A false alarm** in 2 of 19,000 seeds: the administrator sat idle while every node that it knew was
-destroyed. It now gets the address of an added node, as the operations guide asks of a real one.
+destroyed. It was given the address of each added node. That was a wrong guess: the client was at
+fault (`bugs-found-by-simulation.md`), and the change is reverted.
 
 ## Planted bugs
 

@@ -400,3 +400,23 @@ fn idle_anonymous_client_follows_the_cluster_to_new_machines() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn recovering_shard_takes_another_backup_when_the_link_to_its_own_fails() {
+    for (left, right) in [(1, 2), (2, 3), (3, 4), (1, 4)] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 5),
+            |world| {
+                world.create_cluster()?;
+                let hosts = vec![world.get_node_host(left), world.get_node_host(right)];
+                world.inject(Fault::Block { sources: hosts.clone(), destinations: hosts })?;
+                world.inject(Fault::Kill(0))?;
+                world.run_until("every shard commits without the killed node", |world| {
+                    let killed = world.get_node_id(0);
+                    let mut assignments = world.get_table().assignments.iter();
+                    assignments.all(|entry| entry.is_active() && !entry.complete.contains(&killed))
+                })
+            },
+        );
+    }
+}

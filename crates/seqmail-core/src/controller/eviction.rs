@@ -17,23 +17,31 @@ pub(super) struct Evictions {
     next_doubtful_eviction_at: Instant,
 }
 
+/// What the next table must do about the reported failures.
+#[derive(Default)]
+pub(super) struct Verdict {
+    pub evicted: BTreeSet<NodeId>,
+    /// Each (reporter, suspect) whose link has failed while the suspect cannot be evicted.
+    pub bad_links: BTreeSet<(NodeId, NodeId)>,
+}
+
 impl Evictions {
     /// A suspect that most of its partners' machines report, and that sends no reports itself, is
     /// evicted at once. Other evictions happen one at a time. A lasting report from a minority
     /// means a bad link, and evicting one of its ends lets the other's traffic move on.
-    pub fn choose_nodes(
+    pub fn judge_reports(
         &mut self,
         now: Instant,
         config: &NodeConfig,
         table: &Table,
         reports: &[&ControlReport],
-    ) -> BTreeSet<NodeId> {
+    ) -> Verdict {
         let accusers = count_accusers(table, reports);
         self.suspected_since.retain(|suspect, _| accusers.contains_key(suspect));
         let partners = find_partners(table, accusers.keys().copied());
         let admitted = reports.iter().filter(|report| is_admitted(table, report));
         let reporting: BTreeSet<_> = admitted.map(|report| report.node_id).collect();
-        let mut evicted = BTreeSet::new();
+        let Verdict { mut evicted, mut bad_links } = Verdict::default();
         let mut doubtful = Vec::new();
         for (&suspect, &accuser_count) in &accusers {
             let since = *self.suspected_since.entry(suspect).or_insert(now);
@@ -42,12 +50,19 @@ impl Evictions {
                 partners.iter().map(|partner| &table.members[partner].machine).collect();
             let is_confirmed = accuser_count * 2 > machines.len();
             let is_reporting = reporting.contains(&suspect);
+            // A suspect that cannot reach the leader needs some time to be heard through another member.
+            let may_be_running = is_reporting || now - since < config.timeouts.failure * 5;
             if is_confirmed && !is_reporting {
                 evicted.insert(suspect);
-            } else if is_confirmed
-                || (now - since >= config.timeouts.failure
-                    && !(is_reporting && is_last_replica(table, suspect)))
-            {
+            } else if !is_confirmed && now - since < config.timeouts.failure {
+                continue;
+            } else if !is_confirmed && may_be_running && is_last_replica(table, suspect) {
+                let is_accuser =
+                    |report: &&&ControlReport| report.suspects.iter().any(|(id, _)| *id == suspect);
+                bad_links.extend(
+                    reports.iter().filter(is_accuser).map(|report| (report.node_id, suspect)),
+                );
+            } else {
                 doubtful.push((accuser_count, !is_reporting, suspect != config.node_id, suspect));
             }
         }
@@ -58,7 +73,7 @@ impl Evictions {
             self.next_doubtful_eviction_at = now + config.timeouts.failure;
             evicted.insert(suspect);
         }
-        evicted
+        Verdict { evicted, bad_links }
     }
 }
 

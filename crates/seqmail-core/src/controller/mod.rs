@@ -278,9 +278,9 @@ impl Controller {
         }
         let may_rebalance =
             *now - self.last_membership_change_at >= config.timeouts.rebalance_delay;
-        let evicted = self.evictions.choose_nodes(*now, config, table, &reports);
+        let verdict = self.evictions.judge_reports(*now, config, table, &reports);
         let administration = mem::take(&mut self.administration);
-        let next = plan::plan_table(table, &reports, &evicted, &administration, may_rebalance);
+        let next = plan::plan_table(table, &reports, &verdict, &administration, may_rebalance);
         let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
         self.is_settled = delta.is_none() && may_rebalance;
         if let Some(delta) = delta {

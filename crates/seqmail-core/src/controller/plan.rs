@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::eviction::is_admitted;
+use super::eviction::{Verdict, is_admitted};
 use super::rebalance::{balance_homes, move_replicas};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
@@ -17,7 +17,7 @@ use crate::placement::{Assignment, Member, Table};
 pub(super) fn plan_table(
     table: &Table,
     reports: &[&ControlReport],
-    evicted: &BTreeSet<NodeId>,
+    verdict: &Verdict,
     administration: &[Administration],
     may_rebalance: bool,
 ) -> Table {
@@ -40,7 +40,7 @@ pub(super) fn plan_table(
         }
     }
     for (node_id, member) in &mut next.members {
-        member.is_up &= !evicted.contains(node_id);
+        member.is_up &= !verdict.evicted.contains(node_id);
     }
     let joins = reports
         .iter()
@@ -54,6 +54,7 @@ pub(super) fn plan_table(
     balance_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
+        avoid_bad_links(ShardId(index as u16), assignment, &ring, &verdict.bad_links);
     }
     if may_rebalance && next.members == table.members {
         move_replicas(&mut assignments, &ring);
@@ -157,6 +158,33 @@ fn repair_assignment(
     }
     assignment.is_standby_ready &=
         assignment.standby == previous.standby && !has_restarted(assignment.standby);
+}
+
+/// Lets a recovering shard finish without a backup or standby that its primary cannot reach. Once
+/// it has two complete replicas again, an end of the link can be evicted.
+fn avoid_bad_links(
+    shard: ShardId,
+    assignment: &mut Assignment,
+    ring: &Ring,
+    bad_links: &BTreeSet<(NodeId, NodeId)>,
+) {
+    let Some(primary) = assignment.primary.filter(|_| !assignment.is_active()) else { return };
+    let is_unreachable = |node_id: &NodeId| bad_links.contains(&(primary, *node_id));
+    if assignment.backup.as_ref().is_some_and(is_unreachable)
+        && let Some(backup) =
+            ring.choose_node(shard, assignment.home, &[Some(primary), assignment.backup])
+    {
+        assignment.backup = Some(backup);
+        start_epoch(assignment, false);
+    }
+    let backup = assignment.backup;
+    if assignment
+        .standby
+        .take_if(|standby| is_unreachable(standby) || Some(*standby) == backup)
+        .is_some()
+    {
+        assignment.is_standby_ready = false;
+    }
 }
 
 pub(super) fn start_epoch(assignment: &mut Assignment, is_new_primary: bool) {

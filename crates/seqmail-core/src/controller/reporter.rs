@@ -97,7 +97,8 @@ impl Reporter {
                 table_version: 0,
                 ..environment.links.get_node_hello().clone()
             });
-            suspects.clear();
+            // These accuse no one. They make the other members forward the report to the leader.
+            suspects.retain(|(suspect, _)| table.controllers.contains(suspect));
         }
         let Environment { now, config, links, .. } = environment;
         let report = ControlReport {
@@ -111,8 +112,8 @@ impl Reporter {
             self.last_report.as_ref().map_or(!report.is_empty(), |last| *last != report);
         let last_check_at = mem::replace(&mut self.last_check_at, *now);
         let has_suspects = |report: &ControlReport| !report.suspects.is_empty();
-        let is_urgent =
-            has_suspects(&report) || self.last_report.as_ref().is_some_and(has_suspects);
+        let is_urgent = is_joined
+            && (has_suspects(&report) || self.last_report.as_ref().is_some_and(has_suspects));
         let is_due = if self.paced_interval > REPORT_INTERVAL && !is_urgent {
             // Each node has its own phase, so that the reports arrive evenly.
             let phase = config.incarnation.0 >> 32;
