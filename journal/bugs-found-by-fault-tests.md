@@ -14,3 +14,9 @@ faults. A test that wipes the next disk as soon as the call returns hung on its 
 
 The call now also requires each controller member's durable voter list to match the table's seats.
 `status` prints `seats not settled` until then.
+
+## Review of the stream check
+
+When replies gained a handle, the checker began to allow gaps in the stream numbers of a session that
+has made a request, because a reply that nothing waits for is discarded and still takes a number. A
+second reader found the exemption limited to such sessions, and kept it.

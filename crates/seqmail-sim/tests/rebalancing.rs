@@ -6,13 +6,13 @@ use std::time::Duration;
 use seqmail_core::id::{ActorId, ShardId};
 use seqmail_sim::{Fault, Violation, World, WorldConfig, assert_scenario};
 
-const NODE_COUNT: usize = 3;
+const CLUSTER_SIZE: usize = 3;
 const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 const INTERVAL: Duration = Duration::from_millis(100);
 
 /// One worker on each node, with time for about 30 turns in an interval.
 fn build_config(seed: u64) -> WorldConfig {
-    let mut config = WorldConfig::new(seed, NODE_COUNT);
+    let mut config = WorldConfig::new(seed, CLUSTER_SIZE);
     config.timeouts.overload = OVERLOAD_TIMEOUT;
     config.timeouts.rebalance_delay = OVERLOAD_TIMEOUT;
     config.process.worker_count = 1;
@@ -52,8 +52,8 @@ fn run_load(
     Ok(moves)
 }
 
-fn count_actors(world: &World, actors: &[ActorId]) -> [usize; NODE_COUNT] {
-    let mut counts = [0; NODE_COUNT];
+fn count_actors(world: &World, actors: &[ActorId]) -> [usize; CLUSTER_SIZE] {
+    let mut counts = [0; CLUSTER_SIZE];
     actors.iter().for_each(|actor| counts[world.get_primary(*actor)] += 1);
     counts
 }
@@ -120,7 +120,7 @@ fn a_balanced_or_uniformly_overloaded_cluster_moves_nothing() {
     for actor_count in [2, 6] {
         assert_scenario(build_config, |world| {
             world.create_cluster()?;
-            let actors = (0..NODE_COUNT).flat_map(|node| add_actors(world, node, 8, actor_count));
+            let actors = (0..CLUSTER_SIZE).flat_map(|node| add_actors(world, node, 8, actor_count));
             let actors: Vec<_> = actors.collect();
             assert_eq!(run_load(world, &actors, 8)?, []);
             world.check_convergence()
