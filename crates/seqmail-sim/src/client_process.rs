@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use seqmail_core::client::{
-    self, ClientConfig, ClientCore, Event, OperationId, Output, Reply, SendId, SessionError,
+    self, ClientConfig, ClientCore, Event, OperationId, Output, Reply, SendId,
 };
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
@@ -32,8 +32,6 @@ pub(crate) struct ClientProcess {
     /// The bounds on the name's removed incoming messages.
     consumed_count: u64,
     requested_consumed_count: u64,
-    /// A client of this name crashed while its first `OpenSession` may have been in flight.
-    has_orphaned_open: bool,
     /// The actors that had a timer set when this client last read them.
     pub timer_actor_count: usize,
     run: Option<Run>,
@@ -67,7 +65,6 @@ impl ClientProcess {
             unresolved_count: 0,
             consumed_count: 0,
             requested_consumed_count: 0,
-            has_orphaned_open: false,
             timer_actor_count: 0,
             run: None,
         }
@@ -84,7 +81,7 @@ impl ClientProcess {
             return;
         }
         network.set_host_state(scheduler, self.host, state);
-        self.has_orphaned_open |= self.run.take().is_some_and(|run| run.received_count.is_none());
+        self.run = None;
         if state == HostState::Running {
             let config = ClientConfig {
                 cluster_id: CLUSTER_ID,
@@ -328,11 +325,6 @@ impl ClientProcess {
                 (self.accepted_count, self.unresolved_count) = (accepted_count, current_count);
                 self.record_consumed(consumed_count)?;
                 self.get_run().received_count = Some(consumed_count);
-            }
-            Event::SessionFailed(SessionError::Fenced { .. }) if self.has_orphaned_open => {
-                tracing::info!("is fenced by a delayed request of its predecessor, and restarts");
-                self.set_state(HostState::Stopped, environment);
-                self.set_state(HostState::Running, environment);
             }
             Event::SessionFailed(error) => return Err(violation!(ClientStream, "{error}")),
             Event::TableChanged => {}

@@ -420,3 +420,24 @@ fn recovering_shard_takes_another_backup_when_the_link_to_its_own_fails() {
         );
     }
 }
+
+#[test]
+fn delayed_open_of_a_crashed_client_does_not_fence_its_successor() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        let client = world.get_client_host(0);
+        world.inject(Fault::PacketLoss(client))?;
+        // Each client crashes at another point of its start, some while a lost `OpenSession` waits
+        // for its retransmission. The simulator fails if any client is fenced.
+        for index in 0..200 {
+            for duration in [Duration::from_micros(100 * (index % 100)), millis(300)] {
+                world.inject(Fault::KillClient(0))?;
+                world.lift(&Fault::KillClient(0))?;
+                world.run_for(duration)?;
+            }
+        }
+        world.send_and_wait(0, &[actor])?;
+        world.check_convergence()
+    });
+}

@@ -12,7 +12,7 @@ use super::routing::{Route, Routing};
 use super::send_queue::SendQueue;
 use super::{Event, IncomingMessage, REDIRECT_DELAY, SLOW_THRESHOLD, SendId, SessionError};
 use crate::format::DecodeError;
-use crate::format::client::{Request, Response};
+use crate::format::client::{Request, Response, SessionId};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::id::{ActorId, ConnectionId};
@@ -25,6 +25,7 @@ pub(super) struct Session {
     actor: ActorId,
     instance: u64,
     attempt: u64,
+    predecessor: Option<SessionId>,
     binding: Option<Binding>,
     has_opened: bool,
     has_failed: bool,
@@ -57,6 +58,7 @@ impl Session {
             name,
             instance,
             attempt: 0,
+            predecessor: None,
             binding: None,
             has_opened: false,
             has_failed: false,
@@ -141,6 +143,7 @@ impl Session {
                     instance: self.instance,
                     attempt: self.attempt,
                     is_reconnect: self.has_opened,
+                    predecessor: self.predecessor,
                 };
                 links.send(*connection, &request);
             }
@@ -178,6 +181,7 @@ impl Session {
             (
                 Response::SessionOpened { attempt, .. }
                 | Response::SessionMoved { attempt }
+                | Response::SessionHeld { attempt, .. }
                 | Response::SessionFenced { attempt },
                 _,
             ) if attempt != self.attempt => {}
@@ -191,6 +195,10 @@ impl Session {
             (Response::SessionMoved { .. }, Phase::Open { .. }) => self.disconnect(links),
             (Response::SessionMoved { .. }, phase) => {
                 *phase = Phase::Unopened { open_time: now + REDIRECT_DELAY };
+            }
+            (Response::SessionHeld { holder, .. }, Phase::Opening) => {
+                self.predecessor = Some(holder);
+                binding.phase = Phase::Unopened { open_time: now };
             }
             (Response::SessionFenced { .. }, _) => {
                 self.fail(SessionError::Fenced { name: self.name.clone() }, links, events);

@@ -47,7 +47,7 @@ pub enum Request {
     },
     /// Binds this connection to the client `name` and fences every earlier connection of that name.
     /// Sent to the primary of `ActorId::for_client(name)`; answered by `SessionOpened`,
-    /// `SessionMoved` or `SessionFenced`. Send nothing for the session until then.
+    /// `SessionMoved`, `SessionHeld` or `SessionFenced`. Send nothing for the session until then.
     OpenSession {
         name: String,
         /// Random for each client object.
@@ -56,6 +56,9 @@ pub enum Request {
         attempt: u64,
         /// True once this instance has seen `SessionOpened`: it then never takes the name back.
         is_reconnect: bool,
+        /// From the last `SessionHeld`. The name is taken from another instance only if this is
+        /// still its session, so the delayed request of a crashed client cannot fence a later one.
+        predecessor: Option<SessionId>,
     },
     /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
     /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
@@ -69,6 +72,13 @@ pub enum Request {
     Consume {
         count: u64,
     },
+}
+
+/// Identifies the `OpenSession` that opened a session.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionId {
+    pub instance: u64,
+    pub attempt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,5 +166,10 @@ pub enum Response {
     },
     Consumed {
         count: u64,
+    },
+    /// Another client object has the name. Open again with `holder` as `predecessor` to take it.
+    SessionHeld {
+        attempt: u64,
+        holder: SessionId,
     },
 }

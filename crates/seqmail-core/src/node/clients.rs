@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::{Node, Output};
-use crate::format::client::{Administration, Request, RequestId, Response};
+use crate::format::client::{Administration, Request, RequestId, Response, SessionId};
 use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, GroupId, ShardId};
@@ -72,7 +72,7 @@ impl Node {
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
-            Request::OpenSession { name, instance, attempt, is_reconnect } => {
+            Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
                 self.close_session(connection);
                 let shard = self.find_shard(ActorId::for_client(&name));
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
@@ -80,8 +80,9 @@ impl Node {
                         let slot = host.open_session(
                             connection,
                             &name,
-                            (instance, attempt),
+                            SessionId { instance, attempt },
                             is_reconnect,
+                            predecessor,
                             log,
                         );
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));

@@ -183,12 +183,13 @@ impl ShardHost {
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
     pub fn stop(self, links: &mut Links) {
         for (_, effect) in self.effects {
-            if let Effect::Respond(connection, response) = effect
-                && let Response::Read { request_id, .. } = *response
-            {
-                links
-                    .send_to_client(connection, encode_value(&Response::NotPrimary { request_id }));
-            }
+            let Effect::Respond(connection, response) = effect else { continue };
+            let redirect = match *response {
+                Response::Read { request_id, .. } => Response::NotPrimary { request_id },
+                Response::SessionHeld { attempt, .. } => Response::SessionMoved { attempt },
+                _ => continue,
+            };
+            links.send_to_client(connection, encode_value(&redirect));
         }
         for session in self.sessions.into_values() {
             let response = Response::SessionMoved { attempt: session.attempt };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Effect, ShardHost};
 use crate::config::Limits;
-use crate::format::client::{PairCounts, ReadKind, RequestId, Response};
+use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
@@ -80,8 +80,9 @@ impl ShardHost {
         &mut self,
         connection: ConnectionId,
         name: &str,
-        (instance, attempt): (u64, u64),
+        SessionId { instance, attempt }: SessionId,
         is_reconnect: bool,
+        predecessor: Option<SessionId>,
         log: &mut ShardLog,
     ) -> Option<Slot> {
         let slot = self.find_or_create_actor(ActorId::for_client(name), log);
@@ -96,6 +97,11 @@ impl ShardHost {
                 return None;
             }
             if owner.instance == instance && owner.attempt >= attempt {
+                return None;
+            }
+            let holder = SessionId { instance: owner.instance, attempt: owner.attempt };
+            if owner.instance != instance && predecessor != Some(holder) {
+                self.respond(log, connection, Response::SessionHeld { attempt, holder });
                 return None;
             }
             if owner.instance != instance

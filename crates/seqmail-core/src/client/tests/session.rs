@@ -9,6 +9,7 @@ use crate::client::send_queue::{
     MAX_BATCH_BYTES, MAX_PARTIAL_BATCHES, MAX_QUEUE_BYTES, MIN_WINDOW_BYTES,
 };
 use crate::config::MAX_MESSAGE_BYTES;
+use crate::format::client::SessionId;
 
 const BACKLOGGED: SendError = SendError::RecipientBacklogged;
 
@@ -281,6 +282,19 @@ fn moved_session_is_opened_again_after_a_delay() {
     let (new_connection, request) = script.take_request();
     assert_ne!(new_connection, connection);
     assert!(matches!(request, Request::OpenSession { attempt: 3, is_reconnect: true, .. }));
+}
+
+#[test]
+fn held_name_is_opened_again_with_its_holder_as_predecessor() {
+    let mut script = Script::with_cluster(Some(NAME));
+    let (connection, request) = script.take_request();
+    assert!(matches!(request, Request::OpenSession { predecessor: None, .. }));
+    let holder = SessionId { instance: 7, attempt: 3 };
+    script.respond(connection, Response::SessionHeld { attempt: 1, holder });
+    let Request::OpenSession { attempt, predecessor, .. } = script.take_request().1 else {
+        panic!("expected OpenSession")
+    };
+    assert_eq!((attempt, predecessor), (2, Some(holder)));
 }
 
 #[test]
