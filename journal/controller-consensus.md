@@ -68,6 +68,15 @@ To run more schedules than the default 50, at about 40 ms each:
 
     CONSENSUS_SEEDS=0..8000 cargo test -p seqmail-core --lib random_faults_preserve
 
+## Replacing a voter
+
+The first version promoted the new voter and then removed the old one. If both run on one machine, that
+machine has two of four votes in between. Removing first leaves two voters, which survive no loss at all,
+and a direct swap has majorities that do not overlap. With three or more voters, a replacement now passes
+through a joint membership, and every quorum rule of a poll must hold in both of its sets. A learner replaces
+the voter on its own machine if there is one, or two simultaneous moves could still put two votes on a machine.
+Both tests for this fail with the joint step disabled, and 1,800 random schedules passed with it.
+
 ## Limits
 
 - After the 1.5 s grace, a bare majority that includes an old disk is safe only as far as observed

@@ -8,6 +8,8 @@
 //! - one voter more than a majority, which overlaps every earlier majority in two members and so
 //!   tolerates one old disk;
 //! - a majority that includes voters that have been recovering for [`RECOVERY_GRACE`].
+//!
+//! In a joint membership, it needs that among both the incoming and the outgoing voters.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -372,7 +374,7 @@ impl<S: StateMachine> Consensus<S> {
             return false;
         }
         let mut supporters = BTreeMap::new();
-        let mut eligibilities = vec![own_report.eligibility];
+        let mut eligibilities = BTreeMap::from([(self.node_id, own_report.eligibility)]);
         let mut highest_term = own_report.term;
         let mut has_best_log = true;
         for &voter in self.get_voters() {
@@ -384,30 +386,34 @@ impl<S: StateMachine> Consensus<S> {
                 has_best_log = false;
             } else if report.eligibility != Eligibility::Unavailable {
                 supporters.insert(voter, *incarnation);
-                eligibilities.push(report.eligibility);
+                eligibilities.insert(voter, report.eligibility);
             }
         }
 
-        let voter_count = self.get_voters().len();
-        let quorum = majority(voter_count);
-        let count_supporters =
-            |expected| eligibilities.iter().filter(|&&actual| actual == expected).count();
-        let current_count = count_supporters(Eligibility::Current);
-        let past_grace_count = count_supporters(Eligibility::RecoveringPastGrace);
-        let mut tolerates_old_disk = eligibilities.len() >= voter_count.min(quorum + 1);
+        let mut is_third_voter_known = true;
         if let Some(third_voter) = self.find_third_voter() {
             let report = self.get_response(third_voter).map(|response| response.report);
-            tolerates_old_disk &= report.is_some_and(|report| report.commit <= own_report.commit);
+            is_third_voter_known = report.is_some_and(|report| report.commit <= own_report.commit);
             highest_term = highest_term.max(report.map_or(0, |report| report.term));
         }
-        let round_step = if current_count >= quorum || tolerates_old_disk {
-            1
-        } else if allows_bare_majority && has_best_log && current_count + past_grace_count >= quorum
-        {
-            SKIPPED_ROUND_COUNT
-        } else {
-            return false;
-        };
+        let mut round_step = 1;
+        for voters in self.get_log().membership.get_voter_sets() {
+            let quorum = majority(voters.len());
+            let support = voters.iter().filter_map(|voter| eligibilities.get(voter));
+            let count_supporters =
+                |expected| support.clone().filter(|&&actual| actual == expected).count();
+            let current_count = count_supporters(Eligibility::Current);
+            let past_grace_count = count_supporters(Eligibility::RecoveringPastGrace);
+            let tolerates_old_disk =
+                is_third_voter_known && support.count() >= voters.len().min(quorum + 1);
+            if current_count >= quorum || tolerates_old_disk {
+                continue;
+            }
+            if !allows_bare_majority || !has_best_log || current_count + past_grace_count < quorum {
+                return false;
+            }
+            round_step = SKIPPED_ROUND_COUNT;
+        }
         if !self.get_log().covers_version(self.observed_version) {
             return false;
         }

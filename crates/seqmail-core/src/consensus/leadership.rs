@@ -57,8 +57,8 @@ impl Leadership {
         }
     }
 
-    pub fn remove_follower(&mut self, member: NodeId) {
-        self.followers.remove(&member);
+    pub fn retain_followers(&mut self, members: &[NodeId]) {
+        self.followers.retain(|follower, _| members.contains(follower));
     }
 }
 
@@ -103,7 +103,8 @@ impl<S: StateMachine> Consensus<S> {
             }
         }
         let is_isolated = self.now - leadership.elected_at >= ELECTION_TIMEOUT
-            && !self.has_active_majority(self.get_voters());
+            && !(self.get_log().membership.get_voter_sets().iter())
+                .all(|set| self.has_active_majority(set));
         // If the followers cannot commit without this disk, no other leader would do better.
         let raft_log = &self.node.raft.raft_log;
         let is_disk_slow = self.get_write_delay() >= LEADER_WRITE_TIMEOUT

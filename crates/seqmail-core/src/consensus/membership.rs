@@ -1,8 +1,12 @@
-//! The set of members, and the single-member steps by which a leader converges to the desired one.
+//! The set of members, and the steps by which a leader converges to the desired one.
 
+use std::collections::BTreeSet;
+use std::slice;
 use std::time::Duration;
 
-use raft::eraftpb::{ConfChange, ConfChangeType, ConfState};
+use raft::eraftpb::{
+    ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+};
 use serde::{Deserialize, Serialize};
 
 use super::format::Payload;
@@ -17,20 +21,32 @@ const MIN_LEADERSHIP_DURATION: Duration = Duration::from_millis(500);
 /// learner that is slower than the voters never has the last one.
 const MAX_PROMOTION_LAG: u64 = 16;
 
-/// Both lists are sorted.
+/// With fewer voters, no quorum survives the loss of one, so a joint membership gains nothing.
+const MIN_JOINT_VOTER_COUNT: usize = 3;
+
+/// All lists are sorted.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Membership {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// During a replacement, the incoming and the outgoing voters. `voters` is their union.
+    pub joint_voters: Option<[Vec<NodeId>; 2]>,
 }
 
 /// Takes effect when it is applied. A leader proposes one only after applying its whole log, so
-/// that consecutive memberships differ by at most one voter and their majorities overlap.
+/// that the quorums of consecutive memberships overlap.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum MembershipChange {
     AddLearner(NodeId),
     Promote(NodeId),
     Remove(NodeId),
+    /// Enters a joint membership. A promotion and then a removal would need three of four voters in
+    /// between, which a machine that runs both `voter` and `learner` takes with it.
+    StartReplacement {
+        voter: NodeId,
+        learner: NodeId,
+    },
+    FinishReplacement,
 }
 
 impl Membership {
@@ -38,25 +54,32 @@ impl Membership {
         voters: impl IntoIterator<Item = NodeId>,
         learners: impl IntoIterator<Item = NodeId>,
     ) -> Self {
-        let mut membership =
-            Self { voters: Vec::from_iter(voters), learners: Vec::from_iter(learners) };
-        membership.voters.sort_unstable();
-        membership.learners.sort_unstable();
-        membership
+        Self { voters: sort_ids(voters), learners: sort_ids(learners), joint_voters: None }
     }
 
     pub fn from_conf_state(state: &ConfState) -> Self {
-        Self::new(
-            state.voters.iter().copied().map(NodeId),
-            state.learners.iter().copied().map(NodeId),
-        )
+        let [incoming, outgoing, learners] =
+            [&state.voters, &state.voters_outgoing, &state.learners]
+                .map(|ids| sort_ids(ids.iter().copied().map(NodeId)));
+        let voters = merge_ids(&incoming, &outgoing);
+        let joint_voters = (!outgoing.is_empty()).then_some([incoming, outgoing]);
+        Self { voters, learners, joint_voters }
     }
 
     pub fn to_conf_state(&self) -> ConfState {
-        ConfState::from((
-            self.voters.iter().map(|voter| voter.0),
-            self.learners.iter().map(|learner| learner.0),
-        ))
+        let convert_ids = |ids: &Vec<NodeId>| ids.iter().map(|id| id.0).collect();
+        let voter_sets = self.get_voter_sets();
+        ConfState {
+            voters: convert_ids(&voter_sets[0]),
+            voters_outgoing: voter_sets.get(1).map(convert_ids).unwrap_or_default(),
+            learners: convert_ids(&self.learners),
+            ..ConfState::default()
+        }
+    }
+
+    /// Returns the one or two sets that must each have a majority in a quorum.
+    pub fn get_voter_sets(&self) -> &[Vec<NodeId>] {
+        self.joint_voters.as_ref().map_or(slice::from_ref(&self.voters), |sets| sets)
     }
 
     pub fn get_members(&self) -> Vec<NodeId> {
@@ -70,6 +93,12 @@ impl Membership {
         if self.voters.is_empty() || members[0].0 == 0 || !members.is_sorted_by(|a, b| a < b) {
             return Err(DecodeError("membership has no voter, a zero id or a duplicate id"));
         }
+        if let Some(sets @ [incoming, outgoing]) = &self.joint_voters
+            && (sets.iter().any(|set| set.is_empty() || !set.is_sorted_by(|a, b| a < b))
+                || merge_ids(incoming, outgoing) != self.voters)
+        {
+            return Err(DecodeError("joint voters are empty, unsorted or differ from the voters"));
+        }
         Ok(())
     }
 }
@@ -78,8 +107,9 @@ impl<S: StateMachine> Consensus<S> {
     /// Takes one step toward the desired voters, if one is possible. Returns whether it did.
     pub(super) fn converge_membership(&mut self) -> bool {
         let membership = &self.get_log().membership;
-        let is_converged =
-            membership.voters == self.desired_voters && membership.learners.is_empty();
+        let is_converged = membership.voters == self.desired_voters
+            && membership.learners.is_empty()
+            && membership.joint_voters.is_none();
         if is_converged || self.desired_voters.is_empty() || !self.can_propose() {
             return false;
         }
@@ -94,17 +124,29 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     pub(super) fn apply_membership_change(&mut self, change: MembershipChange) {
-        let (change_type, member) = match change {
-            MembershipChange::AddLearner(member) => (ConfChangeType::AddLearnerNode, member),
-            MembershipChange::Promote(member) => (ConfChangeType::AddNode, member),
-            MembershipChange::Remove(member) => (ConfChangeType::RemoveNode, member),
+        use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+        let mut conf_change = ConfChangeV2::default();
+        let steps = match change {
+            MembershipChange::AddLearner(member) => vec![(AddLearnerNode, member)],
+            MembershipChange::Promote(member) => vec![(AddNode, member)],
+            MembershipChange::Remove(member) => vec![(RemoveNode, member)],
+            MembershipChange::StartReplacement { voter, learner } => {
+                // Otherwise `raft` would append its own entry to leave the joint membership.
+                conf_change.transition = ConfChangeTransition::Explicit;
+                vec![(AddNode, learner), (RemoveNode, voter)]
+            }
+            MembershipChange::FinishReplacement => Vec::new(),
         };
-        let conf_change = ConfChange { change_type, node_id: member.0, ..ConfChange::default() };
-        // `raft` refuses only to remove the last voter, and does so on every member alike.
+        for (change_type, NodeId(node_id)) in steps {
+            let step = ConfChangeSingle { change_type, node_id, ..ConfChangeSingle::default() };
+            conf_change.changes.push(step);
+        }
+        // `raft` refuses an invalid change, such as removing the last voter, on every member alike.
         let Ok(conf_state) = self.node.apply_conf_change(&conf_change) else { return };
         self.node.mut_store().membership = Membership::from_conf_state(&conf_state);
-        if let (MembershipChange::Remove(_), Some(leadership)) = (change, &mut self.leadership) {
-            leadership.remove_follower(member);
+        let members = self.get_members();
+        if let Some(leadership) = &mut self.leadership {
+            leadership.retain_followers(&members);
         }
         // A member can win an election before it learns that its removal has committed.
         if self.is_leader() && !self.is_voter() {
@@ -126,7 +168,10 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     fn select_membership_change(&self) -> Option<MembershipChange> {
-        let Membership { voters, learners } = &self.get_log().membership;
+        let Membership { voters, learners, joint_voters } = &self.get_log().membership;
+        if joint_voters.is_some() {
+            return Some(MembershipChange::FinishReplacement);
+        }
         let desired = &self.desired_voters;
         if let Some(&learner) = learners.iter().find(|learner| !desired.contains(learner)) {
             return Some(MembershipChange::Remove(learner));
@@ -147,8 +192,22 @@ impl<S: StateMachine> Consensus<S> {
             return Some(MembershipChange::Remove(voter));
         }
         let required_index = self.get_last_position().index.saturating_sub(MAX_PROMOTION_LAG);
-        let learner = learners.iter().find(|&&learner| self.is_caught_up(learner, required_index));
-        learner.copied().map(MembershipChange::Promote)
+        (learners.iter().filter(|&&learner| self.is_caught_up(learner, required_index)))
+            .find_map(|&learner| self.select_promotion(learner))
+    }
+
+    /// Returns `None` if `learner` replaces this leader, which must hand over first.
+    fn select_promotion(&self, learner: NodeId) -> Option<MembershipChange> {
+        let (voters, state) = (self.get_voters(), self.get_state()?);
+        let get_rank = |&voter: &NodeId| {
+            (!state.is_same_machine(voter, learner), voter == self.node_id, self.is_active(voter))
+        };
+        let undesired = voters.iter().copied().filter(|voter| !self.desired_voters.contains(voter));
+        match undesired.min_by_key(get_rank).filter(|_| voters.len() >= MIN_JOINT_VOTER_COUNT) {
+            Some(voter) if voter == self.node_id => None,
+            Some(voter) => Some(MembershipChange::StartReplacement { voter, learner }),
+            None => Some(MembershipChange::Promote(learner)),
+        }
     }
 
     fn has_active_majority_without(&self, excluded: NodeId) -> bool {
@@ -156,4 +215,14 @@ impl<S: StateMachine> Consensus<S> {
         voters.retain(|&voter| voter != excluded);
         self.has_active_majority(&voters)
     }
+}
+
+fn sort_ids(ids: impl IntoIterator<Item = NodeId>) -> Vec<NodeId> {
+    let mut ids = Vec::from_iter(ids);
+    ids.sort_unstable();
+    ids
+}
+
+fn merge_ids(left: &[NodeId], right: &[NodeId]) -> Vec<NodeId> {
+    BTreeSet::from_iter(left.iter().chain(right).copied()).into_iter().collect()
 }

@@ -39,6 +39,8 @@ pub trait StateMachine: Sized {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError>;
     fn get_version(&self) -> u64;
+    /// Returns whether the nodes are known to fail together.
+    fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool;
 }
 
 /// An effect for the caller to carry out.
@@ -198,7 +200,8 @@ impl<S: StateMachine> Consensus<S> {
         self.get_log().membership.get_members()
     }
 
-    /// Returns the voters of the applied membership, sorted.
+    /// Returns the voters of the applied membership, sorted. During a replacement, they include
+    /// both the old and the new voter.
     pub fn get_voters(&self) -> &[NodeId] {
         &self.get_log().membership.voters
     }

@@ -81,6 +81,11 @@ impl StateMachine for Table {
     fn get_version(&self) -> u64 {
         self.version
     }
+
+    fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
+        let members = self.members.get(&left).zip(self.members.get(&right));
+        members.is_some_and(|(left, right)| left.machine == right.machine)
+    }
 }
 
 impl Controller {

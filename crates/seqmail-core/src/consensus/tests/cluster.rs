@@ -22,6 +22,9 @@ pub struct HashChain {
     hash: u64,
 }
 
+/// Node `n` runs on machine `n % MACHINE_COUNT`.
+pub const MACHINE_COUNT: u64 = 5;
+
 impl StateMachine for HashChain {
     /// A command that starts with a zero byte leaves the version unchanged.
     fn apply(&mut self, command: &[u8]) {
@@ -42,6 +45,10 @@ impl StateMachine for HashChain {
 
     fn get_version(&self) -> u64 {
         self.version
+    }
+
+    fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
+        left.0 % MACHINE_COUNT == right.0 % MACHINE_COUNT
     }
 }
 

@@ -143,7 +143,14 @@ impl Generator<'_> {
         let payload = match self.random.u8(..4) {
             0 => Payload::Membership(MembershipChange::AddLearner(self.create_id())),
             1 => Payload::Membership(MembershipChange::Promote(self.create_id())),
-            2 => Payload::Membership(MembershipChange::Remove(self.create_id())),
+            2 => Payload::Membership(match self.random.u8(..3) {
+                0 => MembershipChange::Remove(self.create_id()),
+                1 => MembershipChange::FinishReplacement,
+                _ => MembershipChange::StartReplacement {
+                    voter: self.create_id(),
+                    learner: self.create_id(),
+                },
+            }),
             _ => Payload::Command(Bytes::new()),
         };
         LogEntry { term: self.create_term(), data: encode_value(&payload).into() }

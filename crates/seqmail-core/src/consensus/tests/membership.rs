@@ -1,6 +1,8 @@
 //! Changes of the voter set. All durations are virtual time.
 
-use super::cluster::{Cluster, create_ids, to_duration};
+use std::collections::BTreeSet;
+
+use super::cluster::{Cluster, MACHINE_COUNT, create_ids, to_duration};
 use super::failover::run_scenario;
 use crate::id::NodeId;
 
@@ -26,6 +28,55 @@ fn wiped_voter_is_replaced_by_a_bare_majority() {
         });
         cluster.crash(running[0]);
         cluster.commit_commands(1);
+    });
+}
+
+/// Both nodes are on one machine, which is lost for good at some point of the move.
+#[test]
+fn quorum_survives_the_loss_of_a_voter_and_its_replacement() {
+    run_scenario(&[3], |mut cluster| {
+        let mut nodes = cluster.get_ids();
+        cluster.random.shuffle(&mut nodes);
+        let voters = replace_voter(&cluster, nodes[0]);
+        cluster.restart(NEW_NODE);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(1500), |cluster| {
+            nodes.iter().any(|&node| cluster.get_process(node).get_voters().contains(&NEW_NODE))
+        });
+        let delay = to_duration(cluster.random.u64(0..4));
+        if !delay.is_zero() {
+            cluster.run_for(delay);
+        }
+        cluster.crash(nodes[0]);
+        cluster.crash(NEW_NODE);
+        if cluster.random.bool() {
+            cluster.crash_all();
+            nodes[1..].iter().for_each(|&node| cluster.restart(node));
+        }
+        cluster.run_for(to_duration(3000));
+        cluster.commit_commands(1);
+        cluster.wait_until(to_duration(500), |cluster| {
+            nodes[1..].iter().all(|&node| cluster.is_converged(node, &voters))
+        });
+    });
+}
+
+#[test]
+fn simultaneous_moves_never_give_one_machine_two_votes_in_a_quorum() {
+    run_scenario(&[3], |mut cluster| {
+        let nodes = cluster.get_ids();
+        let voters = Vec::from_iter(nodes.iter().map(|node| NodeId(node.0 + MACHINE_COUNT)));
+        voters.iter().for_each(|&node| cluster.restart(node));
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(3000), |cluster| {
+            for &node in nodes.iter().chain(&voters) {
+                for set in cluster.get_process(node).get_log().membership.get_voter_sets() {
+                    let machines = BTreeSet::from_iter(set.iter().map(|id| id.0 % MACHINE_COUNT));
+                    assert_eq!(machines.len(), set.len(), "voters {set:?}");
+                }
+            }
+            voters.iter().all(|&node| cluster.is_converged(node, &voters))
+        });
     });
 }
 
