@@ -52,6 +52,14 @@ follower that has just restarted counts only after a commit without it, which ne
 A leader now resigns once its disk is stalled by the measure that followers use.
 Test: `leader_with_a_hung_disk_is_replaced_although_a_follower_has_restarted`.
 
+**A seat moved through four voters** (by inspection). Between two nodes of one machine, that machine then had
+two of the four, so its loss took the quorum of a three-seat controller. A seat now moves by joint consensus:
+see `controller-consensus.md`. The random schedule destroys no machine while a seat moves, so only
+`quorum_survives_the_loss_of_a_voter_and_its_replacement`, in `consensus/tests/membership.rs`, covers it.
+
+**The schedule took "redundant in the table" for "repaired"**, which was the simulator's own error. The table lists
+the desired voters. `NodeStatus::controller_voters` now shows what each member has on disk.
+
 ## Stalls
 
 **A repeated probe cancelled a fetch** (1 in 5,000). Probes are answered at the next flush, and the answer
@@ -84,22 +92,27 @@ a busy shard's deltas could use all of it and a later shard never regained its s
 its next fragment, which serves them in turn.
 Test: `every_standby_is_filled_while_one_shard_could_use_the_whole_repair_rate`.
 
-## Failures that were the simulator's own
+**A crashed client fenced its successor.** Its first `OpenSession` could arrive late and take the name. The
+successor got an explicit error and lost nothing, and the simulator at first tolerated that. Taking a name is
+now a compare-and-swap on the session that the node reports, which costs one more round trip and commit when
+the name has been used before. The tolerance is gone.
+Test: `delayed_open_of_a_crashed_client_does_not_fence_its_successor`.
 
-- The table checker first required the standby on a third machine in every table. A move between two nodes
-  of one machine passes through a standby on that machine, so this is now checked on the final table.
-- The first bounds assumed that parking overshoots by one message and that an idle journal shrinks to its
-  current live data. A mailbox is parked whole, and the journal follows the size of its last checkpoints.
-- The schedule took "redundant in the table" for "repaired", but the table lists the desired voters.
-  `NodeStatus::controller_voters` now shows what each member has on disk.
+## Checks that were relaxed
 
-## Known and not fixed
+Four checks were relaxed while the simulator was written. A reviewer that wrote none of the code judged each.
 
-- A seat that moves between two live nodes of one machine passes through four voters, two of them on that
-  machine. In a three-seat controller, losing the machine for good in that interval takes the quorum. Joint
-  consensus would close the gap. The schedule destroys no machine while a seat moves.
-- The first `OpenSession` of a client that crashed can arrive late and fence its successor. The successor gets
-  an explicit error and loses nothing. The simulator restarts it, and accepts the error only in this case.
+| Check | Verdict |
+|-|-|
+| The standby is on a third machine in the final table, no longer in every table | Sound. A move between two nodes of one machine needs the standby there. Durability rests on the two complete replicas, which are still checked in every table. |
+| Parking may overshoot by a mailbox, not by one message | Sound. The bound follows from the receive windows and not from the length of the run, and those bytes are already in memory. The later allowance for step actors' votes is weaker: it grows with the number of faults. |
+| An idle journal may hold three times all bytes ever sent, not three times its live data | **Hid a fault**, see below. Restored. |
+| The voters need not match the table's seats when a seat's disk is lost | Sound. A lost disk cannot be promoted. Another check requires that seat to move whenever a machine is free, and the match is then exact. |
+
+**A drained backlog stayed in the journal** (7 in 1,000 with the strict bound, by up to 54%). Truncation took
+the size of each shard's last checkpoint for its live data, so an idle journal stayed above its documented
+limit. A journal over its target now estimates its shards' current sizes once a second. The strict bound then
+passed the same 1,000 seeds. Test: the idle journal check of every seed.
 
 ## What the checkers catch
 

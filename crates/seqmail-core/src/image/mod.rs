@@ -100,6 +100,22 @@ impl ShardImage {
         self.inbox_bytes
     }
 
+    /// Returns roughly the size of a full copy. It visits every actor.
+    pub fn estimate_copy_bytes(&self) -> usize {
+        /// About the most that an actor's header, a pair or a timer takes.
+        const ENTRY_BYTES: usize = 24;
+        let get_actor_bytes = |actor: &ActorImage| {
+            let (state, patches) = actor.state.as_ref().map(SavedState::get_parts).unzip();
+            let pair_count = actor.inbound.get_length() + actor.outbound.get_length();
+            state.map_or(0, |state| state.len())
+                + patches.map_or(0, <[u8]>::len)
+                + ENTRY_BYTES * (1 + pair_count + actor.timers.len())
+        };
+        self.outbox_bytes
+            + self.inbox_bytes
+            + self.actors.iter().map(get_actor_bytes).sum::<usize>()
+    }
+
     /// Iterates, in order, over the chunks of the records from `first_index` onward.
     pub fn iter_chunks(&self, first_index: u64) -> impl Iterator<Item = (ChunkId, &Bytes)> {
         let first = ChunkId { index: first_index, ordinal: 0 };

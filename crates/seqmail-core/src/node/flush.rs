@@ -173,6 +173,9 @@ impl Node {
     /// Copies the oldest live data forward when the journal is too long.
     fn truncate_journal(&mut self) {
         let environment = &mut self.environment;
+        if environment.storage.poll_estimate_due(environment.now) {
+            self.shards.iter().for_each(|local| local.replica.report_live_bytes(environment));
+        }
         match environment.storage.get_overdue_owner() {
             Some(Owner::Shard(shard)) => {
                 if let Some(local) = self.shards.get_mut(shard) {

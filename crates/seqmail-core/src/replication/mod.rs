@@ -242,6 +242,11 @@ impl Replica {
         environment.storage.start_checkpoint(self.copy.shard, update);
     }
 
+    pub fn report_live_bytes(&self, environment: &mut Environment) {
+        let byte_count = self.copy.log.image.estimate_copy_bytes();
+        environment.storage.limit_live_bytes(self.copy.shard, byte_count);
+    }
+
     /// Advances the takeover or the commit index, and sends what the links have room for.
     pub fn flush(&mut self, environment: &mut Environment) {
         let copy = &mut self.copy;

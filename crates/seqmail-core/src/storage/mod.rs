@@ -6,6 +6,7 @@
 mod replay;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,9 @@ use crate::image::Update;
 use crate::journal::{BLOCK_BYTES, Journal, JournalWrite, Lsn};
 use crate::placement::{Table, TableDelta};
 use crate::time::Instant;
+
+/// How often a journal over its target has the sizes of its shards estimated.
+const ESTIMATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The start of a journal entry. The rest is its body.
 #[derive(Serialize, Deserialize)]
@@ -50,6 +54,7 @@ pub(crate) enum Owner {
 
 struct Pin {
     lsn: Lsn,
+    /// Lowered when the owner has shrunk since.
     checkpoint_bytes: usize,
 }
 
@@ -68,6 +73,7 @@ pub(crate) struct Storage {
     received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
     write_started_at: Option<Instant>,
+    next_estimate_at: Instant,
     target_bytes: usize,
     part_bytes: usize,
 }
@@ -81,6 +87,7 @@ impl Storage {
             received_copies: BTreeMap::new(),
             last_table_lsn: None,
             write_started_at: None,
+            next_estimate_at: Instant::default(),
             target_bytes: limits.journal_target_bytes,
             part_bytes: limits.part_bytes,
         }
@@ -171,6 +178,23 @@ impl Storage {
         self.discard_received_copy(shard);
         self.pins.remove(&Owner::Shard(shard));
         self.release_unpinned();
+    }
+
+    /// Returns whether to call [`Self::limit_live_bytes`] for each shard now.
+    pub fn poll_estimate_due(&mut self, now: Instant) -> bool {
+        let is_due =
+            now >= self.next_estimate_at && self.get_retained_bytes() > self.target_bytes as u64;
+        if is_due {
+            self.next_estimate_at = now + ESTIMATE_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Without this, a backlog in a checkpoint would count as live long after it has drained.
+    pub fn limit_live_bytes(&mut self, shard: ShardId, byte_count: usize) {
+        if let Some(pin) = self.pins.get_mut(&Owner::Shard(shard)) {
+            pin.checkpoint_bytes = pin.checkpoint_bytes.min(byte_count);
+        }
     }
 
     /// Returns the owner that must write a checkpoint for the journal to shrink, if it is too long.

@@ -55,7 +55,8 @@ impl Bounds<'_> {
             );
         }
         // A journal grows while its checkpoints are written, and its ends occupy whole files.
-        let max_bytes = 2 * self.get_journal_target() + 3 * limits.journal_segment_bytes;
+        let max_bytes =
+            2 * self.get_journal_target(self.sent_bytes) + 3 * limits.journal_segment_bytes;
         ensure!(
             disk_bytes <= max_bytes,
             Bounded,
@@ -64,9 +65,9 @@ impl Bounds<'_> {
         Ok(())
     }
 
-    /// Checks a journal whose truncation has caught up.
+    /// Checks a journal whose truncation has caught up, in a cluster that holds no message.
     pub fn check_idle_journal(&self, status: &NodeStatus) -> Result<(), Violation> {
-        let (byte_count, max_bytes) = (status.journal_bytes as usize, self.get_journal_target());
+        let (byte_count, max_bytes) = (status.journal_bytes as usize, self.get_journal_target(0));
         ensure!(
             byte_count <= max_bytes,
             Bounded,
@@ -96,12 +97,12 @@ impl Bounds<'_> {
 
     /// Returns the size that `Limits::journal_target_bytes` promises. Each part of a checkpoint
     /// can occupy a block of its own, and a checkpoint can hold any message twice: outbox and inbox.
-    fn get_journal_target(&self) -> usize {
+    fn get_journal_target(&self, message_bytes: usize) -> usize {
         let WorldConfig { limits, workload, .. } = self.config;
         let shard_count = usize::from(self.shard_map.shard_count);
         let actor_bytes = workload.max_state_bytes + self.actor_count * PAIR_BYTES;
         let data_bytes =
-            self.actor_count * actor_bytes + shard_count * ASSIGNMENT_BYTES + 2 * self.sent_bytes;
+            self.actor_count * actor_bytes + shard_count * ASSIGNMENT_BYTES + 2 * message_bytes;
         let part_count = shard_count + 2 + data_bytes / limits.part_bytes;
         limits.journal_target_bytes.max(3 * (data_bytes + part_count * BLOCK_BYTES))
     }
