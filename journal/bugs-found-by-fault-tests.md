@@ -20,3 +20,15 @@ The call now also requires each controller member's durable voter list to match 
 When replies gained a handle, the checker began to allow gaps in the stream numbers of a session that
 has made a request, because a reply that nothing waits for is discarded and still takes a number. A
 second reader found the exemption limited to such sessions, and kept it.
+
+## Two changes to the harness, reviewed
+
+A reviewer that wrote none of the code judged both, and undid both.
+
+- **A third spare machine,** added after seed 7 found none for a drain. The harness started a spare before
+  any drain that would leave a controller seat without a machine. That hid a real limit: five machines could
+  not drain one. The controller has since learned to shrink to three seats, but the harness still avoided the
+  case. It has two spares again, and starts one only if a drain would leave fewer than three machines.
+- **No count of evictions during a `split`.** The explanation holds: with more machines than seats, the smaller
+  side can have the controller's majority. But the change exempted both sides, so no eviction in a split could
+  be reported. Now only the side without that majority is exempt. The count never failed a run.

@@ -44,4 +44,4 @@ of everything without one machine.
 
 Two results were the harness's own errors. It counted 4 evictions of healthy nodes after a split,
 having assumed that the controller's majority is on the larger side. And seed 7 stopped when a drain
-found no sixth machine; it passed with a third spare.
+found no sixth machine; it passed with a third spare. `bugs-found-by-fault-tests.md` has the review of both.

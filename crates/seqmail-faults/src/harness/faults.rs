@@ -116,8 +116,8 @@ pub fn prepare_fault(
             // The guarantee covers a copy that is older than the standbys' lag.
             testbed.sleep(draw_duration(random, 2500, 5000))?;
         }
-        // A drained machine's controller seat needs another machine.
-        Drain if testbed.list_running_machines(None).len() <= testbed.table.controllers.len() => {
+        // The controller shrinks for a drain, but not below three seats.
+        Drain if testbed.list_running_machines(None).len() <= 3 => {
             let spare = find_stopped_spare(testbed).context("no spare machine is left")?;
             testbed.cluster.restart(spare)?;
         }
@@ -321,18 +321,16 @@ fn add_filter(
     ensure!(!others.is_empty(), "the fault {kind} needs a second running machine");
     let mut side = vec![machine];
     match kind {
-        Split => {
-            side.extend(others.drain(..(others.len() / 2).saturating_sub(1)));
-            // The controller's majority can be on either side, and evicts the other.
-            testbed.faulty_machines.extend(&others);
-        }
+        Split => side.extend(others.drain(..(others.len() / 2).saturating_sub(1))),
         CutLink => {
             others = vec![find_partner(testbed, machine, &others)];
             testbed.faulty_machines.extend(&others);
         }
         _ => {}
     }
-    testbed.faulty_machines.extend(&side);
+    // The side with the controller's majority evicts the other, and must keep all its own nodes.
+    let is_majority = kind == Split && has_controller_majority(testbed, &side);
+    testbed.faulty_machines.extend(if is_majority { &others } else { &side });
     // Clients that reach both sides can talk to a stale primary.
     if kind != CutLink && random.bool() {
         others.push(CLIENTS);
@@ -360,6 +358,12 @@ fn find_partner(testbed: &Testbed, machine: usize, candidates: &[usize]) -> usiz
         })
     };
     candidates.iter().copied().find(is_partner).unwrap_or(candidates[0])
+}
+
+fn has_controller_majority(testbed: &Testbed, machines: &[usize]) -> bool {
+    let controllers = &testbed.table.controllers;
+    let seats = controllers.iter().filter_map(|node_id| testbed.find_machine(*node_id));
+    2 * seats.filter(|machine| machines.contains(machine)).count() > controllers.len()
 }
 
 fn find_stopped_spare(testbed: &Testbed) -> Option<usize> {

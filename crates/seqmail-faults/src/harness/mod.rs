@@ -27,7 +27,7 @@ pub struct RunOptions {
     /// The fault kinds to draw from, separated by commas [default: all that this user can inject]
     #[arg(long, value_delimiter = ',')]
     kinds: Vec<FaultKind>,
-    /// The machines at the start. Up to three more are added
+    /// The machines at the start. Up to two more are added
     #[arg(long = "machines", value_name = "COUNT", default_value_t = 5)]
     #[arg(value_parser = clap::value_parser!(u8).range(3..=50))]
     machine_count: u8,

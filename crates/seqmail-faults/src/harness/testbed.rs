@@ -18,9 +18,8 @@ use super::disks::Disk;
 use super::network::Network;
 use crate::load::{Load, list_workers};
 
-/// How many machines can be added to the initial ones. Draining one of five controller members
-/// needs a sixth machine.
-pub const SPARE_MACHINE_COUNT: usize = 3;
+/// How many machines can be added to the initial ones.
+pub const SPARE_MACHINE_COUNT: usize = 2;
 
 pub struct Testbed {
     // The fields drop in this order: the clients end first, and a frozen node can end only after
