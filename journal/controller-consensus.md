@@ -75,7 +75,7 @@ machine has two of four votes in between. Removing first leaves two voters, whic
 and a direct swap has majorities that do not overlap. With three or more voters, a replacement now passes
 through a joint membership, and every quorum rule of a poll must hold in both of its sets. A learner replaces
 the voter on its own machine if there is one, or two simultaneous moves could still put two votes on a machine.
-Both tests for this fail with the joint step disabled, and 1,800 random schedules passed with it.
+Both tests for this fail with the joint step disabled, and 12,000 random schedules passed with it.
 
 ## Limits
 
