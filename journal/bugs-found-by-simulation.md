@@ -171,3 +171,10 @@ With one machine dead and a bad link between two survivors, each survivor could 
 replica of a shard whose new backup was the other. Neither could be evicted, so those shards waited for
 the link. Such a shard now takes another backup. Test:
 `recovering_shard_takes_another_backup_when_the_link_to_its_own_fails`.
+
+## A standby that never became ready
+
+Seed 223396. The controller acted on a delayed join from a dead run of the standby's node, so the live
+run was not admitted for 50 ms and ignored a delta. Its readmission changed neither the epoch nor the
+link, and the primary waited for that delta's confirmation for ever. A standby that confirms nothing
+for four failure timeouts is now probed again. Test: `standby_that_ignores_a_delta_is_probed_again`.

@@ -122,6 +122,7 @@ impl Primary {
                 self.uncommitted.pop_front();
             }
         }
+        self.reset_unresponsive_standby(environment);
         self.queue_standby_delta(copy, environment);
         if let Some(backup) = &mut self.backup {
             backup.probe_if_unknown(copy, environment);
@@ -161,6 +162,19 @@ impl Primary {
             backup.push_update(update.clone());
         }
         copy.append_to_journal(update, environment);
+    }
+
+    /// A standby ignores updates while it is not admitted, and its readmission changes neither the
+    /// epoch nor the link. So one that does not confirm a delta is probed again.
+    fn reset_unresponsive_standby(&mut self, environment: &Environment) {
+        if let Some(standby) = &mut self.standby
+            && standby.queue.is_empty()
+            && standby.queued.is_some_and(|queued| queued != standby.durable)
+            && environment.now >= self.next_delta_at + environment.config.timeouts.failure * 4
+        {
+            standby.reset();
+            self.next_delta_at = environment.now;
+        }
     }
 
     /// Coalesces everything since the standby's position, once it has stored the previous delta.
