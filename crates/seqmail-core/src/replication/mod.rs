@@ -360,3 +360,6 @@ impl LocalCopy {
         environment.storage.discard_received_copy(self.shard);
     }
 }
+
+#[cfg(test)]
+mod tests;
