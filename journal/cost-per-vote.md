@@ -50,3 +50,56 @@ Now a late timer waits until the node has handled, committed and transmitted wha
 most), only slow actors' messages are parked, and compaction runs once a second on chunks that are
 three quarters acknowledged. Offered 9 M votes/s, 3 nodes of the 32-vCPU machine then handled 8.4 M at
 2.66 M per CPU-second, with no refusal and 107 MiB. The three fixes were not measured apart.
+
+## Second round
+
+The profile was flat: no function above 10%. Commit `f1ae2a8` has every candidate behind a switch,
+and its successor removes the losers. "Idle" is an otherwise idle 32-vCPU EPYC machine without vector
+AES, three 3 s runs each; repeats there differ by up to 15%, which hides most of these gains. "Busy"
+is the development machine, with the versions running at the same time. Figures are thousands of
+votes per CPU-second. With every switch on, the idle machine gave 707, 627, 695 for `distinct` and
+1,759, 1,961, 1,927 for `random`.
+
+| Change | Measured | Kept |
+|-|-|-|
+| Ledgers inline in the actor, input buffers retained across turns, deeper payload prefetch (not separated) | Busy `random` 1,550 to 1,730. Idle `distinct` 611, 623, 647 to 640, 664, 670; idle `random` no change | Yes |
+| Preload a small shard's pair tables before a dense delivery | Idle `random` without it: 1,703, 1,783, 1,830, so about 5%. Busy: none | Yes |
+| Count timers as load, and fire batched timers at common wall-clock instants | See below | Yes |
+| Sleep up to 2 ms before a blocking poll, to merge wake-ups | Idle `distinct` without it: 724, 630, 676. Busy `random` 2,130 without, 2,120 with | No |
+| Hold a journal write until every peer's record has arrived | Busy `random` 2,060 to 2,120; idle `distinct` without it: 705, 617, 674. `lock-step` fell from 2.58 to 2.06 M votes/s | No |
+| Seal a large record, and transmit to one peer at a time, while the bytes are in the cache | Idle `distinct` without each: 655, 629, 628 and 641, 621, 630, but 640, 664, 670 with every switch off. Busy: 720 and 750 without, 720 and 760 with | No |
+| Socket batches of 192 KiB instead of 640 | Idle `distinct` 623, 672, 670 | No |
+| Watchdog period of 12 ms instead of 4 | Idle `distinct` 648, 682, 675 | No |
+| Fat LTO | Busy `random` 1,550 to 1,650, once. Idle: 730, 623, 653 and 1,762, 1,973, 1,878 | No |
+| No purging in mimalloc | Busy `distinct` 820 to 810 | No |
+| Prefetch in `write_section` | Its share of the profile went from 2.9% to 3.2% | No |
+
+Wrong guess: that wake-ups were the largest removable term. The scheduler's two hottest functions are
+about 8% of the busy machine's profile, but under 5% of the idle one's, where AES-GCM takes 22-25% of
+`distinct` and copies 16%. Much of the remaining kernel time on the busy machine was the zeroing of
+huge pages as backlogs grew the heap.
+
+Not built: journal writes straight from the entries' buffers (the copy is 3% of `distinct`, and the
+checksum would then read cold bytes), and omitting short-lived outbox chunks from standby deltas and
+checkpoints. The last change of the first round is still not measured in parts.
+
+## The cliff: unaligned timers at a low message rate
+
+The batching delay followed the message rate alone. 12,000 actors with unaligned timers and one
+recipient each stayed under its threshold, so each node committed about once a millisecond. On the
+busy machine, alternately: 37, 68 and 71 µs a vote before (up to 1.07 cores a node), and 22, 20 and
+20 µs after. The median latency rose from 2-10 ms to 8-9 ms. The two parts were not measured apart.
+
+The next cliff is not fixed. `distinct` at 12,000 actors needs 90% of the disk that 8 local nodes
+share. Once behind, it writes 825-966 bytes a vote instead of 558 and stays behind. The likely cause,
+not confirmed, is that checkpoints and standby deltas copy the backlog of outbox chunks.
+
+## Total against the baseline
+
+`a89dfd8` and `99bbd09`, alternately, three 4 s runs on 16 CPUs of an otherwise idle machine.
+
+| Profile | Baseline | Final | Ratio of each pair | p99 before | p99 after |
+|-|-|-|-|-|-|
+| `distinct`, 6,000 actors | 458, 401, 381 | 642, 654, 523 | 1.40, 1.63, 1.37 | 101-207 ms | 52-79 ms |
+| `random` | 1,138, 1,013, 905 | 1,712, 1,481, 1,394 | 1.50, 1.46, 1.54 | 53-62 ms | 42-54 ms |
+| `sheet` | 1,756, 1,414, 1,438 | 2,294, 2,084, 1,768 | 1.31, 1.47, 1.23 | 37-52 ms | 38-55 ms |
