@@ -178,3 +178,10 @@ Seed 223396. The controller acted on a delayed join from a dead run of the stand
 run was not admitted for 50 ms and ignored a delta. Its readmission changed neither the epoch nor the
 link, and the primary waited for that delta's confirmation for ever. A standby that confirms nothing
 for four failure timeouts is now probed again. Test: `standby_that_ignores_a_delta_is_probed_again`.
+
+## An evicted leader that never heard a report
+
+Seed 266786, three voters, and a permanent one-way block from a follower to the leader. The leader
+evicted its own node and stayed leader. The follower no longer suspected it, so no member forwarded
+that follower's reports. Members now also forward reports while the leader's node is down in the table.
+Seeds 200000..300000 pass with the change. The bug has no scenario test yet, only the seed.

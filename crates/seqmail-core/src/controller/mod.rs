@@ -160,12 +160,13 @@ impl Controller {
         environment: &mut Environment,
     ) {
         // While its seat moves, a leader is not in the table's list, and nodes do not report to it.
-        // A node that suspects the leader may be unable to.
+        // A node that suspects the leader, or that got it evicted, may be unable to.
         if peer == report.node_id
             && let Some(consensus) = &self.consensus
             && let Some((leader, table)) = consensus.get_leader().zip(consensus.get_state())
             && leader != environment.config.node_id
             && (!table.controllers.contains(&leader)
+                || !table.is_up(leader)
                 || report.suspects.iter().any(|(suspect, _)| *suspect == leader))
         {
             environment.links.send(leader, PeerMessage::Report(Box::new(report.clone())), vec![]);
