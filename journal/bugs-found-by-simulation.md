@@ -2,7 +2,7 @@
 
 The node had never run before the simulator's first seeds. Two of these bugs could lose accepted
 messages, one gave a wrong read, and the rest stopped progress. Each test is in
-`crates/seqmail-sim/tests/regressions.rs` unless stated, and each scenario was seen to fail with its fix
+`crates/seqmail-sim/tests/scenarios/regressions.rs` unless stated, and each scenario was seen to fail with its fix
 reverted. Rates are from the run that exposed the bug.
 
 ## Lost data and wrong answers

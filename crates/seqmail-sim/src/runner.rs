@@ -4,6 +4,8 @@ use std::fmt;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use seqmail_core::turn::get_panic_message;
+
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
 use crate::fault_schedule::run_random_faults;
@@ -45,11 +47,8 @@ pub fn run_scenario(
     tracing::info!("{config:?}");
     let seed = config.seed;
     let mut world = World::new(config);
-    let result = catch_unwind(AssertUnwindSafe(|| script(&mut world))).unwrap_or_else(|panic| {
-        let message = (panic.downcast_ref::<String>().map(String::as_str))
-            .or_else(|| panic.downcast_ref::<&str>().copied());
-        Err(violation!(Panic, "{}", message.unwrap_or("no message")))
-    });
+    let result = catch_unwind(AssertUnwindSafe(|| script(&mut world)))
+        .unwrap_or_else(|panic| Err(violation!(Panic, "{}", get_panic_message(&*panic))));
     SeedReport { seed, totals: world.get_totals(), result }
 }
 

@@ -216,6 +216,6 @@ pub(crate) fn to_microseconds(duration: Duration) -> u64 {
 }
 
 #[inline(always)]
-fn expect_encoded<T>(result: Result<T, CodecError>) -> T {
+pub(crate) fn expect_encoded<T>(result: Result<T, CodecError>) -> T {
     result.unwrap_or_else(|error| panic!("{error}"))
 }

@@ -8,6 +8,7 @@ use seqmail_core::id::{ActorId, CLIENT_GROUP};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::context::expect_encoded;
 use crate::{Context, Payload, SendError};
 
 /// Where to send the reply of type `R` to one `Client::request`.
@@ -33,7 +34,7 @@ impl Context<'_> {
     ) -> Result<(), SendError> {
         let id = reply_to.request_id.0;
         let payload = reply.encode_with(|body| [&REPLY_MARKER, &id, body].concat());
-        self.send_to(reply_to.get_client(), &*payload.unwrap_or_else(|error| panic!("{error}")))
+        self.send_to(reply_to.get_client(), &*expect_encoded(payload))
     }
 }
 

@@ -7,7 +7,7 @@ mod signals;
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -88,11 +88,6 @@ impl LocalCluster {
     /// `hook` gets the machine and the command of each node that starts from now on.
     pub fn set_command_hook(&mut self, hook: fn(usize, &mut Command)) {
         self.command_hook = hook;
-    }
-
-    /// Returns the directory that is removed with the cluster.
-    pub fn get_directory(&self) -> &Path {
-        self.directory.get_path()
     }
 
     pub fn get_cluster_file(&self) -> &ClusterFile {

@@ -83,9 +83,7 @@ impl Membership {
     }
 
     pub fn get_members(&self) -> Vec<NodeId> {
-        let mut members = [self.voters.as_slice(), &self.learners].concat();
-        members.sort_unstable();
-        members
+        sort_ids(self.voters.iter().chain(&self.learners).copied())
     }
 
     pub fn validate(&self) -> Result<(), DecodeError> {

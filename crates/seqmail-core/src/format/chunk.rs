@@ -130,6 +130,13 @@ impl ChunkIndex {
     }
 }
 
+/// Appends an item with one delivery to a chunk that needs no index.
+pub(crate) fn write_delivery(chunk: &mut Vec<u8>, message: Message<'_>, tag: DeliveryTag) {
+    message.write(chunk);
+    chunk.write_length(1);
+    tag.write(chunk);
+}
+
 /// Calls `visit` with each delivery of the chunk, in order.
 #[inline(always)]
 pub(crate) fn visit_deliveries<'a>(

@@ -40,6 +40,10 @@ impl Feed {
         *self = Self::new(self.peer);
     }
 
+    pub fn has_unconfirmed_update(&self) -> bool {
+        self.queued.is_some_and(|queued| queued != self.durable)
+    }
+
     pub fn push_update(&mut self, update: Update) {
         self.queued = Some(update.end);
         self.queue.push_back(update);

@@ -68,8 +68,7 @@ impl Primary {
     }
 
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
-        let is_sending = |feed: &Feed| feed.queued.is_some_and(|queued| queued != feed.durable);
-        if self.standby.as_ref().is_some_and(is_sending) {
+        if self.standby.as_ref().is_some_and(Feed::has_unconfirmed_update) {
             now - self.last_delta_at
         } else {
             Duration::ZERO
@@ -169,7 +168,7 @@ impl Primary {
     fn reset_unresponsive_standby(&mut self, environment: &Environment) {
         if let Some(standby) = &mut self.standby
             && standby.queue.is_empty()
-            && standby.queued.is_some_and(|queued| queued != standby.durable)
+            && standby.has_unconfirmed_update()
             && environment.now >= self.next_delta_at + environment.config.timeouts.failure * 4
         {
             standby.reset();

@@ -12,8 +12,7 @@ use std::mem;
 use super::ShardHost;
 use super::inbox::Origin;
 use crate::config::NodeConfig;
-use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries};
-use crate::format::codec::Writer;
+use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries, write_delivery};
 use crate::format::message::Message;
 use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
@@ -211,10 +210,4 @@ impl ShardHost {
             }
         }
     }
-}
-
-fn write_delivery(chunk: &mut Vec<u8>, message: Message<'_>, tag: DeliveryTag) {
-    message.write(chunk);
-    chunk.write_length(1);
-    tag.write(chunk);
 }

@@ -178,8 +178,13 @@ pub(crate) fn prefetch_message(buffer: &[u8], offset: u32) {
     }
 }
 
-fn describe_panic(panic: &(dyn std::any::Any + Send)) -> String {
+/// Returns the message of a payload from `catch_unwind`.
+pub fn get_panic_message(panic: &(dyn std::any::Any + Send)) -> &str {
     let message = (panic.downcast_ref::<String>().map(String::as_str))
         .or_else(|| panic.downcast_ref::<&str>().copied());
-    format!("the handler panicked: {}", message.unwrap_or("no message"))
+    message.unwrap_or("no message")
+}
+
+fn describe_panic(panic: &(dyn std::any::Any + Send)) -> String {
+    format!("the handler panicked: {}", get_panic_message(panic))
 }

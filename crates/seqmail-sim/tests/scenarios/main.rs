@@ -7,5 +7,6 @@ mod interleavings;
 mod moves;
 mod ownership;
 mod reclamation;
+mod regressions;
 mod steps;
 mod support;

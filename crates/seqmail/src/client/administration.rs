@@ -84,8 +84,8 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
     if !table.members.contains_key(&node_id) {
         return Err(ClientError::UnknownNode(node_id));
     }
-    let remaining = (table.members.iter())
-        .filter(|(other, member)| **other != node_id && member.is_up && !member.is_draining);
+    let remaining =
+        table.members.iter().filter(|(other, _)| **other != node_id && table.is_eligible(**other));
     let remaining_count =
         remaining.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
     // The controller group shrinks to no fewer than three, and has one member on a machine at most.

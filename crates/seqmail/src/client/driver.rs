@@ -26,7 +26,7 @@ use crate::{ActorId, ClusterFile};
 
 pub(super) struct Shared {
     pub seed_addresses: Vec<String>,
-    actor: Option<ActorId>,
+    pub actor: Option<ActorId>,
     state: Mutex<State>,
     /// Notified after each batch of events.
     changed: Condvar,

@@ -97,7 +97,7 @@ impl Client {
 
     /// Returns the address that handlers see as the sender, or `None` if the client is anonymous.
     pub fn get_id(&self) -> Option<ActorId> {
-        self.name.as_deref().map(ActorId::for_client)
+        self.shared.actor
     }
 
     /// Returns the actor's committed state, or `None` if it has committed none.

@@ -8,6 +8,7 @@ use seqmail_core::client::{SendId, SendOutcome};
 
 use super::driver::{Deadline, Shared};
 use super::{Client, ClientError, SendFailure};
+use crate::context::expect_encoded;
 use crate::{Actor, ActorId, Address, Payload};
 
 /// A send that has been started. Dropping it does not cancel the send.
@@ -51,7 +52,7 @@ impl Client {
         recipient: ActorId,
         message: &M,
     ) -> PendingSend {
-        let payload = message.encode_with(<[u8]>::to_vec).unwrap_or_else(|error| panic!("{error}"));
+        let payload = expect_encoded(message.encode_with(<[u8]>::to_vec));
         let slot = Arc::new(SendSlot { outcome: OnceLock::new() });
         PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
             let send_id = self.shared.update(state, |state| {

@@ -1,7 +1,7 @@
 //! The names and valid values of the fields of `Limits`.
 
 use seqmail_core::config::Limits;
-use seqmail_core::journal::BLOCK_BYTES;
+use seqmail_core::journal::{BLOCK_BYTES, MAX_SEGMENT_BYTES};
 
 use super::NodeError;
 use super::options::build_option_error;
@@ -21,7 +21,7 @@ impl Rule {
             _ if value == 0 => "expected at least 1",
             Self::Size if value as u64 > 1 << 40 => "expected at most 1 TiB",
             Self::Part if value > 8 << 20 => "expected at most 8 MiB",
-            Self::Segment if value > 1 << 30 => "expected at most 1 GiB",
+            Self::Segment if value > MAX_SEGMENT_BYTES => "expected at most 1 GiB",
             Self::Segment if !value.is_multiple_of(BLOCK_BYTES) => "expected a multiple of 4096",
             _ => return Ok(()),
         };

@@ -10,7 +10,7 @@ use std::time::{Instant, SystemTime};
 
 use seqmail_core::node::Node as Core;
 use seqmail_core::time::{self, Now};
-use seqmail_core::turn::Application;
+use seqmail_core::turn::{Application, get_panic_message};
 
 use super::NodeError;
 use super::io_pass::Io;
@@ -133,9 +133,7 @@ impl Runtime {
         let runtime = self.clone();
         thread::Builder::new().name(name.to_owned()).stack_size(STACK_BYTES).spawn(move || {
             if let Err(panic) = catch_unwind(AssertUnwindSafe(|| body(&runtime))) {
-                let message = (panic.downcast_ref::<String>().map(String::as_str))
-                    .or_else(|| panic.downcast_ref::<&str>().copied());
-                runtime.fail(NodeError::Panicked(message.unwrap_or("no message").to_owned()));
+                runtime.fail(NodeError::Panicked(get_panic_message(&*panic).to_owned()));
             }
         })
     }

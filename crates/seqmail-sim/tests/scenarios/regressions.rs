@@ -5,13 +5,7 @@ use std::time::Duration;
 use seqmail_core::id::ShardId;
 use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
 
-const fn seconds(count: u64) -> Duration {
-    Duration::from_secs(count)
-}
-
-const fn millis(count: u64) -> Duration {
-    Duration::from_millis(count)
-}
+use crate::support::*;
 
 fn build_config(seed: u64) -> WorldConfig {
     WorldConfig::new(seed, 3)
@@ -187,8 +181,7 @@ fn takeover_finishes_when_a_repeated_probe_and_the_fetch_arrive_together() {
         world.lift_all()?;
         world.run_until("the takeover starts", |world| !world.get_assignment(shard).is_active())?;
         // The reply to the first probe is held until the second probe is in the backup's socket.
-        let [sources, destinations] = [backup, primary].map(|node| vec![world.get_node_host(node)]);
-        let block = Fault::Block { sources, destinations };
+        let block = world.build_block(&[backup], &[primary]);
         world.inject(block.clone())?;
         world.run_for(millis(400))?;
         world.inject(Fault::Pause(backup))?;
@@ -355,8 +348,7 @@ fn bad_link_to_the_leader_is_reported_through_another_member() {
         let leader = world.find_leader().unwrap();
         let sibling = leader ^ 1;
         let route = [sibling, leader].map(|node| world.add_actor(find_shard_of_node(world, node)));
-        let hosts = vec![world.get_node_host(leader), world.get_node_host(sibling)];
-        world.inject(Fault::Block { sources: hosts.clone(), destinations: hosts })?;
+        world.inject(world.build_block(&[leader, sibling], &[leader, sibling]))?;
         world.send(0, &route);
         world.run_for(seconds(1))?;
         world.wait_until_delivered()
@@ -369,10 +361,8 @@ fn entry_that_only_a_hung_disk_is_writing_does_not_block_an_election() {
         world.create_cluster()?;
         let leader = world.find_leader().unwrap();
         let (hung, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
-        let (sources, destinations) =
-            (vec![world.get_node_host(leader)], vec![world.get_node_host(lagging)]);
         let temporary = [
-            Fault::Block { sources, destinations },
+            world.build_block(&[leader], &[lagging]),
             Fault::Disk(leader, DiskCondition::Hung),
             Fault::PowerLoss(leader),
         ];
@@ -408,8 +398,7 @@ fn recovering_shard_takes_another_backup_when_the_link_to_its_own_fails() {
             |seed| WorldConfig::new(seed, 5),
             |world| {
                 world.create_cluster()?;
-                let hosts = vec![world.get_node_host(left), world.get_node_host(right)];
-                world.inject(Fault::Block { sources: hosts.clone(), destinations: hosts })?;
+                world.inject(world.build_block(&[left, right], &[left, right]))?;
                 world.inject(Fault::Kill(0))?;
                 world.run_until("every shard commits without the killed node", |world| {
                     let killed = world.get_node_id(0);
