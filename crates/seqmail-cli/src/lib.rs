@@ -5,9 +5,11 @@
 mod address_list;
 mod administration;
 mod arguments;
+mod command_line;
 mod journal;
 pub mod local_cluster;
 mod node;
+mod program;
 mod setup;
 mod status;
 
@@ -16,10 +18,11 @@ use std::io::{self, ErrorKind, IsTerminal, Write};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use clap::Parser;
-use seqmail::App;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
+
+pub use command_line::CommandLine;
+pub use program::Program;
 
 /// It keeps the heap in huge pages and reuses large buffers. An application with its own global
 /// allocator turns off this crate's default features.
@@ -27,23 +30,11 @@ use tracing_subscriber::prelude::*;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Runs the subcommand on the command line, with `app` as the nodes' application.
+/// Runs the subcommand on the command line, for an `App` or a [`Program`].
 ///
-/// The exit status is 0 on success, 1 after an error, and 2 after invalid arguments.
-pub fn run(app: App) -> ExitCode {
-    #[derive(Parser)]
-    #[command(about = "Runs and administers a seqmail cluster")]
-    struct Arguments {
-        #[command(subcommand)]
-        command: Command,
-    }
-    match Arguments::parse().command.run(app) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+/// [`Program::run_with_arguments`] lists the exit statuses.
+pub fn run(program: impl Into<Program>) -> ExitCode {
+    program.into().run_with_arguments(std::env::args_os().collect()).into()
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -67,11 +58,13 @@ pub enum Command {
 
 impl Command {
     /// Logs to standard error, unless the program has set a `tracing` subscriber.
-    pub fn run(self, app: App) -> Result<()> {
+    pub fn run(self, program: impl Into<Program>) -> Result<()> {
         start_logging()?;
+        let program = program.into();
+        let app = &program.app;
         match self {
             Self::Init(arguments) => arguments.run(),
-            Self::Node(arguments) => arguments.run(&app),
+            Self::Node(arguments) => arguments.run(app),
             Self::Create(arguments) => arguments.run(),
             Self::Status(arguments) => arguments.run(),
             Self::Drain(arguments) => arguments.run(),

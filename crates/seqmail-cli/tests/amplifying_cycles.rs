@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, SendFailure, Timer};
+use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions};
 use serde::{Deserialize, Serialize};
 
@@ -115,7 +116,7 @@ fn set_limits<const BYTES: usize>(_: usize, command: &mut Command) {
 
 fn drain_cycles(app: &App, set_limits: fn(usize, &mut Command)) -> Result<()> {
     let options = LocalClusterOptions {
-        program: std::env::current_exe()?,
+        program: CommandLine::from_current_executable()?,
         node_count: 4,
         nodes_per_machine: 1,
         parent_directory: Some(env!("CARGO_TARGET_TMPDIR").into()),

@@ -25,6 +25,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use seqmail::ClusterFile;
+use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions, TerminationSignals};
 
 use crate::mesh::workload::read_clock;
@@ -109,7 +110,8 @@ fn supervise_run(run: &Arc<Run>) -> Result<Report> {
 fn start_local_cluster(run: &Run) -> Result<LocalCluster> {
     let options = &run.options;
     let cluster = LocalCluster::start(LocalClusterOptions {
-        program: std::env::current_exe().context("cannot find this program's executable")?,
+        program: CommandLine::from_current_executable()
+            .context("cannot find this program's executable")?,
         node_count: options.nodes as usize,
         nodes_per_machine: options.nodes_per_machine as usize,
         parent_directory: options.data_dir.clone(),

@@ -2,6 +2,7 @@
 
 use nix::sys::signal::Signal;
 use seqmail::Client;
+use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions};
 
 use crate::harness::{Launcher, PROGRAM};
@@ -60,7 +61,7 @@ fn cluster_that_was_not_created_is_a_clear_error() {
 
 fn start_nodes() -> LocalCluster {
     LocalCluster::start(LocalClusterOptions {
-        program: PROGRAM.into(),
+        program: CommandLine::new(PROGRAM),
         node_count: 3,
         nodes_per_machine: 1,
         parent_directory: Some(env!("CARGO_TARGET_TMPDIR").into()),

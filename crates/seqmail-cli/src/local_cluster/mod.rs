@@ -13,6 +13,7 @@ use std::process::Command;
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::ClusterFile;
 
+use crate::CommandLine;
 use directory::RunDirectory;
 use ports::PortReservation;
 pub use process::ChildProcess;
@@ -21,7 +22,7 @@ pub use signals::TerminationSignals;
 #[derive(Clone, Debug)]
 pub struct LocalClusterOptions {
     /// A program that has the `node` subcommand.
-    pub program: PathBuf,
+    pub program: CommandLine,
     pub node_count: usize,
     /// The last machine has fewer nodes if this does not divide `node_count`.
     pub nodes_per_machine: usize,
@@ -169,15 +170,16 @@ impl LocalCluster {
             let node = &self.nodes[index];
             let log = (File::options().create(true).append(true).open(&node.log_path))
                 .with_context(|| format!("cannot open {}", node.log_path.display()))?;
-            let mut command = Command::new(&self.options.program);
-            command.args(["node", "--exit-with-stdin"]);
+            let mut command = self.options.program.build_command("node");
+            command.arg("--exit-with-stdin");
             command.arg("--cluster").arg(self.get_cluster_file_path());
             command.arg("--data-dir").arg(&node.data_directory);
             command.arg("--address").arg(node.port.get_address());
             command.arg("--machine").arg(format!("machine-{machine}"));
             (self.command_hook)(machine, &mut command);
-            let process = ChildProcess::spawn(command, log)
-                .with_context(|| format!("cannot start {}", self.options.program.display()))?;
+            let process = ChildProcess::spawn(command, log).with_context(|| {
+                format!("cannot start {}", self.options.program.executable.display())
+            })?;
             self.nodes[index].process = Some(process);
         }
         Ok(())

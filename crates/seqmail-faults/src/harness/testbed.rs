@@ -8,6 +8,7 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::{ActorFault, Client, ClientError, ClusterStatus, NodeId, Table};
+use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{
     LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
 };
@@ -53,7 +54,7 @@ impl Testbed {
         let (machine_count, nodes_per_machine) =
             (usize::from(options.machine_count), usize::from(options.nodes_per_machine));
         let cluster_options = LocalClusterOptions {
-            program: std::env::current_exe()?,
+            program: CommandLine::from_current_executable()?,
             node_count: (machine_count + SPARE_MACHINE_COUNT) * nodes_per_machine,
             nodes_per_machine,
             parent_directory: options.data_directory.clone(),
