@@ -21,6 +21,9 @@ pub trait Actor: State + Send + Sized + 'static {
     /// never changed.
     const GROUP: u16;
 
+    /// The type's name in `status` and in addresses such as `Counter/7`. By default, its Rust name.
+    const NAME: Option<&str> = None;
+
     const PLACEMENT: Placement = Placement::Hash;
 
     /// Whether every saved state is loaded again before it commits, so that a state that could not
@@ -78,6 +81,21 @@ impl<'a, M: Payload + ?Sized> Iterator for Batch<'a, M> {
     }
 }
 
+impl<'a, M: ?Sized> Batch<'a, M> {
+    /// Runs `handle` on a batch of `messages`, and advances them past those that it took.
+    #[inline(always)]
+    pub(crate) fn lend<R>(
+        messages: &mut Messages<'a>,
+        handle: impl FnOnce(&mut Self) -> R,
+    ) -> Result<R, String> {
+        // A copy of the cursor instead of a reference to it leaves `Batch` with one lifetime.
+        let mut batch = Self { messages: messages.clone(), error: None, message_type: PhantomData };
+        let result = handle(&mut batch);
+        *messages = batch.messages;
+        batch.error.map_or(Ok(result), Err)
+    }
+}
+
 /// What the application knows about an actor type beyond its `Actor` implementation.
 pub(crate) struct Role<A> {
     /// `None` unless the type is registered as a step actor.
@@ -113,13 +131,8 @@ impl<A: Actor> Behavior for Activation<A> {
         turn: &mut TurnContext,
         messages: &mut Messages<'_>,
     ) -> Result<(), String> {
-        // A copy of the cursor instead of a reference to it leaves `Batch` with one lifetime.
-        let mut batch =
-            Batch { messages: messages.clone(), error: None, message_type: PhantomData };
         let mut context = Context { turn, voted_groups: &self.role.voted_groups };
-        self.actor.handle_batch(&mut context, &mut batch);
-        *messages = batch.messages;
-        batch.error.map_or(Ok(()), Err)
+        Batch::lend(messages, |batch| self.actor.handle_batch(&mut context, batch))
     }
 
     fn handle_timer(&mut self, turn: &mut TurnContext, timer: turn::Timer) -> Result<(), String> {

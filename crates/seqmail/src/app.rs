@@ -1,6 +1,5 @@
 //! The set of actor types that a program runs.
 
-use std::any::type_name;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -8,8 +7,10 @@ use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use seqmail_core::turn::{Application, Group};
 
 use crate::actor::{Role, load_behavior};
+use crate::dynamic::load_dynamic_behavior;
+use crate::state::load_state;
 use crate::step::{StepFunction, run_step};
-use crate::{Actor, StepActor};
+use crate::{Actor, ActorId, ActorLoader, CodecError, GroupInfo, StepActor};
 
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
@@ -18,6 +19,15 @@ pub struct App {
     identity: String,
     groups: BTreeMap<GroupId, Registration>,
     pub(crate) query_handler: Option<QueryHandler>,
+}
+
+/// Why an actor type cannot be added to an application.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RegistrationError {
+    #[error("{0} and {1} both have group {2}")]
+    DuplicateGroup(String, String, GroupId),
+    #[error("{0} uses group 0, which is reserved for clients")]
+    ClientGroup(String),
 }
 
 impl App {
@@ -40,7 +50,7 @@ impl App {
     #[must_use]
     #[track_caller]
     pub fn register<A: Actor>(self) -> Self {
-        self.add_group::<A>(None, &[])
+        self.add_static_group::<A>(None, &[])
     }
 
     /// Adds a step actor type. A type whose `VOTER_GROUPS` is empty or contains 0 does not compile.
@@ -59,7 +69,28 @@ impl App {
                 groups = rest;
             }
         };
-        self.add_group::<A>(Some(run_step::<A>), A::VOTER_GROUPS)
+        self.add_static_group::<A>(Some(run_step::<A>), A::VOTER_GROUPS)
+    }
+
+    /// Adds an actor type that is defined at run time, as a language binding does.
+    pub fn register_dynamic(
+        self,
+        info: GroupInfo,
+        loader: Arc<dyn ActorLoader>,
+    ) -> Result<Self, RegistrationError> {
+        let (placement, voter_groups) = (info.placement, info.voter_groups.clone());
+        let renderer = loader.clone();
+        self.add_group(Registration {
+            info,
+            render_state: Arc::new(move |key, bytes| renderer.render_state(key, bytes)),
+            build_group: Arc::new(move |voted_groups| {
+                let (loader, voted_groups) = (loader.clone(), Arc::<[_]>::from(voted_groups));
+                let load = move |key, state: Option<&[u8]>| {
+                    load_dynamic_behavior(&*loader, voted_groups.clone(), key, state)
+                };
+                Group { placement, voter_groups: voter_groups.clone(), load: Box::new(load) }
+            }),
+        })
     }
 
     /// Sets the function that answers `Client::query_nodes`, for node-local diagnostics. It runs
@@ -75,45 +106,81 @@ impl App {
         &self.identity
     }
 
+    /// Returns the registered actor types, by ascending group.
+    pub fn get_groups(&self) -> impl Iterator<Item = &GroupInfo> {
+        self.groups.values().map(|entry| &entry.info)
+    }
+
+    pub fn get_group(&self, id: GroupId) -> Option<&GroupInfo> {
+        self.groups.get(&id).map(|entry| &entry.info)
+    }
+
+    /// Converts the `saved_state` of `actor`, as `Client::read_saved_states` returns it, to JSON.
+    pub fn render_state(
+        &self,
+        actor: ActorId,
+        saved_state: &[u8],
+    ) -> Result<serde_json::Value, CodecError> {
+        let entry = self.groups.get(&actor.group).ok_or_else(|| {
+            CodecError::new(format!("application {} has no group {}", self.name, actor.group))
+        })?;
+        (entry.render_state)(actor.key, saved_state)
+    }
+
     /// Returns the type-erased form that the core runs, for a driver such as a simulator.
     pub fn build_application(&self) -> Application {
         let groups = self.groups.iter().map(|(id, entry)| {
-            let voted = self.groups.iter().filter(|(_, other)| other.voter_groups.contains(id));
-            (*id, (entry.build_group)(voted.map(|(voted_id, _)| *voted_id).collect()))
+            let voted = self.get_groups().filter(|other| other.voter_groups.contains(id));
+            (*id, (entry.build_group)(voted.map(|other| other.id).collect()))
         });
         Application { version: self.identity.clone(), groups: groups.collect() }
     }
 
     #[track_caller]
-    fn add_group<A: Actor>(
-        mut self,
+    fn add_static_group<A: Actor>(
+        self,
         run_step: Option<StepFunction<A>>,
         voter_groups: &'static [GroupId],
     ) -> Self {
         const { assert!(A::GROUP != CLIENT_GROUP, "Actor::GROUP must not be 0, the client group") };
-        let build_group = Arc::new(move |voted_groups| {
-            let role = Arc::new(Role { run_step, voted_groups });
-            Group {
-                placement: A::PLACEMENT,
-                voter_groups: voter_groups.to_vec(),
-                load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
-            }
-        });
-        let type_name = type_name::<A>();
-        let entry = Registration { type_name, voter_groups, build_group };
-        if let Some(other) = self.groups.insert(A::GROUP, entry) {
-            panic!("{} and {type_name} both have Actor::GROUP {}", other.type_name, A::GROUP);
+        let entry = Registration {
+            info: GroupInfo { voter_groups: voter_groups.to_vec(), ..GroupInfo::of::<A>() },
+            render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render()),
+            build_group: Arc::new(move |voted_groups| {
+                let role = Arc::new(Role { run_step, voted_groups });
+                Group {
+                    placement: A::PLACEMENT,
+                    voter_groups: voter_groups.to_vec(),
+                    load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
+                }
+            }),
+        };
+        match self.add_group(entry) {
+            Ok(app) => app,
+            Err(error) => panic!("{error}"),
         }
-        self
+    }
+
+    fn add_group(mut self, entry: Registration) -> Result<Self, RegistrationError> {
+        let (id, name) = (entry.info.id, entry.info.name.clone());
+        if id == CLIENT_GROUP || entry.info.voter_groups.contains(&CLIENT_GROUP) {
+            return Err(RegistrationError::ClientGroup(name));
+        }
+        match self.groups.insert(id, entry) {
+            Some(other) => Err(RegistrationError::DuplicateGroup(other.info.name, name, id)),
+            None => Ok(self),
+        }
     }
 }
 
 pub(crate) type QueryHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
 
+type RenderFunction = dyn Fn(u64, &[u8]) -> Result<serde_json::Value, CodecError> + Send + Sync;
+
 #[derive(Clone)]
 struct Registration {
-    type_name: &'static str,
-    voter_groups: &'static [GroupId],
+    info: GroupInfo,
+    render_state: Arc<RenderFunction>,
     /// Takes the groups that the type votes for, which are known once every type is registered.
     build_group: Arc<dyn Fn(Box<[GroupId]>) -> Group + Send + Sync>,
 }

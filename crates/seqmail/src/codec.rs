@@ -35,6 +35,11 @@ pub trait State: Sized {
     fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError>;
 
     fn load(bytes: &[u8]) -> Result<Self, CodecError>;
+
+    /// Returns the state as JSON, for the `inspect` and `export` subcommands.
+    fn render(&self) -> Result<serde_json::Value, CodecError> {
+        Err(CodecError(format!("{} does not implement State::render", type_name::<Self>())))
+    }
 }
 
 /// A message or a state could not be encoded or decoded.
@@ -93,6 +98,10 @@ impl<T: Serialize + DeserializeOwned> State for T {
     #[inline]
     fn load(bytes: &[u8]) -> Result<Self, CodecError> {
         decode_value(bytes)
+    }
+
+    fn render(&self) -> Result<serde_json::Value, CodecError> {
+        crate::render::render_value(self)
     }
 }
 

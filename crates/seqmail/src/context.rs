@@ -56,9 +56,8 @@ impl Context<'_> {
         recipients: impl IntoIterator<Item = Address<A>>,
         message: &A::Message,
     ) -> Result<(), Refusals> {
-        expect_encoded(
-            message.encode_with(|payload| self.multicast_bytes(recipients, false, &[], payload)),
-        )
+        let keys = recipients.into_iter().map(Address::get_key);
+        expect_encoded(message.encode_with(|payload| self.multicast_to(A::GROUP, keys, payload)))
     }
 
     /// Sends the running actor's next vote to each of the step actors `recipients`. A refused vote
@@ -69,11 +68,8 @@ impl Context<'_> {
         recipients: impl IntoIterator<Item = Address<A>>,
         vote: &A::Vote,
     ) -> Result<(), Refusals> {
-        expect_encoded(
-            vote.encode_with(|payload| {
-                self.multicast_bytes(recipients, true, VOTE_PREFIX, payload)
-            }),
-        )
+        let keys = recipients.into_iter().map(Address::get_key);
+        expect_encoded(vote.encode_with(|payload| self.send_vote_to(A::GROUP, keys, Some(payload))))
     }
 
     /// Like [`Context::send_vote`], for a step in which the running actor has nothing to say. The
@@ -83,7 +79,7 @@ impl Context<'_> {
         &mut self,
         recipients: impl IntoIterator<Item = Address<A>>,
     ) -> Result<(), Refusals> {
-        self.multicast_bytes(recipients, true, &[], &[])
+        self.send_vote_to(A::GROUP, recipients.into_iter().map(Address::get_key), None)
     }
 
     /// Replaces the actors whose votes make the running step actor's next steps. Votes of other
@@ -102,6 +98,29 @@ impl Context<'_> {
     ) -> Result<(), SendError> {
         self.check_kind(recipient.group, false)?;
         expect_encoded(message.encode_with(|payload| self.turn.send(recipient, payload)))
+    }
+
+    /// Like [`Context::multicast`], with an encoded message for the actors `keys` of `group`.
+    #[inline]
+    pub fn multicast_to(
+        &mut self,
+        group: GroupId,
+        keys: impl IntoIterator<Item = u64>,
+        message: &[u8],
+    ) -> Result<(), Refusals> {
+        self.multicast_bytes(group, keys, false, &[], message)
+    }
+
+    /// Like [`Context::send_vote`], with an encoded or empty vote for the actors `keys` of `group`.
+    #[inline]
+    pub fn send_vote_to(
+        &mut self,
+        group: GroupId,
+        keys: impl IntoIterator<Item = u64>,
+        vote: Option<&[u8]>,
+    ) -> Result<(), Refusals> {
+        let prefix = if vote.is_some() { VOTE_PREFIX } else { &[] };
+        self.multicast_bytes(group, keys, true, prefix, vote.unwrap_or_default())
     }
 
     /// Appends `output` to the durable inbox of the client `client_name`. Unlike a side effect in
@@ -152,16 +171,17 @@ impl Context<'_> {
     }
 
     #[inline]
-    fn multicast_bytes<A: Actor>(
+    fn multicast_bytes(
         &mut self,
-        recipients: impl IntoIterator<Item = Address<A>>,
+        group: GroupId,
+        keys: impl IntoIterator<Item = u64>,
         is_vote: bool,
         prefix: &[u8],
         payload: &[u8],
     ) -> Result<(), Refusals> {
-        let recipients = recipients.into_iter().map(ActorId::from);
+        let recipients = keys.into_iter().map(|key| ActorId { group, key });
         let mut refusals = Vec::new();
-        match self.check_kind(A::GROUP, is_vote) {
+        match self.check_kind(group, is_vote) {
             Ok(()) => {
                 self.turn.multicast_with_prefix(recipients, prefix, payload, |actor, error| {
                     refusals.push((actor, error));

@@ -12,8 +12,11 @@ mod codec;
 mod context;
 mod data_directory;
 mod disk;
+mod dynamic;
+mod group;
 mod node;
 mod query;
+mod render;
 mod reply;
 mod state;
 mod step;
@@ -27,11 +30,11 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{Assignment, Member, ShardHealth, Table};
 pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
-pub use seqmail_core::turn::{Placement, SendError, TimerId};
+pub use seqmail_core::turn::{Placement, SaveFormat, SendError, TimerId};
 
 pub use actor::{Actor, Batch};
 pub use address::Address;
-pub use app::App;
+pub use app::{App, RegistrationError};
 pub use client::{
     Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest, PendingSend,
     Received, RequestError, SendFailure,
@@ -40,6 +43,8 @@ pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use codec::{CodecError, Payload, State};
 pub use context::{Context, Refusals, Timer};
 pub use data_directory::{DataDirectoryError, verify_journal};
+pub use dynamic::{ActorLoader, DynamicActor};
+pub use group::{AddressError, GroupInfo};
 pub use node::{Node, NodeError, NodeOptions};
 pub use query::Usage;
 pub use reply::ReplyTo;

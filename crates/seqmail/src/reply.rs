@@ -5,7 +5,6 @@ use std::fmt;
 use std::marker::PhantomData;
 
 use seqmail_core::id::{ActorId, CLIENT_GROUP};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::context::expect_encoded;
@@ -17,17 +16,17 @@ use crate::{Context, Payload, SendError};
 /// a later turn, or pass it to another actor.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct ReplyTo<R> {
+pub struct ReplyTo<R: ?Sized> {
     client_key: u64,
     request_id: RequestId,
     #[serde(skip)]
-    reply_type: PhantomData<fn(R)>,
+    reply_type: PhantomData<fn(&R)>,
 }
 
 impl Context<'_> {
     /// Answers a request. The client takes the first reply, and discards it if nothing waits for it
     /// any more. Use [`Context::emit`] for an output that must outlive the client's process.
-    pub fn reply<R: Serialize + DeserializeOwned>(
+    pub fn reply<R: Payload + ?Sized>(
         &mut self,
         reply_to: ReplyTo<R>,
         reply: &R,
@@ -38,7 +37,7 @@ impl Context<'_> {
     }
 }
 
-impl<R> ReplyTo<R> {
+impl<R: ?Sized> ReplyTo<R> {
     /// Returns the address of the client that made the request.
     pub fn get_client(self) -> ActorId {
         ActorId { group: CLIENT_GROUP, key: self.client_key }
@@ -76,15 +75,15 @@ const REPLY_MARKER: [u8; 16] = 0x9f3c_71d8_e45a_4b06_a2c9_5e17_d06b_83f4_u128.to
 
 // Derived implementations would require the same traits of `R`.
 
-impl<R> Clone for ReplyTo<R> {
+impl<R: ?Sized> Clone for ReplyTo<R> {
     fn clone(&self) -> Self {
         *self
     }
 }
 
-impl<R> Copy for ReplyTo<R> {}
+impl<R: ?Sized> Copy for ReplyTo<R> {}
 
-impl<R> fmt::Debug for ReplyTo<R> {
+impl<R: ?Sized> fmt::Debug for ReplyTo<R> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let id = u128::from_le_bytes(self.request_id.0);
         write!(formatter, "ReplyTo({}, {id:032x})", self.get_client())

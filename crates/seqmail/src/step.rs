@@ -56,6 +56,13 @@ impl<'a, V: Payload + ?Sized> Iterator for Votes<'a, V> {
     }
 }
 
+impl<'a, V: ?Sized> Votes<'a, V> {
+    #[inline]
+    pub(crate) fn new(messages: Messages<'a>) -> Self {
+        Self { messages, error: None, vote_type: PhantomData }
+    }
+}
+
 /// Precedes a vote's encoding. An empty vote has no bytes, unlike a vote of `()` or `&[]`.
 pub(crate) const VOTE_PREFIX: &[u8] = &[1];
 
@@ -68,7 +75,7 @@ pub(crate) fn run_step<A: StepActor>(
     voted_groups: &[GroupId],
     messages: Messages<'_>,
 ) -> Result<(), String> {
-    let mut votes = Votes { messages, error: None, vote_type: PhantomData };
+    let mut votes = Votes::new(messages);
     actor.handle_step(&mut Context { turn, voted_groups }, &mut votes);
     votes.error.map_or(Ok(()), Err)
 }

@@ -348,7 +348,7 @@ fn blocked_handlers_delay_neither_other_actors_nor_a_stop() {
 }
 
 #[test]
-#[should_panic(expected = "actors::Script and actors::Script both have Actor::GROUP 2")]
+#[should_panic(expected = "Script and Script both have group 2")]
 fn a_duplicate_group_is_rejected() {
     let _ = build_app().register::<Script>();
 }

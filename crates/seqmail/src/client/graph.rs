@@ -1,16 +1,14 @@
 //! Placing a group's actors by a declared graph.
 
-use std::any::type_name;
 use std::sync::Arc;
 
 use aws_lc_rs::digest;
 use seqmail_core::format::client::Administration;
 use seqmail_core::placement::SHARDS_PER_NODE;
 
-use super::driver::Deadline;
 use super::partition::{Adjacency, partition_graph};
 use super::{Client, ClientError};
-use crate::{Actor, Placement, ShardId, Table};
+use crate::{Actor, GroupInfo, Placement, ShardId, Table};
 
 /// Every node and client holds a map with an entry for each key up to the largest.
 const MAX_KEY: u64 = (1 << 22) - 1;
@@ -24,15 +22,15 @@ const DIGEST_ENTRY_COUNT: usize = 16;
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {
     #[error("{0} is placed by hash: set its Actor::PLACEMENT to Placement::Graph")]
-    HashPlaced(&'static str),
+    HashPlaced(String),
     #[error("graph key {0} exceeds the limit of {MAX_KEY}: number the actors densely from 0")]
     KeyTooLarge(u64),
     #[error("the graph has more than {MAX_EDGE_COUNT} edges")]
     TooManyEdges,
     #[error("{0} is already placed by a different graph, and a group's placement never changes")]
-    AlreadyPlaced(&'static str),
+    AlreadyPlaced(String),
     #[error("{0} is placed by a graph, and no reachable node has one: call Client::place_graph")]
-    NotPlaced(&'static str),
+    NotPlaced(String),
 }
 
 impl Client {
@@ -47,39 +45,53 @@ impl Client {
         &self,
         edges: impl IntoIterator<Item = (u64, u64)>,
     ) -> Result<(), ClientError> {
-        if A::PLACEMENT != Placement::Graph {
-            return Err(GraphError::HashPlaced(type_name::<A>()).into());
+        self.place_group_graph(&GroupInfo::of::<A>(), edges)
+    }
+
+    /// Like [`Client::place_graph`], for an actor type that is chosen at run time.
+    pub fn place_group_graph(
+        &self,
+        group: &GroupInfo,
+        edges: impl IntoIterator<Item = (u64, u64)>,
+    ) -> Result<(), ClientError> {
+        if group.placement != Placement::Graph {
+            return Err(GraphError::HashPlaced(group.name.clone()).into());
         }
         let edges = normalize_edges(edges)?;
         let digest = compute_digest(&edges);
         let mut table = self.wait_for_table(self.shared.start_deadline("place_graph"), 1)?;
-        if !table.shard_map.graphs.contains_key(&A::GROUP) {
+        if !table.shard_map.graphs.contains_key(&group.id) {
             let mut shards = build_map(&edges, table.shard_map.shard_count);
             shards.extend(&digest);
             let deadline = self.shared.start_deadline("place_graph");
             self.administer(
-                Administration::PlaceGraph { group: A::GROUP, shards: shards.into() },
+                Administration::PlaceGraph { group: group.id, shards: shards.into() },
                 deadline,
             )?;
             table = self.wait_for_table(deadline, 1)?;
         }
-        if table.shard_map.graphs[&A::GROUP].ends_with(&digest) {
+        if table.shard_map.graphs[&group.id].ends_with(&digest) {
             // A node refuses sends to the group until it has the map.
             self.wait_until_spread(table.version, self.shared.start_deadline("place_graph"))
         } else {
-            Err(GraphError::AlreadyPlaced(type_name::<A>()).into())
+            Err(GraphError::AlreadyPlaced(group.name.clone()).into())
         }
     }
 
-    /// Primaries do not answer for a group without its map, so a read would only time out.
-    pub(super) fn check_placed<A: Actor>(&self, deadline: Deadline) -> Result<(), ClientError> {
-        let has_graph = |table: Arc<Table>| table.shard_map.graphs.contains_key(&A::GROUP);
+    /// Fails if `group` is placed by a graph and has none yet. Primaries do not answer for such a
+    /// group, so a read would only time out.
+    pub fn check_placed(&self, group: &GroupInfo) -> Result<(), ClientError> {
+        if group.placement != Placement::Graph {
+            return Ok(());
+        }
+        let deadline = self.shared.start_deadline("read");
+        let has_graph = |table: Arc<Table>| table.shard_map.graphs.contains_key(&group.id);
         if has_graph(self.wait_for_table(deadline, 1)?)
             || has_graph(self.fetch_newest_table(deadline)?)
         {
             Ok(())
         } else {
-            Err(GraphError::NotPlaced(type_name::<A>()).into())
+            Err(GraphError::NotPlaced(group.name.clone()).into())
         }
     }
 }

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use seqmail_core::client::IncomingMessage;
 
 use super::diagnosis::describe_shards;
-use super::driver::Deadline;
+use super::driver::{Deadline, Shared};
 use super::request::Replies;
 use super::{Client, ClientError};
 use crate::reply::split_reply;
@@ -37,7 +37,7 @@ impl Client {
         let deadline = self.shared.start_deadline("receive");
         let result = self.shared.wait_on_session(deadline, |state| state.inbox.queue.pop_front());
         let actor = self.get_id().ok_or(ClientError::Anonymous)?;
-        result.map_err(|error| self.explain_missing_message(error, actor))
+        result.map_err(|error| self.shared.explain_missing_message(error, actor))
     }
 
     /// Like [`Client::receive`], but returns `None` after `timeout`, which can be zero.
@@ -67,25 +67,27 @@ impl Client {
             Ok(())
         })
     }
+}
 
+impl Shared {
     /// Rewrites the cause of a timeout while waiting for a message that depends on `actor`.
     pub(super) fn explain_missing_message(
         &self,
         mut error: ClientError,
         actor: ActorId,
     ) -> ClientError {
-        let state = self.shared.lock();
+        let state = self.lock();
         if let ClientError::Timeout { cause, .. } = &mut error
             && let Some(table) = state.core.get_table()
         {
-            let actors = [actor].into_iter().chain(self.get_id());
+            let actors = [actor].into_iter().chain(self.actor);
             let mut shards: Vec<_> = actors.map(|actor| table.shard_map.get_shard(actor)).collect();
             shards.dedup();
             let unacknowledged_count = state.inbox.unacknowledged.len();
             *cause = format!(
                 "no message has arrived, and {unacknowledged_count} earlier ones are \
                  unacknowledged; {}",
-                describe_shards(&state.core, &shards, &self.shared.seed_addresses)
+                describe_shards(&state.core, &shards, &self.seed_addresses)
             );
         }
         error

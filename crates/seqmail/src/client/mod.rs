@@ -30,7 +30,7 @@ pub use self::request::PendingRequest;
 pub use self::send::PendingSend;
 pub use self::status::{ClusterStatus, NodeReport};
 use crate::state::load_state;
-use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, Placement};
+use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, GroupInfo};
 
 const MAX_NAME_BYTES: usize = 255;
 /// How long dropping a client waits for its unresolved sends and acknowledgements.
@@ -113,16 +113,24 @@ impl Client {
         &self,
         addresses: &[Address<A>],
     ) -> Result<Vec<Option<A>>, ClientError> {
-        if A::PLACEMENT == Placement::Graph {
-            self.check_placed::<A>(self.shared.start_deadline("read"))?;
-        }
+        self.check_placed(&GroupInfo::of::<A>())?;
         let actors = addresses.iter().map(|address| ActorId::from(*address));
-        let values = self.read_values(actors.clone().collect(), ReadKind::State)?;
+        let values = self.read_saved_states(actors.clone())?;
         let load = |(actor, value): (ActorId, Option<Bytes>)| {
             let state = value.map(|bytes| load_state(&bytes).map(|(state, _)| state)).transpose();
             state.map_err(|error| ClientError::Decode { actor, error })
         };
         actors.zip(values).map(load).collect()
+    }
+
+    /// Like [`Client::read_many`], for actors of any type. [`App::render_state`] decodes a result.
+    ///
+    /// A read of a group that waits for its graph times out. [`Client::check_placed`] tells at once.
+    pub fn read_saved_states(
+        &self,
+        actors: impl IntoIterator<Item = ActorId>,
+    ) -> Result<Vec<Option<Bytes>>, ClientError> {
+        self.read_values(actors.into_iter().collect(), ReadKind::State)
     }
 
     /// Returns how many messages `actor` has had accepted and has handled: in total, and for each

@@ -3,23 +3,25 @@
 use std::borrow::Borrow;
 use std::fmt;
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use super::driver::Shared;
 use super::{Client, ClientError, PendingSend, Received, RequestError};
 use crate::reply::RequestId;
-use crate::{Actor, ActorId, Address, ReplyTo};
+use crate::{Actor, ActorId, Address, Payload, ReplyTo};
 
 /// A request that has been started. Dropping it discards the reply, and does not cancel the send.
 #[must_use = "the reply and a refusal are reported only by `wait`"]
-pub struct PendingRequest<'a, R> {
-    client: &'a Client,
+pub struct PendingRequest<R: ?Sized> {
+    shared: Arc<Shared>,
     recipient: ActorId,
     request_id: RequestId,
     send: PendingSend,
-    reply_type: PhantomData<fn() -> R>,
+    reply_type: PhantomData<fn(&R)>,
 }
 
 impl Client {
@@ -40,45 +42,61 @@ impl Client {
     }
 
     /// Like [`Client::request`], without waiting. The send behaves as in [`Client::start_send`].
-    pub fn start_request<A: Actor, R, M: Borrow<A::Message>>(
+    pub fn start_request<A: Actor, R: ?Sized, M: Borrow<A::Message>>(
         &self,
         recipient: Address<A>,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
-    ) -> PendingRequest<'_, R> {
+    ) -> PendingRequest<R> {
+        self.start_request_to::<A::Message, R, M>(recipient.into(), build_message)
+    }
+
+    /// Like [`Client::start_request`], for any actor. The message type `P` is not checked.
+    pub fn start_request_to<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> PendingRequest<R> {
         let request_id = self.shared.lock().replies.register_request();
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
-        let send = self.start_send(recipient, message.borrow());
-        let recipient = recipient.into();
-        PendingRequest { client: self, recipient, request_id, send, reply_type: PhantomData }
+        let send = self.start_send_to(recipient, message.borrow());
+        PendingRequest {
+            shared: self.shared.clone(),
+            recipient,
+            request_id,
+            send,
+            reply_type: PhantomData,
+        }
     }
 }
 
-impl<R: Serialize + DeserializeOwned> PendingRequest<'_, R> {
+impl<R: Serialize + DeserializeOwned> PendingRequest<R> {
     /// Waits up to the client's timeout for the reply. It can be called again.
     pub fn wait(&self) -> Result<R, RequestError> {
         let reply = self.wait_for_message()?;
         let decode_error = |error| ClientError::Decode { actor: reply.sender, error };
         reply.decode::<R>().map_err(|error| RequestError::Reply(decode_error(error)))
     }
+}
 
+impl<R: ?Sized> PendingRequest<R> {
     /// Like [`PendingRequest::wait`], but returns the encoded reply with its sender and number.
     pub fn wait_for_message(&self) -> Result<Received, RequestError> {
-        let Self { client, recipient, request_id, .. } = *self;
-        let deadline = client.shared.start_deadline("request");
+        let Self { ref shared, recipient, request_id, .. } = *self;
+        let deadline = shared.start_deadline("request");
         self.send.wait_until(deadline)?;
-        (client.shared.wait_on_session(deadline, |state| state.replies.get_reply(request_id)))
-            .map_err(|error| RequestError::Reply(client.explain_missing_message(error, recipient)))
+        (shared.wait_on_session(deadline, |state| state.replies.get_reply(request_id)))
+            .map_err(|error| RequestError::Reply(shared.explain_missing_message(error, recipient)))
     }
 }
 
-impl<R> Drop for PendingRequest<'_, R> {
+impl<R: ?Sized> Drop for PendingRequest<R> {
     fn drop(&mut self) {
-        self.client.shared.lock().replies.awaited.remove(&self.request_id);
+        self.shared.lock().replies.awaited.remove(&self.request_id);
     }
 }
 
-impl<R> fmt::Debug for PendingRequest<'_, R> {
+impl<R: ?Sized> fmt::Debug for PendingRequest<R> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.debug_tuple("PendingRequest").field(&self.send).finish()
     }
