@@ -11,8 +11,10 @@ pub mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 pub mod id;
+pub mod inspection;
 pub mod io;
 pub mod journal;
+pub mod metrics;
 pub mod node;
 pub mod placement;
 pub mod status;

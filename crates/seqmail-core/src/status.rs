@@ -5,11 +5,14 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::id::{ActorId, Incarnation, NodeId, ShardId};
+use crate::metrics::NodeMetrics;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub node_id: NodeId,
     pub incarnation: Incarnation,
+    /// The name and version of the node's application.
+    pub application: String,
     /// Whether the controller has admitted this run of the process.
     pub is_joined: bool,
     pub is_controller_leader: bool,
@@ -24,6 +27,7 @@ pub struct NodeStatus {
     /// Deliveries that this node has put on a lane a second time.
     pub retransmitted_count: u64,
     pub link_traffic: LinkTraffic,
+    pub metrics: Box<NodeMetrics>,
     /// The shards of which this node is the running primary.
     pub shards: Vec<ShardStatus>,
 }
@@ -36,10 +40,12 @@ pub struct LinkTraffic {
     pub ack_bytes: u64,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardStatus {
     pub shard: ShardId,
     pub actor_count: u64,
+    /// The step actors that have voters.
+    pub step_actor_count: u64,
     /// The pair counters of the shard's actors. A live pair has one at each end.
     pub pair_count: u64,
     /// Received messages whose receipt is not recorded yet, parked ones included.
@@ -47,7 +53,8 @@ pub struct ShardStatus {
     pub outbox_bytes: u64,
     pub parked_bytes: u64,
     pub uncommitted_records: u64,
-    /// How long the standby's current delta has been under way. A failover must finish it first.
+    /// For how long the oldest change that the standby lacks has been due there. Deltas are due
+    /// once in `Timeouts::standby_interval`. A failover must first bring the standby up to date.
     pub standby_lag: Duration,
     pub faults: Vec<ActorFault>,
 }
@@ -55,8 +62,21 @@ pub struct ShardStatus {
 /// An actor that makes no progress until an operator acts. Its messages are retained.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ActorFault {
-    /// The handler failed repeatedly.
+    /// The handler failed repeatedly. A `ShardStatus` summarizes the errors after its first few.
     Suspended { actor: ActorId, error: String },
     /// Message `expected` of the pair no longer exists: data was lost beyond the fault guarantee.
     SequenceGap { sender: ActorId, recipient: ActorId, expected: u64, received: u64 },
+}
+
+/// Returns one line: the first and the last line of `error`, each cut to a bounded length. A panic
+/// has its cause in the first, and a traceback in the last.
+pub fn summarize_error(error: &str) -> String {
+    const MAX_LINE_LENGTH: usize = 120;
+    let mut lines = error.lines().map(str::trim).filter(|line| !line.is_empty());
+    let cut_line = |line: &str| match line.char_indices().nth(MAX_LINE_LENGTH) {
+        Some((end, _)) => format!("{}...", &line[..end]),
+        None => line.to_owned(),
+    };
+    let ends = [lines.next(), lines.next_back()];
+    ends.into_iter().flatten().map(cut_line).collect::<Vec<_>>().join(" ... ")
 }

@@ -96,7 +96,8 @@ impl Context<'_> {
         recipient: ActorId,
         message: &(impl Payload + ?Sized),
     ) -> Result<(), SendError> {
-        self.check_kind(recipient.group, false)?;
+        self.check_kind(recipient.group, false)
+            .inspect_err(|error| self.turn.count_refusals(*error, 1))?;
         expect_encoded(message.encode_with(|payload| self.turn.send(recipient, payload)))
     }
 
@@ -187,7 +188,10 @@ impl Context<'_> {
                     refusals.push((actor, error));
                 })
             }
-            Err(error) => refusals.extend(recipients.map(|actor| (actor, error))),
+            Err(error) => {
+                refusals.extend(recipients.map(|actor| (actor, error)));
+                self.turn.count_refusals(error, refusals.len());
+            }
         }
         if refusals.is_empty() { Ok(()) } else { Err(Refusals(refusals)) }
     }

@@ -15,6 +15,15 @@ pub struct Usage {
     pub peak_rss_bytes: u64,
     pub network_bytes_sent: u64,
     pub disk_bytes_written: u64,
+    /// Of the data directory's file system, now. `None` if it does not say.
+    pub disk_space: Option<DiskSpace>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub total_bytes: u64,
+    /// What an unprivileged process can still write.
+    pub free_bytes: u64,
 }
 
 /// The body of `Request::Query`, as `postcard`.

@@ -72,6 +72,7 @@ mod tests {
                 peak_rss_bytes: count,
                 network_bytes_sent: 2 * count,
                 disk_bytes_written: 3 * count,
+                disk_space: None,
             };
             meter.add_sample(address, time, usage, &(10..40));
         }

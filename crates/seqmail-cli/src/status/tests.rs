@@ -50,6 +50,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     let shards = shards.map(|(shard, _)| ShardStatus {
         shard,
         actor_count: 100,
+        step_actor_count: 0,
         pair_count: 0,
         mailbox_count: 2,
         outbox_bytes: 1 << 16,
@@ -61,6 +62,8 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     NodeStatus {
         node_id,
         incarnation: Incarnation(node_id.0),
+        application: String::new(),
+        metrics: Box::default(),
         is_joined: true,
         is_controller_leader: node_id == NodeId(2),
         controller_voters: table.controllers.clone(),

@@ -95,6 +95,8 @@ pub enum ReadKind {
     State,
     /// The actor's `PairCounts`, as `postcard`.
     PairCounts,
+    /// The actor's `ActorInspection`, as `postcard`.
+    Inspection,
 }
 
 /// How many messages an actor has had accepted, and has handled.

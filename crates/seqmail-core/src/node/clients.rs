@@ -59,16 +59,18 @@ impl Node {
             }
             Request::Read { request_id, shard, actors, kind } => {
                 let is_routed = actors.iter().all(|actor| self.find_shard(*actor) == Some(shard));
+                let now = self.get_now();
                 match self.shards.get_host(shard).filter(|_| is_routed) {
                     Some((host, log)) => {
-                        host.read_actors(connection, request_id, &actors, kind, log)
+                        host.read_actors(now, connection, request_id, &actors, kind, log)
                     }
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
             Request::Resume { request_id, actor } => {
+                let now = self.get_now();
                 match self.find_shard(actor).and_then(|shard| self.shards.get_host(shard)) {
-                    Some((host, log)) => host.resume(connection, request_id, actor, log),
+                    Some((host, log)) => host.resume(now, connection, request_id, actor, log),
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
@@ -127,7 +129,9 @@ impl Node {
         };
         let room_bytes = Room::new(admission, &self.environment.config.limits, log).outbox_bytes;
         self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
-        host.accept_sends(slot, first_number, messages, &mut self.client_context, log)
+        let result = host.accept_sends(slot, first_number, messages, &mut self.client_context, log);
+        self.environment.meter.count_sends(&mut self.client_context);
+        result
     }
 
     /// Returns the connection's session, unless it has moved or been fenced.

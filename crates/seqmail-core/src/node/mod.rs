@@ -8,6 +8,7 @@ mod clients;
 mod dispatch;
 mod flush;
 mod load;
+mod metrics;
 mod peers;
 mod shards;
 mod table;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
@@ -126,6 +128,7 @@ impl Node {
                 Duration::from_millis(100),
             ),
             next_nonce: 0,
+            meter: Meter::new(now.monotonic),
             config,
         };
         let replicas =
@@ -222,6 +225,7 @@ impl Node {
     /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
+        self.measure_turn(turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
     }
@@ -246,6 +250,7 @@ impl Node {
         NodeStatus {
             node_id: self.environment.config.node_id,
             incarnation: self.environment.config.incarnation,
+            application: self.application.version.clone(),
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
@@ -253,6 +258,7 @@ impl Node {
             journal_bytes: self.environment.storage.get_retained_bytes(),
             link_traffic: self.environment.links.traffic,
             retransmitted_count: self.outbox.retransmitted_count,
+            metrics: Box::new(self.get_metrics()),
             shards: (self.shards.iter())
                 .filter_map(|local| {
                     let standby_lag = local.replica.get_standby_lag(self.environment.now);

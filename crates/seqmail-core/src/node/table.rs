@@ -83,6 +83,7 @@ impl Node {
         self.tables.push_to_children(node_id, false, &mut environment.links);
         self.is_report_due = true;
         self.measure_load();
+        self.count_failovers();
         self.update_admission();
     }
 

@@ -22,6 +22,7 @@ use crate::id::{Epoch, NodeId, Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
 use crate::link::Links;
+use crate::node::Meter;
 use crate::placement::{Assignment, Table};
 use crate::rate_limit::RateLimit;
 use crate::storage::Storage;
@@ -35,6 +36,7 @@ pub(crate) struct Environment {
     pub storage: Storage,
     pub repair_limit: RateLimit,
     pub next_nonce: u64,
+    pub meter: Meter,
 }
 
 pub(crate) struct Replica {

@@ -20,6 +20,10 @@ pub(super) struct Primary {
     /// No update for a standby has been built since the takeover.
     is_new: bool,
     last_delta_at: Instant,
+    /// The end of the last delta for the standby.
+    last_delta_end: Position,
+    /// When the oldest change that the standby lacks was due there. `None` if it lacks nothing.
+    standby_due_at: Option<Instant>,
     next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
@@ -68,11 +72,7 @@ impl Primary {
     }
 
     pub fn get_standby_lag(&self, now: Instant) -> Duration {
-        if self.standby.as_ref().is_some_and(Feed::has_unconfirmed_update) {
-            now - self.last_delta_at
-        } else {
-            Duration::ZERO
-        }
+        self.standby_due_at.map_or(Duration::ZERO, |due_at| now - due_at)
     }
 
     pub fn seal_open_record(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
@@ -118,9 +118,12 @@ impl Primary {
                 && record.index <= position.index
             {
                 self.uncommitted_bytes -= record.byte_count;
+                let latency = environment.now - record.sealed_at;
+                environment.meter.counters.commit_latency.record(latency, 1);
                 self.uncommitted.pop_front();
             }
         }
+        self.measure_standby_lag(copy, environment);
         self.reset_unresponsive_standby(environment);
         self.queue_standby_delta(copy, environment);
         if let Some(backup) = &mut self.backup {
@@ -163,6 +166,18 @@ impl Primary {
         copy.append_to_journal(update, environment);
     }
 
+    /// The lag does not restart with each delta: the changes that accumulate during a long one are
+    /// overdue when it ends.
+    fn measure_standby_lag(&mut self, copy: &LocalCopy, environment: &Environment) {
+        let interval = environment.config.timeouts.standby_interval;
+        let standby = self.standby.as_ref().filter(|feed| feed.durable != copy.log.image.position);
+        self.standby_due_at = standby.map(|standby| {
+            let due_at = self.standby_due_at.unwrap_or(environment.now);
+            let has_last_delta = standby.durable >= self.last_delta_end;
+            if has_last_delta { due_at.max(self.last_delta_at + interval) } else { due_at }
+        });
+    }
+
     /// A standby ignores updates while it is not admitted, and its readmission changes neither the
     /// epoch nor the link. So one that does not confirm a delta is probed again.
     fn reset_unresponsive_standby(&mut self, environment: &Environment) {
@@ -197,6 +212,7 @@ impl Primary {
         if !(mem::take(&mut self.is_new) && is_long)
             && let Some(standby) = &mut self.standby
         {
+            self.last_delta_end = update.end;
             standby.push_update(update);
         }
     }

@@ -43,6 +43,7 @@ fn build_environment(node: NodeHello) -> Environment {
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
         next_nonce: 0,
+        meter: Default::default(),
         config,
     }
 }

@@ -6,6 +6,7 @@
 mod delivery;
 mod flow;
 mod inbox;
+mod inspection;
 mod mailbox;
 mod pacing;
 mod parking;
@@ -50,6 +51,7 @@ use crate::turn::{Application, Behavior};
 pub(crate) struct ShardHost {
     shard: ShardId,
     pub primary_epoch: Epoch,
+    started_at: Instant,
     slots: FxHashMap<ActorId, Slot>,
     /// Indexed by slot, like the image's actors.
     cells: Vec<Cell>,
@@ -120,6 +122,7 @@ impl ShardHost {
         let mut host = Self {
             shard,
             primary_epoch,
+            started_at: now,
             slots: FxHashMap::default(),
             cells: Vec::new(),
             scheduler: Scheduler::default(),
@@ -198,13 +201,12 @@ impl ShardHost {
     }
 
     pub fn get_status(&self, log: &ShardLog, standby_lag: Duration) -> ShardStatus {
-        let suspended = self.cells.iter().zip(&log.image.actors).filter_map(|(cell, actor)| {
-            let error = cell.failures.as_ref()?.suspension_error.clone()?;
-            Some(ActorFault::Suspended { actor: actor.id, error })
-        });
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
+            step_actor_count: (log.image.actors.iter())
+                .filter(|actor| !actor.voters.is_empty())
+                .count() as u64,
             pair_count: (log.image.actors.iter())
                 .map(|actor| (actor.inbound.get_length() + actor.outbound.get_length()) as u64)
                 .sum(),
@@ -214,7 +216,7 @@ impl ShardHost {
             parked_bytes: log.image.get_inbox_bytes() as u64,
             uncommitted_records: log.get_covering_index() - log.commit_index,
             standby_lag,
-            faults: suspended.chain(self.gaps.values().cloned()).collect(),
+            faults: self.iter_suspensions().chain(self.gaps.values().cloned()).collect(),
         }
     }
 

@@ -13,7 +13,8 @@ use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP, ConnectionId};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::image::{ShardLog, Slot};
+use crate::time::Now;
 use crate::turn::TurnContext;
 
 /// Bounds one read response, and the incoming messages that a client has not consumed.
@@ -41,6 +42,7 @@ impl ShardHost {
     /// Reads the appended state and answers after a new commit, which a stale primary cannot make.
     pub fn read_actors(
         &mut self,
+        now: Now,
         connection: ConnectionId,
         request_id: RequestId,
         actors: &[ActorId],
@@ -50,8 +52,7 @@ impl ShardHost {
         let mut values = Vec::new();
         let mut byte_count = 0;
         for id in actors {
-            let actor = self.slots.get(id).map(|slot| &mut log.image.actors[*slot as usize]);
-            let value = actor.and_then(|actor| read_actor(actor, kind));
+            let value = self.read_actor(now, *id, kind, log);
             byte_count += value.as_ref().map_or(1, Bytes::len);
             values.push(value);
             if byte_count >= MAX_RESPONSE_BYTES {
@@ -64,6 +65,7 @@ impl ShardHost {
 
     pub fn resume(
         &mut self,
+        now: Now,
         connection: ConnectionId,
         request_id: RequestId,
         actor: ActorId,
@@ -72,7 +74,7 @@ impl ShardHost {
         if let Some(slot) = self.slots.get(&actor) {
             self.resume_actor(*slot);
         }
-        self.read_actors(connection, request_id, &[], ReadKind::State, log);
+        self.read_actors(now, connection, request_id, &[], ReadKind::State, log);
     }
 
     /// Returns the name's slot if `connection` now holds its session.
@@ -233,22 +235,30 @@ impl ShardHost {
     fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
         self.defer_effect(log, Effect::Respond(connection, Box::new(response)));
     }
-}
 
-fn read_actor(actor: &mut ActorImage, kind: ReadKind) -> Option<Bytes> {
-    let state = actor.state.as_mut()?;
-    Some(match kind {
-        ReadKind::State => Bytes::copy_from_slice(state.get_bytes()),
-        ReadKind::PairCounts => {
-            let has_client =
-                |(peer, _): &(ActorId, u64)| [peer.group, actor.id.group].contains(&CLIENT_GROUP);
-            let counts = PairCounts {
-                accepted: actor.outbound.iter_pairs().filter(has_client).collect(),
-                handled: actor.inbound.iter_pairs().filter(has_client).collect(),
-                accepted_total: actor.accepted_total,
-                handled_total: actor.handled_total,
-            };
-            encode_value(&counts).into()
-        }
-    })
+    fn read_actor(
+        &self,
+        now: Now,
+        id: ActorId,
+        kind: ReadKind,
+        log: &mut ShardLog,
+    ) -> Option<Bytes> {
+        let actor = &mut log.image.actors[*self.slots.get(&id)? as usize];
+        Some(match kind {
+            ReadKind::State => Bytes::copy_from_slice(actor.state.as_mut()?.get_bytes()),
+            ReadKind::PairCounts => {
+                actor.state.as_ref()?;
+                let has_client =
+                    |(peer, _): &(ActorId, u64)| [peer.group, id.group].contains(&CLIENT_GROUP);
+                let counts = PairCounts {
+                    accepted: actor.outbound.iter_pairs().filter(has_client).collect(),
+                    handled: actor.inbound.iter_pairs().filter(has_client).collect(),
+                    accepted_total: actor.accepted_total,
+                    handled_total: actor.handled_total,
+                };
+                encode_value(&counts).into()
+            }
+            ReadKind::Inspection => encode_value(&self.inspect_actor(now, id, log)?).into(),
+        })
+    }
 }

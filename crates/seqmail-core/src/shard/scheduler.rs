@@ -38,6 +38,8 @@ pub(super) struct Schedule {
     is_late: bool,
     pub unrecorded_since: Option<Instant>,
     watched_due: Option<WallTime>,
+    /// When the last turn started.
+    pub started_at: WallTime,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -6,6 +6,7 @@
 use super::mailbox::Mailbox;
 use crate::id::GroupId;
 use crate::image::ActorImage;
+use crate::time::Instant;
 
 /// Which of a step actor's messages can run.
 pub(super) struct StepState {
@@ -16,6 +17,8 @@ pub(super) struct StepState {
     present_count: usize,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
+    /// When the actor last ran a step or set its voters.
+    pub waiting_since: Instant,
     /// The mailbox indexes of the running turn's messages, in the order of the turn.
     pub selection: Vec<u32>,
 }
@@ -27,6 +30,7 @@ impl StepState {
             ordinary_count: 0,
             present_count: 0,
             is_waiting_for_room: false,
+            waiting_since: Instant::default(),
             selection: Vec::new(),
         }
     }

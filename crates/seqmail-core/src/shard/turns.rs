@@ -82,7 +82,7 @@ impl ShardHost {
         self.prefetch_next_actors(log);
         let room = Room::new(admission, limits, log);
         let cell = &mut self.cells[slot as usize];
-        cell.schedule.state = RunState::Running;
+        (cell.schedule.state, cell.schedule.started_at) = (RunState::Running, now);
         turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
         turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
         turn.behavior = cell.behavior.take();
@@ -135,7 +135,12 @@ impl ShardHost {
             cell.behavior = turn.behavior.take();
             match &mut cell.step {
                 None => cell.mailbox.handled_count += turn.handled_count as u32,
-                Some(step) => step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox),
+                Some(step) => {
+                    step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox);
+                    if turn.is_step || turn.context.voters.is_some() {
+                        step.waiting_since = now.monotonic;
+                    }
+                }
             }
             cell.schedule.is_behind =
                 turn.handled_count < turn.inputs.len() || turn.handled_count == MAX_BATCH_LENGTH;

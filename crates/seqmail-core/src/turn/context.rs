@@ -8,6 +8,7 @@ use super::{Admission, SendError};
 use crate::config::{MAX_MESSAGE_BYTES, MAX_TURN_SEND_BYTES};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::ActorId;
+use crate::metrics::{RefusalCause, RefusalCounts};
 use crate::time::WallTime;
 
 /// Names one of an actor's timers.
@@ -47,6 +48,8 @@ pub struct TurnContext {
     /// `None` cancels the timer.
     pub(crate) timer_changes: Vec<(TimerId, Option<Timer>)>,
     pub(crate) voters: Option<Vec<ActorId>>,
+    /// The refusals that the node has not counted yet.
+    pub(crate) refusal_counts: Option<RefusalCounts>,
 }
 
 impl TurnContext {
@@ -101,7 +104,10 @@ impl TurnContext {
                     self.recipients.push(recipient);
                     self.room_bytes = self.room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
                 }
-                Err(error) => on_refusal(recipient, error),
+                Err(error) => {
+                    count_refusals(&mut self.refusal_counts, error, 1);
+                    on_refusal(recipient, error);
+                }
             }
         }
         if self.recipients.len() > first_index {
@@ -111,6 +117,11 @@ impl TurnContext {
             self.send_ends.push((self.messages.len() as u32, self.recipients.len() as u32));
             self.room_bytes = self.room_bytes.saturating_sub(length);
         }
+    }
+
+    /// Adds sends that the caller has refused itself to the node's metrics.
+    pub fn count_refusals(&mut self, error: SendError, count: usize) {
+        count_refusals(&mut self.refusal_counts, error, count);
     }
 
     /// Sets or replaces a timer. It fires once, at `due` or later.
@@ -160,4 +171,9 @@ impl TurnContext {
     pub(crate) fn has_outputs(&self) -> bool {
         !self.send_ends.is_empty() || !self.timer_changes.is_empty() || self.voters.is_some()
     }
+}
+
+#[cold]
+fn count_refusals(counts: &mut Option<RefusalCounts>, error: SendError, count: usize) {
+    counts.get_or_insert_default()[RefusalCause::from(error) as usize] += count as u64;
 }

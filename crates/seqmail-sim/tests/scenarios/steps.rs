@@ -8,13 +8,13 @@ use seqmail_sim::{Fault, StepGraph, Vertex, World, assert_scenario};
 
 use crate::support::*;
 
-fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
+pub fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
     let build_vertex =
         |voters: &&[usize]| Vertex { voters: voters.to_vec(), step_time: Duration::ZERO };
     StepGraph { vertices: voters.iter().map(build_vertex).collect(), step_count }
 }
 
-fn get_vertex(world: &World, index: usize) -> ActorId {
+pub fn get_vertex(world: &World, index: usize) -> ActorId {
     world.get_config().workload.step_graph.get_actor(index)
 }
 

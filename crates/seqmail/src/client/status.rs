@@ -7,13 +7,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use seqmail_core::client::{NodeFailure, Reply};
+use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::{decode_value, encode_value};
 
 use super::diagnosis::{describe_missing_table, describe_shards, join_limited};
 use super::driver::{Deadline, Operation, State};
 use super::{Client, ClientError};
 use crate::query::Query;
-use crate::{NodeId, NodeStatus, ShardHealth, Table, Usage};
+use crate::{ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealth, Table, Usage};
 
 /// How long `get_status` waits for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -75,6 +76,20 @@ impl Client {
         Ok(answers
             .filter_map(|answer| Some((answer.get_node_id()?, answer.body?.into())))
             .collect())
+    }
+
+    /// Describes `actor` as its primary sees it, or returns `None` if it has never had a message.
+    /// Like a read, it waits until the actor's shard commits.
+    pub fn inspect(
+        &self,
+        actor: impl Into<ActorId>,
+    ) -> Result<Option<ActorInspection>, ClientError> {
+        let actor = actor.into();
+        let value = self.read_values(vec![actor], ReadKind::Inspection)?.pop().flatten();
+        (value.map(|bytes| decode_value(&bytes)).transpose()).map_err(|error| ClientError::Decode {
+            actor,
+            error: CodecError::new(error.to_string()),
+        })
     }
 
     /// Waits until every shard has all of its replicas and each of their nodes answers, so that a

@@ -1,5 +1,6 @@
 //! One exchange between the core and the sockets and disk.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,7 @@ const MAX_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 pub(super) struct Io {
     transport: Transport,
     disk: Disk,
+    data_directory: PathBuf,
     queries: QueryQueue,
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
@@ -31,8 +33,21 @@ pub(super) struct Io {
 }
 
 impl Io {
-    pub fn new(transport: Transport, disk: Disk, queries: QueryQueue) -> Self {
-        Self { transport, disk, queries, outputs: vec![], events: vec![], answers: vec![] }
+    pub fn new(
+        transport: Transport,
+        disk: Disk,
+        data_directory: PathBuf,
+        queries: QueryQueue,
+    ) -> Self {
+        Self {
+            transport,
+            disk,
+            data_directory,
+            queries,
+            outputs: vec![],
+            events: vec![],
+            answers: vec![],
+        }
     }
 
     pub fn get_waker(&self) -> Arc<mio::Waker> {
@@ -114,8 +129,11 @@ impl Io {
     fn handle_query(&mut self, connection: ConnectionId, request_id: RequestId, body: &[u8]) {
         match decode_value(body) {
             Ok(Query::Usage) => {
-                let usage =
-                    measure_usage(self.transport.get_bytes_sent(), self.disk.get_bytes_written());
+                let usage = measure_usage(
+                    self.transport.get_bytes_sent(),
+                    self.disk.get_bytes_written(),
+                    &self.data_directory,
+                );
                 self.answers.push((connection, request_id, encode_value(&usage).into()));
             }
             Ok(Query::Application(body)) => {

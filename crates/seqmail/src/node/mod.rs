@@ -107,7 +107,7 @@ impl Node {
         };
         let application = Arc::new(app.build_application());
         let (core, clock) =
-            recover_core(config, &application, &mut directory, options.data_directory)?;
+            recover_core(config, &application, &mut directory, options.data_directory.clone())?;
         tracing::info!(node_id = %directory.get_node_id(), address, machine, "node started");
 
         let waker = transport.get_waker();
@@ -116,7 +116,7 @@ impl Node {
         let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
-        let io = Io::new(transport, disk, query_queue);
+        let io = Io::new(transport, disk, options.data_directory, query_queue);
         let runtime = Arc::new(Runtime::new(core, application, io, clock));
 
         // From here on, an error drops `node`, which ends the threads that have started.

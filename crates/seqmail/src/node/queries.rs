@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::path::Path;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use rustix::time::{ClockId, clock_gettime};
@@ -9,8 +10,8 @@ use seqmail_core::format::client::RequestId;
 use seqmail_core::id::ConnectionId;
 
 use super::runtime::{Runtime, Stopped};
-use crate::Usage;
 use crate::app::QueryHandler;
+use crate::{DiskSpace, Usage};
 
 /// Bounds the memory behind an `App::on_query` function that does not return.
 const MAX_QUEUED_QUERY_COUNT: usize = 256;
@@ -43,7 +44,11 @@ pub(super) fn serve_queries(
     Ok(())
 }
 
-pub(super) fn measure_usage(network_bytes_sent: u64, disk_bytes_written: u64) -> Usage {
+pub(super) fn measure_usage(
+    network_bytes_sent: u64,
+    disk_bytes_written: u64,
+    data_directory: &Path,
+) -> Usage {
     // `getrusage` would report the launcher's peak if that is higher, because it survives `exec`.
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     Usage {
@@ -52,6 +57,10 @@ pub(super) fn measure_usage(network_bytes_sent: u64, disk_bytes_written: u64) ->
         peak_rss_bytes: parse_bytes(&status, "VmHWM:").unwrap_or(0),
         network_bytes_sent,
         disk_bytes_written,
+        disk_space: rustix::fs::statvfs(data_directory).ok().map(|space| DiskSpace {
+            total_bytes: space.f_blocks.saturating_mul(space.f_frsize),
+            free_bytes: space.f_bavail.saturating_mul(space.f_frsize),
+        }),
     }
 }
 

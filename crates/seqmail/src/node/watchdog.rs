@@ -19,6 +19,9 @@ const PERIOD: Duration = Duration::from_millis(4);
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
 const OVERDUE_PERIOD_COUNT: u32 = 500;
 
+/// Timing a turn takes two clock readings. A prime does not stay in phase with a periodic load.
+const TIMED_SLICE_STRIDE: u64 = 31;
+
 /// What the watchdog sees of one worker. Aligned so that workers share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
@@ -44,6 +47,11 @@ impl WorkerMonitor {
         {
             watchdog.unpark();
         }
+    }
+
+    /// Whether the current slice is one of those that time each of their turns.
+    pub fn is_slice_timed(&self) -> bool {
+        (self.slice_number.load(Relaxed) / 2).is_multiple_of(TIMED_SLICE_STRIDE)
     }
 
     pub fn end_slice(&self) {

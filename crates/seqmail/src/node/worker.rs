@@ -70,6 +70,7 @@ impl<'a> Worker<'a> {
         let mut turn_count = 0_u32;
         let mut last_actor = None;
         self.monitor.begin_slice(self.runtime, &mut state);
+        let is_timed = self.monitor.is_slice_timed();
         while state.scheduler.allows_loop_turns() && state.core.start_turn(turn) {
             let actor = turn.get_actor();
             if let Some(workload) = state.scheduler.get_workload(actor) {
@@ -77,13 +78,21 @@ impl<'a> Worker<'a> {
                 continue;
             }
             drop(state);
+            let turn_start = is_timed.then(Instant::now);
             turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+            // The slice's duration is also that of its first turn, or of one that stalled it.
+            let fills_slice = turn_count == 0 || self.monitor.should_yield();
+            let duration =
+                turn_start.or(fills_slice.then_some(start_time)).map(|start| start.elapsed());
             turn_count += 1;
             last_actor = Some(actor);
             let is_clock_due =
                 turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
             let is_over = is_clock_due && start_time.elapsed() >= SLICE_DURATION;
             state = self.runtime.lock_state()?;
+            if let Some(duration) = duration {
+                state.core.record_turn_duration(actor, duration);
+            }
             if is_over || self.monitor.should_yield() {
                 state.core.set_time(self.runtime.clock.get_now());
                 state.core.finish_turn(turn);
@@ -116,6 +125,7 @@ impl<'a> Worker<'a> {
         state = self.runtime.lock_state()?;
         self.monitor.end_slice();
         state.core.set_time(self.runtime.clock.get_now());
+        state.core.record_turn_duration(actor, duration);
         state.core.finish_turn(&mut turn);
         state.scheduler.handle_slow_turn_end(self.index, actor, duration);
         Ok(state)

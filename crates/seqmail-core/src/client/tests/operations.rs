@@ -49,6 +49,8 @@ impl Script {
             let status = NodeStatus {
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,
+                application: String::new(),
+                metrics: Default::default(),
                 is_joined: true,
                 is_controller_leader: false,
                 controller_voters: voters.unwrap_or_default(),

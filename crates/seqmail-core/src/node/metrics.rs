@@ -1,0 +1,185 @@
+//! Takes the node's measurements: a few additions for each turn, and nothing for each message.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::mem;
+use std::time::Duration;
+
+use super::Node;
+use crate::id::{ActorId, NodeId, ShardId};
+use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
+use crate::time::Instant;
+use crate::turn::{Turn, TurnContext};
+
+/// A timed turn is listed for one to two such periods.
+const SLOW_TURN_PERIOD: Duration = Duration::from_secs(5);
+/// A quicker turn is not listed.
+const MIN_SLOW_TURN_DURATION: Duration = Duration::from_micros(100);
+/// In each period, the first messages are all sampled. The stride then grows by one for every
+/// `STRIDE_GROWTH_COUNT` messages, so that the cost is bounded and a quiet node still has samples.
+const SAMPLING_PERIOD: Duration = Duration::from_millis(250);
+const STRIDE_GROWTH_COUNT: u64 = 16;
+const MAX_STRIDE: u64 = 509;
+
+#[derive(Default)]
+pub(crate) struct Meter {
+    pub counters: Counters,
+    started_at: Instant,
+    /// The `handled_count` of the next message to sample.
+    next_sample_count: u64,
+    /// When the sampling period began, and the `handled_count` then.
+    sampling_start: (Instant, u64),
+    /// The number of the current period since the start, and its turns.
+    slow_turn_period: u64,
+    slow_turns: Vec<SlowTurn>,
+    previous_slow_turns: Vec<SlowTurn>,
+    /// For each shard with a replica here, its last primary and that node's `join_version`.
+    primaries: BTreeMap<ShardId, (NodeId, u64)>,
+}
+
+impl Node {
+    /// Reports how long a turn of `actor` ran. The driver may time only a sample of the turns.
+    #[inline]
+    pub fn record_turn_duration(&mut self, actor: ActorId, duration: Duration) {
+        if duration >= MIN_SLOW_TURN_DURATION {
+            let turn = SlowTurn { actor, duration, is_running: false };
+            self.environment.meter.add_slow_turn(self.environment.now, turn);
+        }
+    }
+
+    /// Call before the turn's shard takes its effects.
+    #[inline]
+    pub(super) fn measure_turn(&mut self, turn: &mut Turn) {
+        let meter = &mut self.environment.meter;
+        if turn.error.is_some() {
+            meter.counters.failed_turn_count += 1;
+            return meter.count_refusals(&mut turn.context);
+        }
+        meter.count_sends(&mut turn.context);
+        let counters = &mut meter.counters;
+        counters.turn_count += u64::from(turn.handled_count > 0 || turn.timer.is_some());
+        counters.step_count += u64::from(turn.is_step);
+        counters.handled_count += turn.handled_count as u64;
+        if counters.handled_count > meter.next_sample_count {
+            self.sample_mailbox_latency(turn);
+        }
+    }
+
+    /// Call after each change of the table. A planned move leaves the old primary's run admitted.
+    pub(super) fn count_failovers(&mut self) {
+        let Some(table) = &self.tables.table else { return };
+        let get_run = |node_id: NodeId| {
+            let member = table.members.get(&node_id).filter(|member| member.is_up)?;
+            Some((node_id, member.join_version))
+        };
+        let meter = &mut self.environment.meter;
+        let mut previous_runs = mem::take(&mut meter.primaries);
+        for shard in self.shards.iter().map(|local| local.id) {
+            let previous = previous_runs.remove(&shard);
+            let current = table.get_assignment(shard).and_then(|entry| get_run(entry.primary?));
+            let is_own = current.is_some_and(|run| run.0 == self.environment.config.node_id);
+            let has_failed = previous.is_some_and(|run| get_run(run.0) != Some(run));
+            meter.counters.failover_count += u64::from(self.is_joined && is_own && has_failed);
+            // A table from before this node's admission may be of an earlier run of the cluster.
+            let run = current.or(previous).filter(|_| self.is_joined);
+            meter.primaries.extend(run.map(|run| (shard, run)));
+        }
+    }
+
+    /// Visits every actor.
+    pub(super) fn get_metrics(&self) -> NodeMetrics {
+        let (meter, now) = (&self.environment.meter, self.environment.now);
+        let mut slow_turns = meter.list_slow_turns(now);
+        let mut missing_votes = BTreeMap::<ActorId, MissingVote>::new();
+        for local in self.shards.iter() {
+            let Some(host) = &local.host else { continue };
+            slow_turns.extend(host.iter_running_turns(self.wall_time));
+            for vote in host.iter_missing_votes(now, &local.replica.copy.log) {
+                missing_votes.entry(vote.voter).and_modify(|sum| sum.merge(&vote)).or_insert(vote);
+            }
+        }
+        keep_slowest_turns(&mut slow_turns);
+        let mut missing_votes: Vec<_> = missing_votes.into_values().collect();
+        missing_votes.sort_unstable_by_key(MissingVote::get_rank);
+        missing_votes.truncate(MAX_LISTED_ACTORS);
+        let counters = meter.counters.clone();
+        NodeMetrics { uptime: now - meter.started_at, counters, slow_turns, missing_votes }
+    }
+
+    /// Each sample stands for the messages up to the next one.
+    #[cold]
+    fn sample_mailbox_latency(&mut self, turn: &Turn) {
+        let (meter, now) = (&mut self.environment.meter, self.environment.now);
+        let first_count = meter.counters.handled_count - turn.handled_count as u64;
+        if now - meter.sampling_start.0 >= SAMPLING_PERIOD {
+            meter.sampling_start = (now, first_count);
+        }
+        let host = self.shards.get_host(turn.owner.shard).map(|(host, _)| host);
+        let host = host.filter(|host| host.primary_epoch == turn.owner.primary_epoch);
+        while meter.next_sample_count < meter.counters.handled_count {
+            let period_count = meter.next_sample_count - meter.sampling_start.1;
+            let stride = (1 + period_count / STRIDE_GROWTH_COUNT).min(MAX_STRIDE);
+            if let Some(host) = &host {
+                let input_index = (meter.next_sample_count - first_count) as usize;
+                let received_at = host.get_arrival_time(turn.owner.slot, input_index);
+                meter.counters.mailbox_latency.record(now - received_at, stride);
+            }
+            meter.next_sample_count += stride;
+        }
+    }
+}
+
+impl Meter {
+    pub fn new(now: Instant) -> Self {
+        Self { started_at: now, ..Self::default() }
+    }
+
+    #[inline]
+    pub fn count_sends(&mut self, context: &mut TurnContext) {
+        self.counters.sent_count += context.recipients.len() as u64;
+        self.count_refusals(context);
+    }
+
+    #[inline]
+    fn count_refusals(&mut self, context: &mut TurnContext) {
+        if let Some(counts) = context.refusal_counts.take() {
+            let totals = self.counters.refusal_counts.iter_mut();
+            totals.zip(counts).for_each(|(total, count)| *total += count);
+        }
+    }
+
+    #[cold]
+    fn add_slow_turn(&mut self, now: Instant, turn: SlowTurn) {
+        let period = self.get_slow_turn_period(now);
+        match period - mem::replace(&mut self.slow_turn_period, period) {
+            0 => {}
+            1 => self.previous_slow_turns = mem::take(&mut self.slow_turns),
+            _ => (self.previous_slow_turns, self.slow_turns) = Default::default(),
+        }
+        let last_listed = self.slow_turns.get(MAX_LISTED_ACTORS - 1);
+        if last_listed.is_none_or(|last| turn.duration > last.duration) {
+            self.slow_turns.push(turn);
+            keep_slowest_turns(&mut self.slow_turns);
+        }
+    }
+
+    fn list_slow_turns(&self, now: Instant) -> Vec<SlowTurn> {
+        match self.get_slow_turn_period(now) - self.slow_turn_period {
+            0 => [&self.slow_turns[..], &self.previous_slow_turns].concat(),
+            1 => self.slow_turns.clone(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn get_slow_turn_period(&self, now: Instant) -> u64 {
+        (now - self.started_at).as_secs() / SLOW_TURN_PERIOD.as_secs()
+    }
+}
+
+/// Keeps the longest turn of each of the slowest actors, longest first.
+fn keep_slowest_turns(turns: &mut Vec<SlowTurn>) {
+    turns.sort_unstable_by_key(|turn| (turn.actor, Reverse(turn.duration)));
+    turns.dedup_by_key(|turn| turn.actor);
+    turns.sort_by_key(|turn| Reverse(turn.duration));
+    turns.truncate(MAX_LISTED_ACTORS);
+}

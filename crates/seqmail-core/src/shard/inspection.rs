@@ -1,0 +1,144 @@
+//! Read-only views of a shard's actors, for monitoring. They cost nothing until they are requested.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::scheduler::RunState;
+use super::steps::StepState;
+use super::{Cell, ShardHost};
+use crate::id::ActorId;
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
+use crate::metrics::{MissingVote, SlowTurn};
+use crate::status::{ActorFault, summarize_error};
+use crate::time::{Instant, Now, WallTime};
+
+/// Shorter waits and turns are part of normal operation, and are not reported.
+const MIN_VOTE_WAIT: Duration = Duration::from_millis(250);
+const MIN_RUNNING_TIME: Duration = Duration::from_millis(250);
+const WHOLE_ERROR_COUNT: usize = 4;
+
+impl ShardHost {
+    /// Returns `None` for an actor that has never received a message.
+    pub fn inspect_actor(
+        &self,
+        now: Now,
+        id: ActorId,
+        log: &mut ShardLog,
+    ) -> Option<ActorInspection> {
+        let slot = *self.slots.get(&id)? as usize;
+        let (cell, actor) = (&self.cells[slot], &mut log.image.actors[slot]);
+        let state = actor.state.as_mut().map(|state| Bytes::copy_from_slice(state.get_bytes()));
+        let mut senders: Vec<_> = (actor.inbound.iter_pairs().enumerate())
+            .map(|(index, (sender, sequence))| {
+                let mailbox_count = actor.inbound.get_pending_count(index);
+                InboundPair { sender, sequence, mailbox_count }
+            })
+            .collect();
+        senders.sort_unstable_by_key(|pair| pair.sender);
+        let mut recipients: Vec<_> = actor.outbound.iter_pairs().collect();
+        recipients.sort_unstable();
+        let get_peer = |index: usize| actor.inbound.get_peer(index);
+        let step = cell.step.as_deref().map(|step| StepInspection {
+            voters: actor.voters.iter().map(|index| get_peer(*index as usize)).collect(),
+            missing_voters: iter_missing_pairs(actor).map(get_peer).collect(),
+            wait_time: self.get_wait_time(now.monotonic, step),
+        });
+        let error = cell.failures.as_ref().and_then(|failures| failures.suspension_error.clone());
+        let suspension = error.map(|error| ActorFault::Suspended { actor: id, error });
+        let gaps = self.gaps.iter().filter(|((_, recipient), _)| *recipient == id);
+        let oldest = cell.mailbox.envelopes.front();
+        let received_at =
+            oldest.map(|envelope| self.inbox.sections[envelope.section as usize].received_at);
+        Some(ActorInspection {
+            activity: get_activity(now.wall, cell),
+            state,
+            mailbox_count: cell.mailbox.get_length() as u64,
+            parked_count: cell.mailbox.parked_count.into(),
+            mailbox_age: received_at.map(|received_at| now.monotonic - received_at),
+            timers: actor.timers.clone(),
+            step,
+            accepted_total: actor.accepted_total,
+            handled_total: actor.handled_total,
+            senders,
+            recipients,
+            faults: suspension.into_iter().chain(gaps.map(|(_, gap)| gap.clone())).collect(),
+        })
+    }
+
+    /// Returns when message `input_index` of the actor's running turn arrived. The mailbox is
+    /// consulted, and not the turn, because parking replaces the section during a long turn.
+    pub fn get_arrival_time(&self, slot: Slot, input_index: usize) -> Instant {
+        let cell = &self.cells[slot as usize];
+        let index = match &cell.step {
+            Some(step) => step.selection[input_index] as usize,
+            None => cell.mailbox.handled_count as usize + input_index,
+        };
+        self.inbox.sections[cell.mailbox.envelopes[index].section as usize].received_at
+    }
+
+    /// One bug can suspend every actor, so only the first few keep their whole error.
+    pub(super) fn iter_suspensions(&self) -> impl Iterator<Item = ActorFault> {
+        let errors = self.cells.iter().filter_map(|cell| {
+            Some((cell.schedule.id, cell.failures.as_ref()?.suspension_error.as_deref()?))
+        });
+        errors.enumerate().map(|(index, (actor, error))| {
+            let error =
+                if index < WHOLE_ERROR_COUNT { error.into() } else { summarize_error(error) };
+            ActorFault::Suspended { actor, error }
+        })
+    }
+
+    pub fn iter_running_turns(&self, now: WallTime) -> impl Iterator<Item = SlowTurn> {
+        self.cells.iter().filter_map(move |cell| match get_activity(now, cell) {
+            Activity::Running(duration) if duration >= MIN_RUNNING_TIME => {
+                Some(SlowTurn { actor: cell.schedule.id, duration, is_running: true })
+            }
+            _ => None,
+        })
+    }
+
+    /// Iterates over each pair on which a step actor waits.
+    pub fn iter_missing_votes(
+        &self,
+        now: Instant,
+        log: &ShardLog,
+    ) -> impl Iterator<Item = MissingVote> {
+        let waiters = self.cells.iter().zip(&log.image.actors).filter_map(move |(cell, actor)| {
+            let wait_time = self.get_wait_time(now, cell.step.as_deref()?);
+            (wait_time >= MIN_VOTE_WAIT).then_some((actor, wait_time))
+        });
+        waiters.flat_map(|(actor, wait_time)| {
+            iter_missing_pairs(actor).map(move |index| MissingVote {
+                voter: actor.inbound.get_peer(index),
+                sequence: actor.inbound.get_count(index) + 1,
+                waiter_count: 1,
+                waiter: actor.id,
+                wait_time,
+            })
+        })
+    }
+
+    fn get_wait_time(&self, now: Instant, step: &StepState) -> Duration {
+        now - step.waiting_since.max(self.started_at)
+    }
+}
+
+fn get_activity(now: WallTime, cell: &Cell) -> Activity {
+    match cell.schedule.state {
+        RunState::Suspended => Activity::Suspended,
+        RunState::Running => {
+            Activity::Running(Duration::from_micros(now.saturating_sub(cell.schedule.started_at)))
+        }
+        RunState::Queued => Activity::Queued,
+        RunState::Idle if cell.schedule.is_waiting_for_room => Activity::WaitingForRoom,
+        RunState::Idle => Activity::Idle,
+    }
+}
+
+/// Iterates over the inbound pairs of the voters that have no vote in the mailbox.
+fn iter_missing_pairs(actor: &ActorImage) -> impl Iterator<Item = usize> {
+    let indexes = actor.voters.iter().map(|index| *index as usize);
+    indexes.filter(|index| actor.inbound.get_pending_count(*index) == 0)
+}

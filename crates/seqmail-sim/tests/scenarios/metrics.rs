@@ -1,0 +1,98 @@
+//! The nodes' measurements, compared with what the simulator made happen.
+
+use seqmail_core::id::ShardId;
+use seqmail_core::metrics::{Counters, MissingVote, NodeMetrics};
+use seqmail_sim::{Fault, Reaction, World, assert_scenario};
+
+use crate::steps::{build_graph, get_vertex};
+use crate::support::*;
+
+fn iter_metrics(world: &World) -> impl Iterator<Item = NodeMetrics> {
+    (0..world.get_node_count()).filter_map(|node| Some(*world.get_status(node)?.metrics))
+}
+
+fn sum_counters(world: &World) -> Counters {
+    let mut sum = Counters::default();
+    iter_metrics(world).for_each(|node| sum.add_difference(&node.counters, &Counters::default()));
+    sum
+}
+
+#[test]
+fn messages_and_their_latencies_are_counted_once() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let actor = world.add_subject_apart(&[]).actor;
+        for _ in 0..10 {
+            world.call_actor(actor)?;
+        }
+        let counters = sum_counters(world);
+        assert_eq!((counters.sent_count, counters.handled_count), (20, 10));
+        assert_eq!((counters.turn_count, counters.step_count), (10, 0));
+        assert_eq!(counters.mailbox_latency.get_count(), 10);
+        assert!(counters.commit_latency.get_count() >= 20);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn a_crash_counts_as_failovers_and_a_drain_does_not() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let count_primaries = |world: &World, node| world.get_status(node).unwrap().shards.len();
+        world.inject(Fault::Drain(0))?;
+        world.run_until("the node runs no shard", |world| count_primaries(world, 0) == 0)?;
+        world.run_for(seconds(10))?;
+        assert_eq!(sum_counters(world).failover_count, 0);
+        let expected_count = count_primaries(world, 1) as u64;
+        world.inject(Fault::Kill(1))?;
+        world.run_for(seconds(10))?;
+        assert_eq!(sum_counters(world).failover_count, expected_count);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn the_origin_of_a_stall_ranks_before_the_voters_that_wait_for_it() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.workload.step_graph = build_graph(&[&[3], &[0], &[1], &[2]], 40);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let [origin, successor] = [2, 3].map(|index| get_vertex(world, index));
+        world.inject(Fault::FailingActor(origin))?;
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        let mut votes: Vec<_> = iter_metrics(world).flat_map(|node| node.missing_votes).collect();
+        votes.sort_by_key(MissingVote::get_rank);
+        assert_eq!(votes.len(), 3);
+        assert_eq!((votes[0].voter, votes[0].waiter, votes[0].sequence), (origin, successor, 1));
+        assert!(sum_counters(world).failed_turn_count >= 3);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn the_lag_of_a_standby_that_never_catches_up_does_not_restart_with_each_delta() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (1 << 10, 8 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        let get_lag = |world: &World| {
+            world.get_shard_status(world.get_primary(actor), ShardId(0)).unwrap().standby_lag
+        };
+        // Each delta takes 5 s or more.
+        for index in 0..60 {
+            world.send_reaction(0, actor, Reaction::Store(vec![index; 40_000]));
+            world.run_for(millis(500))?;
+            assert!(index < 12 || get_lag(world) > seconds(3), "{index}: {:?}", get_lag(world));
+        }
+        world.run_until("the standby has caught up", |world| get_lag(world).is_zero())?;
+        world.check_convergence()
+    });
+}
