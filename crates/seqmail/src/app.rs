@@ -19,6 +19,7 @@ pub struct App {
     identity: String,
     groups: BTreeMap<GroupId, Registration>,
     pub(crate) query_handler: Option<QueryHandler>,
+    pub(crate) has_global_lock: bool,
 }
 
 /// Why an actor type cannot be added to an application.
@@ -39,6 +40,7 @@ impl App {
             identity: format!("{name} {version}"),
             groups: BTreeMap::new(),
             query_handler: None,
+            has_global_lock: false,
         }
     }
 
@@ -91,6 +93,14 @@ impl App {
                 Group { placement, voter_groups: voter_groups.clone(), load: Box::new(load) }
             }),
         })
+    }
+
+    /// Declares that handlers share one lock while they compute, such as Python's. A node then runs
+    /// turns on as few threads as it can, and never on the thread that does its I/O.
+    #[must_use]
+    pub fn declare_global_lock(mut self) -> Self {
+        self.has_global_lock = true;
+        self
     }
 
     /// Sets the function that answers `Client::query_nodes`, for node-local diagnostics. It runs

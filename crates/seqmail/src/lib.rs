@@ -16,6 +16,7 @@ mod dynamic;
 mod group;
 mod node;
 mod query;
+mod random;
 mod render;
 mod reply;
 mod state;
@@ -39,7 +40,7 @@ pub use address::Address;
 pub use app::{App, RegistrationError};
 pub use client::{
     Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest, PendingSend,
-    Received, RequestError, SendFailure,
+    Received, RequestError, SendFailure, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use codec::{CodecError, Payload, State};
@@ -49,8 +50,9 @@ pub use dynamic::{ActorLoader, DynamicActor};
 pub use group::{AddressError, GroupInfo};
 pub use node::{Node, NodeError, NodeOptions};
 pub use query::{DiskSpace, Usage};
+pub use random::Random;
 pub use reply::ReplyTo;
-pub use state::TrackedBuffer;
+pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
 
 /// Private decoders, for `fuzz/`.

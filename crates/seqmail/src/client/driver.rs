@@ -19,7 +19,7 @@ use super::diagnosis::describe_shards;
 use super::inbox::Inbox;
 use super::request::Replies;
 use super::send::SendSlot;
-use super::{Client, ClientError};
+use super::{Client, ClientError, interrupt};
 use crate::reply::RequestId;
 use crate::transport::Transport;
 use crate::{ActorId, ClusterFile};
@@ -166,7 +166,7 @@ impl Shared {
             if remaining.is_zero() {
                 return Err(deadline.build_error(describe(&state.core)));
             }
-            state = self.wait_for_change(state, remaining);
+            state = self.wait_for_change(state, remaining)?;
         }
     }
 
@@ -207,7 +207,7 @@ impl Shared {
             if remaining.is_zero() {
                 return Ok(state);
             }
-            state = self.wait_for_change(state, remaining);
+            state = self.wait_for_change(state, remaining)?;
         }
     }
 
@@ -219,11 +219,17 @@ impl Shared {
     }
 
     fn wait_for_change<'a>(
-        &self,
+        &'a self,
         state: MutexGuard<'a, State>,
         timeout: Duration,
-    ) -> MutexGuard<'a, State> {
-        self.changed.wait_timeout(state, timeout).unwrap_or_else(PoisonError::into_inner).0
+    ) -> Result<MutexGuard<'a, State>, ClientError> {
+        if interrupt::is_check_due() {
+            drop(state);
+            let is_interrupted = interrupt::check_interrupted();
+            return if is_interrupted { Err(ClientError::Interrupted) } else { Ok(self.lock()) };
+        }
+        let timeout = interrupt::limit_sleep(timeout);
+        Ok(self.changed.wait_timeout(state, timeout).unwrap_or_else(PoisonError::into_inner).0)
     }
 
     fn wake_thread(&self) {

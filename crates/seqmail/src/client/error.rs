@@ -43,6 +43,9 @@ pub enum ClientError {
         required_count: usize,
         purpose: &'static str,
     },
+    /// See [`run_interruptibly`](crate::run_interruptibly). The call can be repeated.
+    #[error("the call was interrupted")]
+    Interrupted,
     #[error("the client has been dropped")]
     Closed,
     #[error("the client's network thread failed: {0}")]

@@ -92,7 +92,7 @@ impl Io {
     fn execute_outputs(&mut self, runtime: &Runtime, mut state: StateGuard<'_>) -> Duration {
         state.core.flush();
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
-        let deadline = (!state.can_start_turn()).then(|| state.core.get_deadline());
+        let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
         state.is_poll_blocking = deadline.is_some();
         drop(state);
 

@@ -4,6 +4,7 @@
 //! when there are more.
 
 mod io_pass;
+mod io_thread;
 mod limits;
 mod options;
 mod queries;
@@ -23,6 +24,7 @@ use seqmail_core::node::{Node as Core, RecoveryError};
 use seqmail_core::turn::Application;
 
 use self::io_pass::Io;
+use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
 use self::runtime::{Clock, Runtime};
@@ -117,7 +119,7 @@ impl Node {
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, options.data_directory, query_queue);
-        let runtime = Arc::new(Runtime::new(core, application, io, clock));
+        let runtime = Arc::new(Runtime::new(core, application, io, clock, app.has_global_lock));
 
         // From here on, an error drops `node`, which ends the threads that have started.
         let mut node = Self { runtime: runtime.clone(), watchdog: None };
@@ -127,7 +129,9 @@ impl Node {
         let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
         let watchdog = node.watchdog.insert(watchdog.map_err(NodeError::Start)?);
         runtime.watchdog.get_or_init(|| watchdog.thread().clone());
-        if let Ok(state) = runtime.lock_state() {
+        if app.has_global_lock {
+            runtime.spawn_thread("seqmail-io", run_io_thread).map_err(NodeError::Start)?;
+        } else if let Ok(state) = runtime.lock_state() {
             runtime.spawn_worker(&state).map_err(NodeError::Start)?;
         }
         Ok(node)

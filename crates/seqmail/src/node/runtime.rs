@@ -60,9 +60,19 @@ pub(super) struct Clock {
 }
 
 impl Runtime {
-    pub fn new(core: Core, application: Arc<Application>, io: Io, clock: Clock) -> Self {
+    pub fn new(
+        core: Core,
+        application: Arc<Application>,
+        io: Io,
+        clock: Clock,
+        has_global_lock: bool,
+    ) -> Self {
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let scheduler = Scheduler::new(core_count);
+        let scheduler = if has_global_lock {
+            Scheduler::with_global_lock()
+        } else {
+            Scheduler::new(core_count)
+        };
         let state = State { core, scheduler, is_poll_blocking: false, is_watchdog_asleep: false };
         Self {
             application,
@@ -183,6 +193,12 @@ impl State {
     #[inline]
     pub fn can_start_turn(&self) -> bool {
         self.core.has_ready_turn() && self.scheduler.allows_loop_turns()
+    }
+
+    /// Whether a ready turn would wait for the polling thread.
+    #[inline]
+    pub fn must_skip_poll(&self) -> bool {
+        self.can_start_turn() && !self.scheduler.has_loop_without_io()
     }
 }
 

@@ -2,6 +2,9 @@
 //!
 //! Normally one thread runs the loop: I/O passes and turns, alternately. The turns of an actor that
 //! has stalled the loop run on other threads until one of them is quick again.
+//!
+//! If handlers share a global lock, another thread does the I/O, and the loop exists only while turns
+//! are ready. More threads than that would only contend for the lock.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -31,6 +34,7 @@ const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
 
 pub(super) struct Scheduler {
     core_count: usize,
+    has_global_lock: bool,
     /// Dispatched, and not yet taken by a worker.
     tasks: VecDeque<Task>,
     /// Indexed by worker.
@@ -67,16 +71,29 @@ enum Role {
 impl Scheduler {
     /// Starts with one dispatched loop task.
     pub fn new(core_count: usize) -> Self {
-        let mut scheduler = Self {
-            core_count,
-            tasks: VecDeque::new(),
-            roles: vec![None; MAX_WORKER_COUNT],
-            role_counts: [0; 4],
-            slow_actors: FxHashMap::default(),
-            deferred_turns: Default::default(),
-        };
+        let mut scheduler = Self::without_tasks(core_count, false);
         scheduler.dispatch(Task::Loop);
         scheduler
+    }
+
+    /// Starts without a task: see `dispatch_loop`.
+    pub fn with_global_lock() -> Self {
+        Self::without_tasks(1, true)
+    }
+
+    #[inline]
+    pub fn has_global_lock(&self) -> bool {
+        self.has_global_lock
+    }
+
+    /// Whether a thread other than the polling one will start the ready turns.
+    #[inline]
+    pub fn has_loop_without_io(&self) -> bool {
+        self.has_global_lock && self.get_count(Role::Loop) > 0
+    }
+
+    pub fn dispatch_loop(&mut self) {
+        self.dispatch(Task::Loop);
     }
 
     /// Returns the number of threads that the dispatched and running tasks need.
@@ -102,8 +119,9 @@ impl Scheduler {
     /// Whether the loop may start a turn, which might never return.
     #[inline]
     pub fn allows_loop_turns(&self) -> bool {
+        let max_excess_count = if self.has_global_lock { 1 } else { MAX_EXCESS_COMPUTING_COUNT };
         self.get_busy_count() < MAX_WORKER_COUNT
-            && self.get_count(Role::Computing) < self.core_count + MAX_EXCESS_COMPUTING_COUNT
+            && self.get_count(Role::Computing) < self.core_count + max_excess_count
     }
 
     /// Returns `None` for an actor whose turns run in the loop.
@@ -151,13 +169,29 @@ impl Scheduler {
 
     /// `worker` has been in one slice or slow turn for a watchdog period.
     pub fn handle_stall(&mut self, worker: usize, workload: Workload) {
-        self.set_role(worker, Some(workload.into()));
+        // Behind a turn that computes, a sleeping thread is most likely waiting for the lock.
+        let is_contending = self.has_global_lock
+            && self.get_count(Role::Computing)
+                > usize::from(self.roles[worker] == Some(Role::Computing));
+        self.set_role(worker, Some(if is_contending { Role::Computing } else { workload.into() }));
     }
 
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
         if self.roles[worker] == Some(Role::Computing) {
             self.set_role(worker, Some(Role::Overdue));
+        }
+    }
+
+    fn without_tasks(core_count: usize, has_global_lock: bool) -> Self {
+        Self {
+            core_count,
+            has_global_lock,
+            tasks: VecDeque::new(),
+            roles: vec![None; MAX_WORKER_COUNT],
+            role_counts: [0; 4],
+            slow_actors: FxHashMap::default(),
+            deferred_turns: Default::default(),
         }
     }
 
@@ -176,7 +210,7 @@ impl Scheduler {
         if let Some(role) = role {
             self.role_counts[role as usize] += 1;
         }
-        if self.get_count(Role::Loop) == 0 {
+        if self.get_count(Role::Loop) == 0 && !self.has_global_lock {
             self.dispatch(Task::Loop);
         }
         self.dispatch_deferred_turns();
@@ -325,6 +359,19 @@ mod tests {
         scheduler.end_task(1);
         scheduler.handle_overdue(2);
         assert_eq!(scheduler.get_dispatched_count(), 2);
+    }
+
+    #[test]
+    fn threads_that_wait_for_a_global_lock_do_not_multiply() {
+        let mut scheduler = Scheduler::with_global_lock();
+        let workloads = [Workload::Blocking, Workload::Computing, Workload::Blocking];
+        for (worker, workload) in workloads.into_iter().enumerate() {
+            assert!(scheduler.allows_loop_turns() && !scheduler.has_loop_without_io());
+            scheduler.dispatch_loop();
+            take_loop_task(&mut scheduler, worker);
+            scheduler.handle_stall(worker, workload);
+        }
+        assert!(!scheduler.allows_loop_turns());
     }
 
     #[test]

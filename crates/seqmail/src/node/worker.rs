@@ -43,7 +43,11 @@ impl<'a> Worker<'a> {
     fn run_loop(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
         let mut turn = Turn::default();
         loop {
-            match self.runtime.io.try_lock() {
+            let io = match state.scheduler.has_global_lock() {
+                true => Err(TryLockError::WouldBlock),
+                false => self.runtime.io.try_lock(),
+            };
+            match io {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
                 Err(TryLockError::WouldBlock) if state.can_start_turn() => {
                     self.runtime.interrupt_poll(&mut state);

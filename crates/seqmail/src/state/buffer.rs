@@ -11,6 +11,7 @@ use serde::de::Error as _;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::collector::{self, Tracking};
+use super::dirty_ranges::DirtyRanges;
 use super::source;
 use crate::CodecError;
 
@@ -62,6 +63,20 @@ impl<T: Pod> TrackedBuffer<T> {
         };
         self.mark_changed(start..start + length);
         &mut self.elements.to_mut()[start..start + length]
+    }
+
+    /// Replaces the content with `elements`. Only the ranges that differ count as changed.
+    pub fn assign(&mut self, elements: &[T]) {
+        self.truncate(elements.len());
+        let (common, added) = elements.split_at(self.len());
+        let old: &mut [u8] = bytemuck::cast_slice_mut(self.elements.to_mut());
+        let tracking = self.tracking.get_mut().unwrap_or_else(PoisonError::into_inner);
+        if tracking.origin.is_some() {
+            copy_differences(old, bytemuck::cast_slice(common), &mut tracking.dirty_ranges);
+        } else {
+            old.copy_from_slice(bytemuck::cast_slice(common));
+        }
+        self.extend_from_slice(added);
     }
 
     pub fn push(&mut self, element: T) {
@@ -223,6 +238,28 @@ impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for TrackedBuffer<T> {
         }
         let (header, inline_bytes) = <(u64, Bytes)>::deserialize(deserializer)?;
         Self::decode(header, &inline_bytes).map_err(D::Error::custom)
+    }
+}
+
+/// Makes `old` equal to `new`, which has the same length.
+fn copy_differences(old: &mut [u8], new: &[u8], dirty_ranges: &mut DirtyRanges) {
+    const BLOCK_BYTES: usize = 2048;
+    const CELL_BYTES: usize = 16;
+    let blocks = old.chunks_mut(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).enumerate();
+    for (block_index, (old, new)) in blocks.filter(|(_, (old, new))| old != new) {
+        let (old_cells, old_rest) = old.as_chunks::<CELL_BYTES>();
+        let (new_cells, new_rest) = new.as_chunks::<CELL_BYTES>();
+        let mut offset = block_index * BLOCK_BYTES;
+        for (old_cell, new_cell) in old_cells.iter().zip(new_cells) {
+            if old_cell != new_cell {
+                dirty_ranges.insert(offset..offset + CELL_BYTES);
+            }
+            offset += CELL_BYTES;
+        }
+        if old_rest != new_rest {
+            dirty_ranges.insert(offset..offset + new_rest.len());
+        }
+        old.copy_from_slice(new);
     }
 }
 

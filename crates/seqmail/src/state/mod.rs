@@ -18,16 +18,17 @@ use layout::{Layout, PLAIN_FORMAT};
 
 use crate::{CodecError, State};
 
-/// Saves one activation of an actor, each time relative to its previous save or to its load.
+/// Saves one activation of an actor, each time relative to its previous save or to its load. Only a
+/// [`DynamicActor`](crate::DynamicActor) needs to call it.
 #[derive(Default)]
-pub(crate) struct StateSaver {
+pub struct StateSaver {
     /// `None` while the saved form has no large buffer.
     layout: Option<Box<Layout>>,
     has_saved: bool,
 }
 
-/// Loads an actor's saved form.
-pub(crate) fn load_state<S: State>(bytes: &[u8]) -> Result<(S, StateSaver), CodecError> {
+/// Loads an actor's saved form, and returns it with the saver that continues from it.
+pub fn load_state<S: State>(bytes: &[u8]) -> Result<(S, StateSaver), CodecError> {
     if let Some((&PLAIN_FORMAT, encoding)) = bytes.split_last() {
         return Ok((source::load_with_buffers(encoding, None, &[])?, StateSaver::default()));
     }

@@ -99,6 +99,17 @@ fn apply_operation(hosts: &mut [Host<Model>; 2], (kind, first, second): (u8, usi
                 std::mem::swap(&mut layers[index], other_layer);
             }
         }
+        22..=24 => {
+            let mut elements = layers[index].to_vec();
+            elements.resize(if kind == 22 { length } else { elements.len() }, value);
+            elements
+                .iter_mut()
+                .rev()
+                .step_by(1 + first % 900)
+                .for_each(|element| *element ^= value);
+            layers[index].assign(&elements);
+            assert_eq!(*layers[index], elements);
+        }
         _ => {
             let layer = &mut layers[index];
             let start = second % (layer.len() + 1);
