@@ -183,5 +183,12 @@ for four failure timeouts is now probed again. Test: `standby_that_ignores_a_del
 
 Seed 266786, three voters, and a permanent one-way block from a follower to the leader. The leader
 evicted its own node and stayed leader. The follower no longer suspected it, so no member forwarded
-that follower's reports. Members now also forward reports while the leader's node is down in the table.
-Seeds 200000..300000 pass with the change. The bug has no scenario test yet, only the seed.
+that follower's reports. The first fix added a third case in which members forward: the leader is not in the
+table's list, or is suspected, or is down. Each case guessed at one fact, that the report did not reach the
+leader, which only the reporter knows. A report now lists the members to which its sender has a working link,
+and a member forwards it if the leader is not among them. Forwarding every report was rejected without a run:
+it multiplies the leader's reports by five.
+
+The first scenario passed with the fix reverted, because the leader's node rejoined within 50 ms. It stays out
+only after several evictions. Test:
+`leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cannot_reach_it`.

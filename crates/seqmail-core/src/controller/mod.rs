@@ -153,23 +153,21 @@ impl Controller {
         }
     }
 
+    /// Forwards the report if the leader is not among its `recipients`: the reporter's link to the
+    /// leader has failed, or its table does not list the leader.
     pub fn handle_report(
         &mut self,
-        peer: NodeId,
         report: ControlReport,
+        mut recipients: Vec<NodeId>,
         environment: &mut Environment,
     ) {
-        // While its seat moves, a leader is not in the table's list, and nodes do not report to it.
-        // A node that suspects the leader, or that got it evicted, may be unable to.
-        if peer == report.node_id
-            && let Some(consensus) = &self.consensus
-            && let Some((leader, table)) = consensus.get_leader().zip(consensus.get_state())
+        if let Some(leader) = self.consensus.as_ref().and_then(Consensus::get_leader)
             && leader != environment.config.node_id
-            && (!table.controllers.contains(&leader)
-                || !table.is_up(leader)
-                || report.suspects.iter().any(|(suspect, _)| *suspect == leader))
+            && !recipients.contains(&leader)
         {
-            environment.links.send(leader, PeerMessage::Report(Box::new(report.clone())), vec![]);
+            recipients.push(leader);
+            let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
+            environment.links.send(leader, message, vec![]);
         }
         let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
         if report.join.is_some() && previous.is_none_or(|previous| previous.join.is_none()) {

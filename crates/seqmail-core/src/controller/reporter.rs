@@ -7,7 +7,7 @@ use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::failure_detector::find_suspects;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage, ShardReport};
-use crate::id::{Epoch, ShardId};
+use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::{ShardHealth, Table};
 use crate::replication::Environment;
 use crate::time::Instant;
@@ -97,8 +97,7 @@ impl Reporter {
                 table_version: 0,
                 ..environment.links.get_node_hello().clone()
             });
-            // These accuse no one. They make the other members forward the report to the leader.
-            suspects.retain(|(suspect, _)| table.controllers.contains(suspect));
+            suspects.clear();
         }
         let Environment { now, config, links, .. } = environment;
         let report = ControlReport {
@@ -125,8 +124,16 @@ impl Reporter {
         };
         if is_due {
             self.next_report_at = *now + REPORT_INTERVAL;
+            let is_reachable = |controller: &NodeId| {
+                *controller == config.node_id
+                    || links
+                        .get_link(*controller)
+                        .is_some_and(|link| link.is_working(*now, timeout))
+            };
+            let recipients = table.controllers.iter().copied().filter(is_reachable).collect();
+            let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
             for &controller in &table.controllers {
-                links.send(controller, PeerMessage::Report(Box::new(report.clone())), vec![]);
+                links.send(controller, message.clone(), vec![]);
             }
             self.last_report = Some(report);
         }

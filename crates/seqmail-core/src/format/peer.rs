@@ -48,7 +48,11 @@ pub enum PeerMessage {
     Table(TableMessage),
     /// The body is a Raft message.
     Consensus,
-    Report(Box<ControlReport>),
+    /// `recipients` got the report over links that work. It is forwarded to any other leader.
+    Report {
+        report: Box<ControlReport>,
+        recipients: Vec<NodeId>,
+    },
     Administer(Administration),
 }
 

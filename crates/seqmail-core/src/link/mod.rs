@@ -90,6 +90,12 @@ pub(crate) struct Links {
 }
 
 impl Link {
+    /// Whether the current connection has carried an echo, and none is overdue by `timeout`.
+    pub fn is_working(&self, now: Instant, timeout: Duration) -> bool {
+        self.established.as_ref().is_some_and(|established| established.received_echo > 0)
+            && self.unanswered_since.is_none_or(|since| now - since <= timeout)
+    }
+
     pub fn get_hello(&self) -> Option<&NodeHello> {
         self.established.as_ref().map(|established| &established.hello)
     }

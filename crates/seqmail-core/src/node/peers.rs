@@ -78,8 +78,8 @@ impl Node {
             PeerMessage::Consensus => {
                 self.controller.handle_consensus_message(peer, &body, environment)?
             }
-            PeerMessage::Report(report) => {
-                self.controller.handle_report(peer, *report, environment)
+            PeerMessage::Report { report, recipients } => {
+                self.controller.handle_report(*report, recipients, environment)
             }
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }

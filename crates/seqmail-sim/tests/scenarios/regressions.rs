@@ -430,3 +430,32 @@ fn delayed_open_of_a_crashed_client_does_not_fence_its_successor() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cannot_reach_it() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        let follower = (leader + 1 + world.get_config().seed as usize % 2) % 3;
+        let block = world.build_block(&[follower], &[leader]);
+        // After repeated evictions the node waits long enough to suspect the follower, and stays out.
+        for _ in 0..4 {
+            world.lift(&block)?;
+            world.run_until("the leader's node is a primary", |world| {
+                world.get_status(leader).unwrap().shards.len() == 8
+            })?;
+            world.wait_until_redundant()?;
+            world.inject(block.clone())?;
+            // A pause restarts the leader's timeouts, so the follower's suspicion is the older one.
+            world.inject(Fault::Pause(leader))?;
+            world.run_for(millis(260))?;
+            world.lift(&Fault::Pause(leader))?;
+            world.run_until("the leader's node is evicted", |world| !is_up(world, leader))?;
+        }
+        world.run_until("every shard commits", |world| {
+            world.get_table().assignments.iter().all(|assignment| assignment.is_active())
+        })?;
+        assert!(world.find_leader() == Some(leader) && !is_up(world, leader));
+        world.check_convergence()
+    });
+}
