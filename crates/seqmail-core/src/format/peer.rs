@@ -76,18 +76,18 @@ pub enum LaneMessage {
         section_count: u64,
         window_bytes: u64,
     },
-    /// The receiver has closed the lane, so the sender opens it again. It keeps back its deliveries
-    /// to `held`, and refuses new ones, until a `Release` or a link reset.
+    /// The receiver has closed the lane, so the sender opens it again. It keeps back the deliveries
+    /// that `holds` name, and refuses new ones, until a `Release` or a link reset.
     Rewind {
         shard: ShardId,
         lane_id: LaneId,
-        held: Option<ActorId>,
+        holds: Vec<Hold>,
         /// The lane stays closed until the sender has this table.
         min_table_version: u64,
     },
     Release {
         shard: ShardId,
-        recipient: ActorId,
+        hold: Hold,
     },
     /// While a pair is paused its new sends are refused. A link reset ends all pauses.
     Pause {
@@ -97,6 +97,14 @@ pub enum LaneMessage {
         recipient: ActorId,
         is_paused: bool,
     },
+}
+
+/// Deliveries that wait in their senders' outboxes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Hold {
+    pub recipient: ActorId,
+    /// `None` for every sender. Only a step actor holds single pairs.
+    pub sender: Option<ActorId>,
 }
 
 /// Ignored unless its epoch is the shard's current one.

@@ -127,7 +127,8 @@ impl Node {
             self.environment.links.close_connection(connection);
             return Ok(());
         };
-        let room_bytes = Room::new(admission, &self.environment.config.limits, log).outbox_bytes;
+        let room_bytes =
+            Room::new(admission, &self.environment.config.limits, host.shard, log).outbox_bytes;
         self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
         let result = host.accept_sends(slot, first_number, messages, &mut self.client_context, log);
         self.environment.meter.count_sends(&mut self.client_context);

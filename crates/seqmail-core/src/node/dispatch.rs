@@ -34,7 +34,7 @@ impl Node {
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
-                let room = Room::new(admission, &self.environment.config.limits, log);
+                let room = Room::new(admission, &self.environment.config.limits, host.shard, log);
                 self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
             }
         }

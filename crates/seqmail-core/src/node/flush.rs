@@ -92,6 +92,7 @@ impl Node {
             }
         }
         self.outbox.compact_chunks(now, environment.config.timeouts.park_delay);
+        self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();
     }

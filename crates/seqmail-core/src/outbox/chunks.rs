@@ -8,8 +8,8 @@ use slab::Slab;
 
 use super::ChunkChange;
 use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
-use crate::format::message::DELIVERY_OVERHEAD_BYTES;
-use crate::id::ShardId;
+use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
+use crate::id::{ActorId, ShardId};
 use crate::image::ChunkId;
 use crate::prefetch::prefetch;
 use crate::time::Instant;
@@ -138,6 +138,18 @@ fn list_messages(index: &ChunkIndex) -> Vec<StoredMessage> {
 impl ChunkSet {
     pub fn get_source(&self, delivery: &Delivery) -> ShardId {
         self.chunks[delivery.chunk as usize].source
+    }
+
+    pub fn get_sender(&self, delivery: &Delivery) -> ActorId {
+        let chunk = &self.chunks[delivery.chunk as usize];
+        Message::read_validated(&chunk.bytes, chunk.messages[delivery.get_message_index()].start)
+            .actor
+    }
+
+    /// Returns the chunk's source, its length and the number of its unacknowledged deliveries.
+    pub fn get_usage(&self, key: ChunkKey) -> (ShardId, usize, usize) {
+        let chunk = &self.chunks[key as usize];
+        (chunk.source, chunk.bytes.len(), chunk.unacked_count)
     }
 
     pub fn get_cost(&self, delivery: &Delivery) -> usize {

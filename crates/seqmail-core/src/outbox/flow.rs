@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use super::Outbox;
 use super::lane::Lane;
-use crate::format::peer::LaneMessage;
-use crate::id::{ActorId, NodeId, ShardId};
+use crate::format::peer::{Hold, LaneMessage};
+use crate::id::{NodeId, ShardId};
 use crate::time::Instant;
 use crate::turn::Backlogs;
 
@@ -15,11 +15,23 @@ const STALLED_LANE_AGE: Duration = Duration::from_millis(500);
 impl Outbox {
     /// Returns the destinations to which new sends are refused.
     pub fn get_backlogs(&self) -> Backlogs {
+        let holds = self.holds.queues.keys().map(|(_, hold)| hold);
+        let held_pairs = holds.clone().filter_map(|hold| Some((hold.sender?, hold.recipient)));
         Backlogs {
             shards: self.backlogged_shards.clone(),
-            recipients: self.held.keys().map(|(_, recipient)| *recipient).collect(),
-            pairs: self.paused_pairs.keys().copied().collect(),
+            recipients: holds
+                .filter(|hold| hold.sender.is_none())
+                .map(|hold| hold.recipient)
+                .collect(),
+            pairs: self.paused_pairs.keys().copied().chain(held_pairs).collect(),
+            held_bytes: self.holds.exempt_bytes.clone(),
         }
+    }
+
+    /// Call once for each tick of the node, after compaction.
+    pub fn measure_held_bytes(&mut self) {
+        self.is_admission_changed |=
+            self.holds.update_exempt_bytes(&self.chunks, self.limits.shard_outbox_bytes);
     }
 
     /// Returns the bytes that wait for a window or a link. Stalled lanes do not count.
@@ -51,16 +63,16 @@ impl Outbox {
                 self.schedule_lane(shard);
                 self.update_backlog(shard);
             }
-            LaneMessage::Rewind { shard, lane_id, held, min_table_version }
+            LaneMessage::Rewind { shard, lane_id, holds, min_table_version }
                 if is_open(shard, lane_id) =>
             {
                 self.lanes[shard.to_index()].awaited_table_version =
                     Some(min_table_version).filter(|version| *version > self.table_version);
                 self.close_lane(shard);
-                held.into_iter().for_each(|recipient| self.hold_recipient(shard, recipient));
+                self.hold_deliveries(shard, &holds);
             }
-            LaneMessage::Release { shard, recipient } if find_lane(shard).is_some() => {
-                self.release_recipient(shard, recipient)
+            LaneMessage::Release { shard, hold } if find_lane(shard).is_some() => {
+                self.release_deliveries(shard, hold)
             }
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused }
                 if find_lane(shard)
@@ -82,11 +94,11 @@ impl Outbox {
         let paused_count = self.paused_pairs.len();
         self.paused_pairs.retain(|_, paused_shard| *paused_shard != shard);
         self.is_admission_changed |= self.paused_pairs.len() != paused_count;
-        while let Some((&(held_shard, recipient), _)) =
-            self.held.range((shard, ActorId::default())..).next()
+        while let Some((&(held_shard, hold), _)) =
+            self.holds.queues.range((shard, Hold::default())..).next()
             && held_shard == shard
         {
-            self.release_recipient(shard, recipient);
+            self.release_deliveries(shard, hold);
         }
     }
 
@@ -97,21 +109,26 @@ impl Outbox {
         }
     }
 
-    /// The lane must be closed, so that all of the recipient's deliveries move together, in order.
-    fn hold_recipient(&mut self, shard: ShardId, recipient: ActorId) {
-        let held = self.held.entry((shard, recipient)).or_default();
+    /// The lane must be closed, so that all of a pair's deliveries move together, in order.
+    fn hold_deliveries(&mut self, shard: ShardId, holds: &[Hold]) {
+        if holds.is_empty() {
+            return;
+        }
+        for hold in holds {
+            self.holds.queues.entry((shard, *hold)).or_default();
+        }
         self.lanes[shard.to_index()].retain_deliveries(&self.chunks, |delivery| {
-            let is_held = delivery.tag.get_recipient() == recipient;
-            held.extend(is_held.then_some(*delivery));
-            !is_held
+            let queue = self.holds.find_queue(shard, delivery, &self.chunks);
+            queue.map(|queue| queue.push(*delivery)).is_none()
         });
         self.is_admission_changed = true;
         self.update_backlog(shard);
     }
 
-    fn release_recipient(&mut self, shard: ShardId, recipient: ActorId) {
-        let Some(held) = self.held.remove(&(shard, recipient)) else { return };
-        for delivery in held {
+    fn release_deliveries(&mut self, shard: ShardId, hold: Hold) {
+        let Some(queue) = self.holds.queues.remove(&(shard, hold)) else { return };
+        self.holds.revoke_exemption(&queue, &self.chunks);
+        for delivery in queue {
             self.lanes[shard.to_index()].push(delivery, self.chunks.get_cost(&delivery));
         }
         self.is_admission_changed = true;

@@ -5,9 +5,10 @@
 
 mod chunks;
 mod flow;
+mod holds;
 mod lane;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use self::chunks::{ChunkSet, Delivery};
+use self::holds::Holds;
 use self::lane::Lane;
 use crate::config::Limits;
 use crate::format::chunk::ChunkIndex;
@@ -50,8 +52,7 @@ pub(crate) struct Outbox {
     backlogged_shards: FxHashSet<ShardId>,
     /// By (sender, recipient), with the recipient's shard.
     paused_pairs: FxHashMap<(ActorId, ActorId), ShardId>,
-    /// Deliveries that their recipient's shard has no room for. They have no lane position.
-    held: BTreeMap<(ShardId, ActorId), Vec<Delivery>>,
+    holds: Holds,
     /// The set of refused destinations has changed.
     pub is_admission_changed: bool,
     pub routed_count: u64,
@@ -72,7 +73,7 @@ impl Outbox {
             limits,
             backlogged_shards: FxHashSet::default(),
             paused_pairs: FxHashMap::default(),
-            held: BTreeMap::new(),
+            holds: Holds::default(),
             is_admission_changed: false,
             routed_count: 0,
             retransmitted_count: 0,
@@ -81,7 +82,8 @@ impl Outbox {
 
     /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
     pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
-        let restricted = self.paused_pairs.values().chain(self.held.keys().map(|(shard, _)| shard));
+        let restricted =
+            self.paused_pairs.values().chain(self.holds.queues.keys().map(|(shard, _)| shard));
         let restricted = restricted.map(|shard| &self.lanes[shard.to_index()]);
         self.iter_used_lanes()
             .filter(|lane| lane.is_waiting())
@@ -136,10 +138,11 @@ impl Outbox {
         {
             for &tag in tags.by_ref().take(delivery_count as usize) {
                 let shard = shard_map.get_shard(tag.get_recipient());
-                if !self.held.is_empty()
-                    && let Some(held) = self.held.get_mut(&(shard, tag.get_recipient()))
+                if !self.holds.queues.is_empty()
+                    && let delivery = Delivery::new(tag, chunk, message, None)
+                    && let Some(queue) = self.holds.find_queue(shard, &delivery, &self.chunks)
                 {
-                    held.push(Delivery::new(tag, chunk, message, None));
+                    queue.push(delivery);
                     continue;
                 }
                 let lane = &mut self.lanes[shard.to_index()];
@@ -166,7 +169,7 @@ impl Outbox {
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
     pub fn remove_source(&mut self, source: ShardId) {
-        for held in self.held.values_mut() {
+        for held in self.holds.queues.values_mut() {
             held.retain(|delivery| self.chunks.get_source(delivery) != source);
         }
         for index in 0..self.lanes.len() {
@@ -184,6 +187,7 @@ impl Outbox {
             }
         }
         self.chunks.remove_source(source);
+        self.is_admission_changed |= self.holds.exempt_bytes.remove(&source).is_some();
     }
 
     /// Rewrites chunks older than `min_age` that a few stuck deliveries keep alive.
@@ -194,7 +198,7 @@ impl Outbox {
         }
         self.next_compaction_at = now + min_age / 2;
         let queued = self.lanes.iter_mut().flat_map(|lane| &mut lane.queue);
-        self.chunks.compact(now, min_age, queued.chain(self.held.values_mut().flatten()));
+        self.chunks.compact(now, min_age, queued.chain(self.holds.queues.values_mut().flatten()));
     }
 
     /// Puts what the windows and links have room for into one data message per peer.

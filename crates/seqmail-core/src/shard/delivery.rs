@@ -120,7 +120,7 @@ impl ShardHost {
             // A lane that has closed sends its sections again, and may have lost an earlier one.
             if self.inbox.is_awaiting_ack(section.lane) {
                 if section.table_version < self.reclamation.min_table_version {
-                    self.rewind_lane(peer, None);
+                    self.rewind_lane(peer, Vec::new());
                 } else if let Err(error) = self.deliver_section(section, log) {
                     self.close_lane(peer);
                     self.flow.reject_peer(peer, error);

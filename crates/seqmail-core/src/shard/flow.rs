@@ -2,22 +2,24 @@
 //!
 //! First the senders that fill its backlog are paused, one pair at a time, so a light sender is
 //! never locked out. If its backlog still outgrows the inbox, its messages are returned to their
-//! senders' outboxes, so that they stop occupying lanes.
+//! senders' outboxes, so that they stop occupying lanes. A step actor returns only the votes that
+//! are early, since a step needs one from each voter.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::ShardHost;
 use super::inbox::Origin;
+use super::scheduler::RunState;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
-use crate::format::peer::{LaneMessage, PeerMessage};
+use crate::format::peer::{Hold, LaneMessage, PeerMessage};
 use crate::id::{ActorId, CLIENT_GROUP, NodeId};
 use crate::image::{ShardLog, Slot};
 use crate::link::Links;
 use crate::time::Instant;
 
 /// A pair with no more pending messages than this is never paused.
-const PAIR_ALLOWANCE: u32 = 2;
+pub(super) const PAIR_ALLOWANCE: u32 = 2;
 
 /// What this shard has asked of senders. A link reset voids it at both ends.
 #[derive(Default)]
@@ -25,7 +27,7 @@ pub(super) struct FlowControl {
     /// For each actor, the paused senders and the nodes that run them.
     paused: BTreeMap<Slot, BTreeSet<(ActorId, NodeId)>>,
     /// For each actor, the nodes that hold its messages back.
-    holders: BTreeMap<Slot, BTreeSet<NodeId>>,
+    holders: BTreeMap<Slot, BTreeSet<(Hold, NodeId)>>,
     messages: Vec<(NodeId, LaneMessage)>,
     /// Peers that have sent a malformed section.
     rejected: Vec<NodeId>,
@@ -69,7 +71,8 @@ impl ShardHost {
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         paused.values_mut().for_each(|senders| senders.retain(|(_, node_id)| *node_id != peer));
         paused.retain(|_, senders| !senders.is_empty());
-        holders.retain(|_, node_ids| !node_ids.remove(&peer) || !node_ids.is_empty());
+        holders.values_mut().for_each(|holds| holds.retain(|(_, node_id)| *node_id != peer));
+        holders.retain(|_, holds| !holds.is_empty());
         messages.retain(|(node_id, _)| *node_id != peer);
     }
 
@@ -133,15 +136,27 @@ impl ShardHost {
                 paused.remove(&slot);
             }
         }
-        if mailbox.parked_count == 0 {
-            let peers = holders.remove(&slot).into_iter().flatten();
-            messages.extend(peers.map(|peer| (peer, LaneMessage::Release { shard, recipient })));
+        if let Some(holds) = holders.get_mut(&slot) {
+            let step = self.cells[slot as usize].step.as_ref();
+            holds.retain(|&(hold, peer)| {
+                let is_held = match step.zip(hold.sender) {
+                    Some((step, sender)) => step.is_backlogged(sender, actor),
+                    None => mailbox.parked_count > 0,
+                };
+                if !is_held {
+                    messages.push((peer, LaneMessage::Release { shard, hold }));
+                }
+                is_held
+            });
+            if holds.is_empty() {
+                holders.remove(&slot);
+            }
         }
     }
 
-    /// Drops the actor's unparked messages, which no one has acknowledged, and has their senders
-    /// hold them. At least one message stays, and its receipt ends the hold.
-    pub(super) fn return_messages(&mut self, slot: Slot, log: &mut ShardLog) {
+    /// Drops the actor's messages after the first `min_count`, which include every parked one, and
+    /// has their senders hold them. At least one message stays, and its receipt ends the hold.
+    pub(super) fn return_messages(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
         let mailbox = &mut self.cells[slot as usize].mailbox;
         let unparked = mailbox
             .envelopes
@@ -155,35 +170,73 @@ impl ShardHost {
 
         let inbound = &mut log.image.actors[slot as usize].inbound;
         let retained_count =
-            (mailbox.handled_count + mailbox.running_count).max(mailbox.parked_count).max(1);
+            (mailbox.handled_count + mailbox.running_count).max(min_count as u32).max(1);
         for envelope in mailbox.envelopes.drain(retained_count as usize..) {
             let pair_index = envelope.pair_index as usize;
             inbound.set_pending_count(pair_index, inbound.get_pending_count(pair_index) - 1);
             self.inbox.release_section(envelope.section);
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
-        for origin in origins {
-            if let Origin::Lane(section) = origin
-                && self.inbox.is_awaiting_ack(section)
-            {
-                self.rewind_lane(section.peer, Some(slot));
-            }
-        }
+        let hold = Hold { recipient: self.cells[slot as usize].schedule.id, sender: None };
+        self.rewind_origins(slot, origins.into_iter().map(|origin| (origin, Some(hold))));
         self.retire_sections(log);
     }
 
-    /// Closes the lane, so that none of its open sections is ever acknowledged, and has `peer`
-    /// send them again, apart from the deliveries to `held`.
-    pub(super) fn rewind_lane(&mut self, peer: NodeId, held: Option<Slot>) {
-        let Some(lane_id) = self.close_lane(peer) else { return };
-        if let Some(slot) = held {
-            self.flow.holders.entry(slot).or_default().insert(peer);
+    /// Drops the messages after the first `min_count` that a step actor does not need for its next
+    /// turns, and has their pairs held. A message stays whose receipt can end each hold.
+    pub(super) fn return_early_votes(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
+        let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
+        let step = cell.step.as_mut().expect("only a step actor has votes");
+        let is_running = cell.schedule.state == RunState::Running;
+        let excess = step.remove_excess(min_count, is_running, &mut cell.mailbox, actor);
+        if excess.is_empty() {
+            return;
         }
-        let held = held.map(|slot| self.cells[slot as usize].schedule.id);
+        let returned = excess.into_iter().map(|envelope| {
+            let sender = actor.inbound.get_peer(envelope.pair_index as usize);
+            (envelope.section, Some(Hold { recipient: actor.id, sender: Some(sender) }))
+        });
+        // A duplicate of a dropped message must not be acknowledged either.
+        let duplicates = cell.mailbox.take_duplicates().into_iter().map(|key| (key, None));
+        let mut origins = Vec::new();
+        for (key, hold) in returned.chain(duplicates) {
+            origins.push((self.inbox.sections[key as usize].origin, hold));
+            self.inbox.release_section(key);
+        }
+        self.rewind_origins(slot, origins);
+        self.retire_sections(log);
+    }
+
+    /// Rewinds each open lane among `origins` once, with all of its holds.
+    fn rewind_origins(
+        &mut self,
+        slot: Slot,
+        origins: impl IntoIterator<Item = (Origin, Option<Hold>)>,
+    ) {
+        let mut holds_by_peer = BTreeMap::<NodeId, BTreeSet<Hold>>::new();
+        for (origin, hold) in origins {
+            if let Origin::Lane(section) = origin
+                && self.inbox.is_awaiting_ack(section)
+            {
+                holds_by_peer.entry(section.peer).or_default().extend(hold);
+            }
+        }
+        for (peer, holds) in holds_by_peer {
+            for hold in &holds {
+                self.flow.holders.entry(slot).or_default().insert((*hold, peer));
+            }
+            self.rewind_lane(peer, holds.into_iter().collect());
+        }
+    }
+
+    /// Closes the lane, so that none of its open sections is ever acknowledged, and has `peer`
+    /// send them again, apart from the deliveries that `holds` name.
+    pub(super) fn rewind_lane(&mut self, peer: NodeId, holds: Vec<Hold>) {
+        let Some(lane_id) = self.close_lane(peer) else { return };
         let min_table_version = self.reclamation.min_table_version;
         self.flow.messages.push((
             peer,
-            LaneMessage::Rewind { shard: self.shard, lane_id, held, min_table_version },
+            LaneMessage::Rewind { shard: self.shard, lane_id, holds, min_table_version },
         ));
     }
 }

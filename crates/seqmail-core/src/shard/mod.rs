@@ -49,7 +49,7 @@ use crate::time::Instant;
 use crate::turn::{Application, Behavior};
 
 pub(crate) struct ShardHost {
-    shard: ShardId,
+    pub shard: ShardId,
     pub primary_epoch: Epoch,
     started_at: Instant,
     slots: FxHashMap<ActorId, Slot>,

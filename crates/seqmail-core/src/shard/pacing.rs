@@ -7,12 +7,16 @@ use std::time::Duration;
 use super::ShardHost;
 use super::scheduler::Schedule;
 use crate::config::Limits;
+use crate::id::ShardId;
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{Admission, Pacing, Timer};
 
 /// Bounds the cost of looking at every waiting actor.
 const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// Held messages leave this fraction of an outbox to other sends. It is smaller than an actor's
+/// parking quota, so a flood through it is parked by its recipient and adds nothing to what is held.
+const RESERVED_OUTBOX_DIVISOR: usize = 8;
 
 /// The room that a shard's turns have for sends.
 #[derive(Clone, Copy)]
@@ -32,11 +36,17 @@ pub(super) struct RoomWaiters {
 
 impl<'a> Room<'a> {
     #[inline]
-    pub fn new(admission: &'a Admission, limits: &Limits, log: &ShardLog) -> Self {
-        Self {
-            admission,
-            outbox_bytes: limits.shard_outbox_bytes.saturating_sub(log.get_outbox_bytes()),
+    pub fn new(admission: &'a Admission, limits: &Limits, shard: ShardId, log: &ShardLog) -> Self {
+        let (max_bytes, used_bytes) = (limits.shard_outbox_bytes, log.get_outbox_bytes());
+        let mut outbox_bytes = max_bytes.saturating_sub(used_bytes);
+        if let Some(backlogs) = &admission.backlogs
+            && let Some(held_bytes) = backlogs.held_bytes.get(&shard)
+        {
+            let reserved_bytes = max_bytes.div_ceil(RESERVED_OUTBOX_DIVISOR);
+            outbox_bytes =
+                outbox_bytes.max((reserved_bytes + held_bytes).saturating_sub(used_bytes));
         }
+        Self { admission, outbox_bytes }
     }
 
     pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {

@@ -10,12 +10,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
-use super::ShardHost;
 use super::flow::get_backlog_limit;
 use super::inbox::{Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use crate::config::NodeConfig;
+use super::{Cell, ShardHost};
+use crate::config::{Limits, NodeConfig};
 use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries, write_delivery};
 use crate::format::message::Message;
 use crate::id::CLIENT_GROUP;
@@ -77,21 +77,47 @@ impl ShardHost {
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
-        let (cell, limits) = (&self.cells[slot as usize], &config.limits);
-        let id = cell.schedule.id;
-        let actor_quota = (limits.shard_inbox_bytes / 4).max(2 * get_backlog_limit(id, limits));
-        let has_room = log.image.get_inbox_bytes() < limits.shard_inbox_bytes
-            && cell.mailbox.parked_bytes < actor_quota
-            && !self.flow.is_held(slot);
-        // A client drains only what is parked. A step actor may be waiting for the very vote that
-        // would be held back, and pauses alone bound its mailbox.
-        let is_exempt =
-            (id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0) || cell.step.is_some();
-        if has_room || is_exempt {
+        let cell = &self.cells[slot as usize];
+        // A client drains only what is parked.
+        let is_exempt = cell.schedule.id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0;
+        let parkable_count = self.count_parkable(slot, &config.limits, log);
+        if is_exempt || parkable_count == cell.mailbox.get_length() {
+            self.park_mailbox(now, slot, config, log);
+        } else if cell.step.is_some() {
+            self.return_early_votes(slot, parkable_count, log);
             self.park_mailbox(now, slot, config, log);
         } else {
-            self.return_messages(slot, log);
+            self.return_messages(slot, parkable_count, log);
+            if self.cells[slot as usize].mailbox.get_length() == parkable_count {
+                self.park_mailbox(now, slot, config, log);
+            }
         }
+    }
+
+    /// Returns how many messages, from the front of the mailbox, are parked or have room to be.
+    /// Large backlogs leave the last quarter of the inbox to small ones, so that stalled actors do
+    /// not get a neighbor held that is only in a long turn.
+    fn count_parkable(&self, slot: Slot, limits: &Limits, log: &ShardLog) -> usize {
+        let Cell { mailbox, schedule, .. } = &self.cells[slot as usize];
+        let parked_count = mailbox.parked_count as usize;
+        let (inbox_bytes, quarter_bytes) =
+            (log.image.get_inbox_bytes(), limits.shard_inbox_bytes / 4);
+        let actor_quota = quarter_bytes.max(2 * get_backlog_limit(schedule.id, limits));
+        if inbox_bytes >= limits.shard_inbox_bytes
+            || mailbox.parked_bytes >= actor_quota
+            || self.flow.is_held(slot)
+        {
+            return parked_count;
+        }
+        let room_bytes = (limits.actor_backlog_bytes.saturating_sub(mailbox.parked_bytes))
+            .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
+        let mut added_bytes = 0;
+        let has_room = |envelope: &&Envelope| {
+            let section = &self.inbox.sections[envelope.section as usize];
+            added_bytes += Message::read_validated(&section.bytes, envelope.offset).get_cost();
+            added_bytes <= room_bytes
+        };
+        parked_count + mailbox.envelopes.range(parked_count..).take_while(has_room).count()
     }
 
     /// Parks every message in the mailbox, handled or not, so that the durable part of each pair

@@ -3,8 +3,11 @@
 //! Early votes wait in the mailbox. A step's input therefore does not depend on placement, timing
 //! or faults.
 
-use super::mailbox::Mailbox;
-use crate::id::GroupId;
+use rustc_hash::FxHashMap;
+
+use super::flow::PAIR_ALLOWANCE;
+use super::mailbox::{Envelope, Mailbox};
+use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
 use crate::time::Instant;
 
@@ -92,6 +95,56 @@ impl StepState {
         self.selection.truncate(handled_count);
         self.selection.sort_unstable();
         mailbox.mark_handled(&self.selection);
+    }
+
+    /// Removes and returns the messages beyond `PAIR_ALLOWANCE` votes of each pair and one ordinary
+    /// message. The first `min_count` stay, and so does the input of a turn that `is_running`.
+    pub fn remove_excess(
+        &mut self,
+        min_count: usize,
+        is_running: bool,
+        mailbox: &mut Mailbox,
+        actor: &mut ActorImage,
+    ) -> Vec<Envelope> {
+        let selection = if is_running { &mut self.selection[..] } else { &mut [] };
+        let mut selected: FxHashMap<_, _> =
+            selection.iter_mut().map(|index| (*index, index)).collect();
+        let mut vote_counts = FxHashMap::<u32, u32>::default();
+        let (mut index, mut ordinary_count, mut excess) = (0, 0, Vec::new());
+        mailbox.envelopes.retain(|envelope| {
+            let pair_index = envelope.pair_index as usize;
+            let is_vote = self.voter_groups.contains(&actor.inbound.get_peer(pair_index).group);
+            let (count, allowance) = match is_vote {
+                true => (vote_counts.entry(envelope.pair_index).or_default(), PAIR_ALLOWANCE),
+                false => (&mut ordinary_count, 1),
+            };
+            let selected_index = selected.remove(&index);
+            let is_kept =
+                (index as usize) < min_count || selected_index.is_some() || *count < allowance;
+            if let Some(selected_index) = selected_index {
+                *selected_index -= excess.len() as u32;
+            }
+            if is_kept {
+                *count += 1;
+            } else {
+                let pending_count = actor.inbound.get_pending_count(pair_index);
+                actor.inbound.set_pending_count(pair_index, pending_count - 1);
+                excess.push(*envelope);
+            }
+            index += 1;
+            is_kept
+        });
+        self.ordinary_count = ordinary_count as usize;
+        excess
+    }
+
+    /// Whether `remove_excess` would remove the next message from `sender`.
+    pub fn is_backlogged(&self, sender: ActorId, actor: &ActorImage) -> bool {
+        if !self.voter_groups.contains(&sender.group) {
+            return self.has_ordinary_message();
+        }
+        let pair_index = actor.inbound.find_index(sender);
+        pair_index.is_some_and(|index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE)
     }
 
     fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {

@@ -80,7 +80,7 @@ impl ShardHost {
         self.deliver_arrivals(log);
         let Some(slot) = self.scheduler.pop_ready_actor() else { return false };
         self.prefetch_next_actors(log);
-        let room = Room::new(admission, limits, log);
+        let room = Room::new(admission, limits, self.shard, log);
         let cell = &mut self.cells[slot as usize];
         (cell.schedule.state, cell.schedule.started_at) = (RunState::Running, now);
         turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };

@@ -1,6 +1,6 @@
 //! Decides whether a send is refused.
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::config::MAX_MESSAGE_BYTES;
@@ -61,6 +61,8 @@ pub(crate) struct Backlogs {
     pub recipients: FxHashSet<ActorId>,
     /// By (sender, recipient).
     pub pairs: FxHashSet<(ActorId, ActorId)>,
+    /// By source shard, the part of its outbox that only waits for holds to end.
+    pub held_bytes: FxHashMap<ShardId, usize>,
 }
 
 impl Admission {

@@ -25,8 +25,6 @@ pub(crate) struct Bounds<'a> {
     pub actor_count: usize,
     /// The cost of all deliveries so far.
     pub sent_bytes: usize,
-    /// Faults and table versions. Each can reset a lane, which lifts its pauses for a moment.
-    pub disruption_count: usize,
 }
 
 impl Bounds<'_> {
@@ -40,9 +38,16 @@ impl Bounds<'_> {
         // A client with no parked messages may park beyond the limit.
         let max_parked_bytes =
             limits.shard_inbox_bytes + (1 + self.config.client_count) * mailbox_bytes;
+        let step_count = self.iter_step_actors().count();
         for shard in &status.shards {
-            let max_parked_bytes = max_parked_bytes + self.get_max_vote_bytes(shard.shard);
-            let max_outbox_bytes = shard.actor_count as usize * turn_bytes;
+            // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
+            // input. Each can keep a whole parked mailbox, as can the turn that is running.
+            let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
+            let extra_count: usize = local.map(|(_, voter_count)| 2 * voter_count + 2).sum();
+            let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
+            // Held messages come on top: up to the limit, and a turn for each pair to a step actor.
+            let max_outbox_bytes = shard.actor_count as usize * (1 + step_count) * turn_bytes
+                + limits.shard_outbox_bytes;
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
                 Bounded,
@@ -76,23 +81,13 @@ impl Bounds<'_> {
         Ok(())
     }
 
-    /// Returns what the shard's step actors may park beyond its inbox limit. Their votes are never
-    /// returned, so each voter's outbox still arrives after the pause that the backlog causes.
-    fn get_max_vote_bytes(&self, shard: ShardId) -> usize {
-        let WorldConfig { limits, workload, .. } = self.config;
-        let backlog_bytes = limits.actor_backlog_bytes.max(limits.shard_inbox_bytes / 16);
-        // A pair is paused from its third pending message, and a turn sends at most two votes.
-        let voter_bytes =
-            limits.shard_outbox_bytes + 5 * (workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES);
-        let vertices = workload.step_graph.iter_actors().zip(&workload.step_graph.vertices);
+    /// Iterates over the shard and the number of voters of each step actor.
+    fn iter_step_actors(&self) -> impl Iterator<Item = (ShardId, usize)> {
+        let graph = &self.config.workload.step_graph;
+        let vertices = graph.iter_actors().zip(&graph.vertices);
         vertices
-            .filter(|(actor, vertex)| {
-                !vertex.voters.is_empty() && self.shard_map.get_shard(*actor) == shard
-            })
-            .map(|(_, vertex)| {
-                backlog_bytes + self.disruption_count * vertex.voters.len() * voter_bytes
-            })
-            .sum()
+            .filter(|(_, vertex)| !vertex.voters.is_empty())
+            .map(|(actor, vertex)| (self.shard_map.get_shard(actor), vertex.voters.len()))
     }
 
     /// Returns the size that `Limits::journal_target_bytes` promises. Each part of a checkpoint

@@ -423,8 +423,6 @@ impl World {
             actor_count: workload.actors.len() + workload.clients.len(),
             sent_bytes: workload.history.get_sent_bytes(),
             shard_map: workload.shard_map.clone(),
-            disruption_count: self.fault_count
-                + self.environment.tables.get_newest().map_or(0, |table| table.version as usize),
         }
     }
 

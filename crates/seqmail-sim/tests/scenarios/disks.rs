@@ -326,8 +326,15 @@ fn journal_at_its_target_still_drains_full_queues() {
                 .get_shard_status(world.get_primary(sender.actor), sender.shard)
                 .is_some_and(|status| status.outbox_bytes == 0)
         })?;
-        world.wait_until_delivered()?;
-        assert_eq!(world.get_pair_totals(sender.actor, recipient.actor).handled_count, 800);
+        // The outbox can be empty while the sender still has refused sends to retry.
+        let mut handled_count = 0;
+        while handled_count < 800 {
+            world.run_for(millis(100))?;
+            world.wait_until_delivered()?;
+            let totals = world.get_pair_totals(sender.actor, recipient.actor);
+            assert!(std::mem::replace(&mut handled_count, totals.handled_count) < handled_count);
+        }
+        assert_eq!(handled_count, 800);
         world.check_convergence()
     });
 }

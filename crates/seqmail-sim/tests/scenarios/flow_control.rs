@@ -12,10 +12,6 @@ fn is_pause(message: &LaneMessage) -> bool {
     matches!(message, LaneMessage::Pause { is_paused: true, .. })
 }
 
-fn is_hold(message: &LaneMessage) -> bool {
-    matches!(message, LaneMessage::Rewind { held: Some(_), .. })
-}
-
 /// A backlog of a few dozen messages pauses a pair, and a few hundred exceed the parking quota.
 fn build_small_inbox(seed: u64) -> WorldConfig {
     let mut config = build_five_machines(seed);

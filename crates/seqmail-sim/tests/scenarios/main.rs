@@ -4,6 +4,7 @@
 mod disks;
 mod flow_control;
 mod interleavings;
+mod isolation;
 mod metrics;
 mod moves;
 mod ownership;

@@ -95,7 +95,8 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
         world.run_for(millis(100))?;
         world.lift(&Fault::Pause(sender.primary))?;
         world.run_for(millis(500))?;
-        let is_rewind = |lane: &_| matches!(lane, LaneMessage::Rewind { held: None, .. });
+        let is_rewind =
+            |lane: &_| matches!(lane, LaneMessage::Rewind { holds, .. } if holds.is_empty());
         assert!(world.count_lane_messages(is_rewind) > 0, "the stale copy never arrived");
         world.check_convergence()?;
         assert_eq!(world.list_attempts(message).len(), 1);

@@ -38,11 +38,14 @@ fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
         world.create_cluster()?;
         let [actor, slow] = [0, 3].map(|index| get_vertex(world, index));
         world.inject(Fault::FailingActor(slow))?;
+        world.start_capture();
         world.start_steps();
         world.run_for(seconds(3))?;
-        // The sources have no voters, so only pauses keep them from sending every vote.
-        let ShardStatus { mailbox_count, parked_bytes, .. } = get_status(world, actor);
-        assert!(parked_bytes > 2 << 10 && (mailbox_count as usize) < STEP_COUNT / 4);
+        // The sources have no voters, so only flow control keeps them from sending every vote.
+        let mailbox_count = get_status(world, actor).mailbox_count;
+        assert!(
+            world.count_lane_messages(is_hold) > 0 && (mailbox_count as usize) < STEP_COUNT / 4
+        );
         world.call_actor(actor)?;
         world.run_for(seconds(3))?;
         assert_eq!(get_status(world, actor).mailbox_count, mailbox_count);
@@ -76,5 +79,54 @@ fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults()
             world.restart_machine(world.get_primary(actor))?;
         }
         world.check_convergence()
+    });
+}
+
+#[test]
+fn link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes() {
+    const SOURCE_COUNT: usize = 16;
+    const STEP_COUNT: usize = 300;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        let sources: Vec<_> = (1..=SOURCE_COUNT).collect();
+        let mut voters = vec![&[][..]; SOURCE_COUNT + 1];
+        voters[0] = &sources;
+        config.workload.step_graph = build_graph(&voters, STEP_COUNT);
+        let limits = &mut config.limits;
+        (limits.actor_backlog_bytes, limits.shard_inbox_bytes) = (1 << 10, 2 << 10);
+        (limits.shard_outbox_bytes, limits.receive_window_bytes) = (1 << 10, 16 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = get_vertex(world, 0);
+        let sources: Vec<_> = (1..=SOURCE_COUNT).map(|index| get_vertex(world, index)).collect();
+        // The held votes of `fast` fill the outbox through which `slow` must later vote.
+        let get_shard = |source: &ActorId| world.get_table().shard_map.get_shard(*source);
+        let mut pairs =
+            sources.iter().flat_map(|fast| sources.iter().map(move |slow| (fast, slow)));
+        let (&fast, &slow) = pairs
+            .find(|(fast, slow)| fast != slow && get_shard(fast) == get_shard(slow))
+            .expect("two sources share a shard");
+        world.inject(Fault::FailingActor(slow))?;
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        let parked_bytes = get_status(world, actor).parked_bytes;
+        for round in 0..40 {
+            let node = world.get_primary(actor);
+            (0..5).filter(|peer| *peer != node).for_each(|peer| world.reset_link(node, peer));
+            if round % 10 == 9 {
+                world.restart_machine(world.get_primary([actor, fast][round / 10 % 2]))?;
+                world.wait_until_redundant()?;
+            }
+            world.run_for(millis(300))?;
+        }
+        world.run_for(seconds(3))?;
+        assert_eq!(get_status(world, actor).parked_bytes, parked_bytes);
+        // The backlog has not moved to the voter either.
+        assert!(get_status(world, fast).outbox_bytes < 2 << 10);
+        world.check_convergence()?;
+        assert_eq!(world.get_pair_totals(slow, actor).handled_count, STEP_COUNT);
+        Ok(())
     });
 }

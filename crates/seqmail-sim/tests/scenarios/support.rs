@@ -217,6 +217,10 @@ pub fn get_join_version(world: &World, node: usize) -> u64 {
     world.get_table().members[&world.get_node_id(node)].join_version
 }
 
+pub fn is_hold(message: &LaneMessage) -> bool {
+    matches!(message, LaneMessage::Rewind { holds, .. } if !holds.is_empty())
+}
+
 /// Whether a replica tells its primary that records of `shard` are on its disk.
 pub fn is_durable_report(captured: &CapturedMessage, shard: ShardId) -> bool {
     matches!(captured.message, PeerMessage::Replication { shard: reported, message: ReplicationMessage::Durable { .. }, .. }
