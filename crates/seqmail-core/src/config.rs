@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use serde::Serialize;
+
 use crate::id::{Incarnation, NodeId};
 
 /// The largest message payload.
@@ -28,7 +30,7 @@ pub struct NodeConfig {
 }
 
 /// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Limits {
     /// Unacknowledged sends of one shard. Beyond it, the shard's sends are refused.
     pub shard_outbox_bytes: usize,
@@ -81,7 +83,7 @@ impl Limits {
 }
 
 /// Timeouts. They affect availability and cost only.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Timeouts {
     /// Silence or a stalled disk for this long makes a replica's partners report it.
     pub failure: Duration,

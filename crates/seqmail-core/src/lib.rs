@@ -3,6 +3,7 @@
 //! Nothing in this crate touches a socket, file, thread, clock or OS random source, so the
 //! production drivers and the simulator run the same code.
 
+pub mod checkpoint;
 pub mod client;
 pub mod config;
 pub mod consensus;

@@ -327,7 +327,7 @@ impl ClientProcess {
                 self.get_run().received_count = Some(consumed_count);
             }
             Event::SessionFailed(error) => return Err(violation!(ClientStream, "{error}")),
-            Event::TableChanged => {}
+            Event::TableChanged | Event::SnapshotAdvanced => {}
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 mod actor;
 mod address;
 mod app;
+mod checkpoint;
 mod client;
 mod cluster_file;
 mod codec;
@@ -23,6 +24,9 @@ mod state;
 mod step;
 mod transport;
 
+pub use seqmail_core::checkpoint::{
+    AuditReport, FileError, Mismatch, RunDescription, ValidationError,
+};
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};
 pub use seqmail_core::format::client::PairCounts;
@@ -31,13 +35,14 @@ pub use seqmail_core::inspection::{Activity, ActorInspection, InboundPair, StepI
 pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
-pub use seqmail_core::placement::{Assignment, Member, ShardHealth, Table};
+pub use seqmail_core::placement::{Assignment, Member, RunPhase, RunState, ShardHealth, Table};
 pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus, summarize_error};
 pub use seqmail_core::turn::{Placement, SaveFormat, SendError, TimerId};
 
 pub use actor::{Actor, Batch};
 pub use address::Address;
 pub use app::{App, RegistrationError};
+pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
     Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest, PendingSend,
     Received, RequestError, SendFailure, run_interruptibly,

@@ -21,7 +21,7 @@ pub(super) struct Administrations {
     operations: BTreeMap<OperationId, Option<Change>>,
 }
 
-struct Change {
+pub(super) struct Change {
     administration: Administration,
     repeat_time: Instant,
     repeat_delay: Duration,
@@ -30,13 +30,7 @@ struct Change {
 
 impl Administrations {
     pub fn start(&mut self, operation_id: OperationId, administration: Option<Administration>) {
-        let change = administration.map(|administration| Change {
-            administration,
-            repeat_time: Instant::default(),
-            repeat_delay: MIN_REPEAT_DELAY,
-            connection: None,
-        });
-        self.operations.insert(operation_id, change);
+        self.operations.insert(operation_id, administration.map(Change::new));
     }
 
     pub fn cancel(&mut self, operation_id: OperationId) {
@@ -55,24 +49,36 @@ impl Administrations {
                 events.push_back(Event::Completed { operation_id, result: Ok(Reply::Done) });
                 return false;
             }
-            // Any node forwards the request to all controller members. Each repeat goes through
-            // another node, because one may have a bad link to the leader.
-            if links.now >= change.repeat_time
-                && let Some(connection) = links.find_responsive(change.connection)
-            {
-                change.connection = Some(connection);
-                change.repeat_time = links.now + change.repeat_delay;
-                change.repeat_delay = (change.repeat_delay * 2).min(MAX_REPEAT_DELAY);
-                links.send(connection, &Request::Administer(change.administration.clone()));
-            }
+            change.send_if_due(links);
             true
         });
+    }
+}
+
+impl Change {
+    pub fn new(administration: Administration) -> Self {
+        let (repeat_time, repeat_delay) = (Instant::default(), MIN_REPEAT_DELAY);
+        Self { administration, repeat_time, repeat_delay, connection: None }
+    }
+
+    pub fn send_if_due(&mut self, links: &mut Links) {
+        // Any node forwards the request to all controller members. Each repeat goes through
+        // another node, because one may have a bad link to the leader.
+        if links.now >= self.repeat_time
+            && let Some(connection) = links.find_responsive(self.connection)
+        {
+            self.connection = Some(connection);
+            self.repeat_time = links.now + self.repeat_delay;
+            self.repeat_delay = (self.repeat_delay * 2).min(MAX_REPEAT_DELAY);
+            links.send(connection, &Request::Administer(self.administration.clone()));
+        }
     }
 }
 
 fn is_applied(administration: &Administration, table: &Table) -> bool {
     match administration {
         Administration::PlaceGraph { group, .. } => table.shard_map.graphs.contains_key(group),
+        Administration::SetRunPhase { expected, .. } => table.run != *expected,
         Administration::SetDraining { node_id, is_draining } => {
             table.members.get(node_id).is_none_or(|member| member.is_draining == *is_draining)
         }

@@ -9,7 +9,7 @@ use super::{CreationError, OperationError, OperationId};
 use crate::format::client::Request;
 use crate::format::handshake::NodeHello;
 use crate::id::{ConnectionId, NodeId};
-use crate::placement::{Table, build_genesis_table};
+use crate::placement::{RunPhase, ShardMap, Table, build_genesis_table};
 use crate::status::NodeStatus;
 use crate::time::Instant;
 
@@ -24,6 +24,8 @@ pub(super) struct Creation {
     pub operation_id: OperationId,
     /// Chosen once, and then sent to the nodes that have no table.
     genesis: Option<Table>,
+    /// The checkpoint id and the shard map of a cluster that starts in the phase `Restoring`.
+    restore: Option<(u64, ShardMap)>,
     recipients: BTreeSet<ConnectionId>,
     step_time: Instant,
     repeat_time: Instant,
@@ -40,10 +42,11 @@ struct Seed<'a> {
 }
 
 impl Creation {
-    pub fn new(operation_id: OperationId) -> Self {
+    pub fn new(operation_id: OperationId, restore: Option<(u64, ShardMap)>) -> Self {
         Self {
             operation_id,
             genesis: None,
+            restore,
             recipients: BTreeSet::new(),
             step_time: Instant::default(),
             repeat_time: Instant::default(),
@@ -75,7 +78,7 @@ impl Creation {
             }
         }
         if self.genesis.is_none() {
-            match choose_genesis(&seeds, links, routing) {
+            match choose_genesis(&seeds, self.restore.as_ref(), links, routing) {
                 Ok(genesis) => self.genesis = Some(genesis?),
                 Err(error) => return Some(Err(error.into())),
             }
@@ -141,6 +144,7 @@ impl Creation {
 /// Returns the table to send, or `None` while more answers are needed.
 fn choose_genesis(
     seeds: &[Seed],
+    restore: Option<&(u64, ShardMap)>,
     links: &mut Links,
     routing: &Routing,
 ) -> Result<Option<Table>, CreationError> {
@@ -148,7 +152,12 @@ fn choose_genesis(
     let newest = seeds.iter().max_by_key(|seed| seed.node.table_version);
     let Some(newest) = newest.filter(|seed| seed.node.table_version > 0) else {
         let nodes: Vec<_> = seeds.iter().map(|seed| seed.node.clone()).collect();
-        return Ok(has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?);
+        let mut genesis = has_all_seeds.then(|| build_genesis_table(&nodes)).transpose()?;
+        if let Some((table, (checkpoint_id, shard_map))) = genesis.as_mut().zip(restore) {
+            table.run.phase = RunPhase::Restoring { checkpoint_id: *checkpoint_id };
+            table.shard_map.graphs.clone_from(&shard_map.graphs);
+        }
+        return Ok(genesis);
     };
     let table_version = newest.node.table_version.max(routing.get_version());
     // Past version 1 the controller runs, and admits the remaining nodes by itself.

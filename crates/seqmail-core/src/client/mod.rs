@@ -6,17 +6,20 @@
 
 mod administration;
 mod creation;
+mod cut;
 mod error;
+mod imports;
 mod links;
 mod node_calls;
 mod reads;
 mod routing;
 mod send_queue;
 mod session;
+mod snapshot;
 #[cfg(test)]
 mod tests;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,17 +28,21 @@ use bytes::Bytes;
 use self::administration::Administrations;
 use self::creation::Creation;
 pub use self::error::{CreationError, NodeFailure, OperationError, SessionError};
+use self::imports::Imports;
 use self::links::Links;
 use self::node_calls::NodeCalls;
 use self::reads::{ReadAction, Reads};
 use self::routing::{Routing, Urgency};
 use self::session::Session;
+use self::snapshot::Snapshot;
+pub use self::snapshot::{SnapshotKind, SnapshotStep};
+use crate::checkpoint::ImportBatch;
 use crate::format::client::{Administration, ReadKind, Response};
 use crate::format::handshake::Hello;
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, ConnectionId, ShardId};
 use crate::io::{CloseReason, NetworkCommand, NetworkEvent};
-use crate::placement::Table;
+use crate::placement::{ShardMap, Table};
 use crate::status::NodeStatus;
 use crate::time::Instant;
 use crate::turn::SendError;
@@ -93,6 +100,8 @@ pub enum Event {
     SessionFailed(SessionError),
     /// `get_table` returns a newer table.
     TableChanged,
+    /// `poll_snapshot` has a step.
+    SnapshotAdvanced,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -129,6 +138,8 @@ pub struct ClientCore {
     node_calls: NodeCalls,
     administrations: Administrations,
     creation: Option<Creation>,
+    snapshots: BTreeMap<OperationId, Snapshot>,
+    imports: Imports,
     events: VecDeque<Event>,
     next_operation_id: u64,
     last_tick: Instant,
@@ -147,6 +158,8 @@ impl ClientCore {
             node_calls: NodeCalls::default(),
             administrations: Administrations::default(),
             creation: None,
+            snapshots: BTreeMap::new(),
+            imports: Imports::default(),
             events: VecDeque::new(),
             next_operation_id: 0,
             last_tick: now,
@@ -239,9 +252,24 @@ impl ClientCore {
     /// # Panics
     /// If another creation is outstanding.
     pub fn create_cluster(&mut self) -> OperationId {
-        assert!(self.creation.is_none(), "a cluster creation is already outstanding");
+        self.start_creation(None)
+    }
+
+    /// Like `create_cluster`, in the phase `Restoring`. `shard_map` must have `SHARDS_PER_NODE`
+    /// shards for each seed node. Next, `import` the records, and then set the phase to `Running`.
+    pub fn create_cluster_for_restore(
+        &mut self,
+        checkpoint_id: u64,
+        shard_map: ShardMap,
+    ) -> OperationId {
+        self.start_creation(Some((checkpoint_id, shard_map)))
+    }
+
+    /// Completes with `Reply::Done` once all `batches` have committed. Each shard takes its batches
+    /// in the order of the calls.
+    pub fn import(&mut self, batches: Vec<ImportBatch>) -> OperationId {
         let operation_id = self.start_operation();
-        self.creation = Some(Creation::new(operation_id));
+        self.imports.start(operation_id, batches);
         operation_id
     }
 
@@ -250,6 +278,11 @@ impl ClientCore {
         self.reads.cancel(operation_id);
         self.node_calls.cancel(operation_id);
         self.administrations.cancel(operation_id);
+        self.imports.cancel(operation_id);
+        if let Some(mut snapshot) = self.snapshots.remove(&operation_id) {
+            snapshot.discard_cut(&mut self.links);
+            self.needs_flush = true;
+        }
         self.creation.take_if(|creation| creation.operation_id == operation_id);
     }
 
@@ -258,9 +291,14 @@ impl ClientCore {
         self.routing.get_table()
     }
 
-    /// Returns the shards that a read or a resume is waiting for.
+    /// Returns the shards that a read, a resume, a snapshot or an import is waiting for.
     pub fn get_pending_shards(&self, operation_id: OperationId) -> Vec<ShardId> {
-        self.reads.get_pending_shards(operation_id)
+        let mut shards = self.reads.get_pending_shards(operation_id);
+        shards.extend(self.imports.iter_pending_shards(operation_id));
+        shards.extend(
+            self.snapshots.get(&operation_id).into_iter().flat_map(Snapshot::list_pending_shards),
+        );
+        shards
     }
 
     /// Returns why the node at `address` is unreachable, or `None` if it is connected or has not
@@ -312,6 +350,11 @@ impl ClientCore {
         }
         self.reads.flush(links, routing, events);
         self.administrations.flush(links, routing, events);
+        self.imports.flush(links, routing, events);
+        for snapshot in self.snapshots.values_mut() {
+            snapshot.flush(links, routing);
+            events.extend((!snapshot.steps.is_empty()).then_some(Event::SnapshotAdvanced));
+        }
         if let Some(creation) = &mut self.creation
             && let Some(result) = creation.advance(links, routing)
         {
@@ -340,7 +383,7 @@ impl ClientCore {
         let is_busy = session.is_some_and(Session::is_busy)
             || !self.reads.is_empty()
             || !self.node_calls.is_empty()
-            || !self.administrations.is_empty()
+            || self.awaits_table()
             || self.creation.is_some();
         if self.needs_flush() {
             self.links.now
@@ -358,6 +401,18 @@ impl ClientCore {
         self.links.forget_reported_mismatch();
         self.next_operation_id += 1;
         OperationId(self.next_operation_id)
+    }
+
+    fn start_creation(&mut self, restore: Option<(u64, ShardMap)>) -> OperationId {
+        assert!(self.creation.is_none(), "a cluster creation is already outstanding");
+        let operation_id = self.start_operation();
+        self.creation = Some(Creation::new(operation_id, restore));
+        operation_id
+    }
+
+    /// Whether an operation must learn of each new table at once.
+    fn awaits_table(&self) -> bool {
+        !self.administrations.is_empty() || !self.snapshots.is_empty() || !self.imports.is_empty()
     }
 
     fn handle_frame(&mut self, connection: ConnectionId, frame: &[u8]) -> Result<(), NodeFailure> {
@@ -400,6 +455,13 @@ impl ClientCore {
             }
             Response::NotPrimary { request_id } => {
                 self.reads.handle_not_primary(request_id, links.now);
+                self.imports.handle_not_primary(request_id, links.now);
+            }
+            Response::Imported { request_id } => self.imports.handle_imported(request_id),
+            Response::Snapshot { snapshot_id, shard, reply } => {
+                for snapshot in self.snapshots.values_mut() {
+                    snapshot.handle_reply(snapshot_id, shard, &reply, links);
+                }
             }
             response => {
                 if let Some(session) = &mut self.session {
@@ -423,6 +485,10 @@ impl ClientCore {
             session.handle_failure(connection);
         }
         self.links.handle_failure(connection, failure);
+        self.imports.handle_failure(connection);
+        for snapshot in self.snapshots.values_mut() {
+            snapshot.handle_failure(connection, &mut self.links);
+        }
     }
 
     fn handle_tick(&mut self) {
@@ -433,6 +499,9 @@ impl ClientCore {
         self.node_calls.expire(self.links.now, &mut self.events);
         let session_connection = self.session.as_ref().and_then(Session::get_connection);
         let connections = self.reads.iter_connections().chain(self.node_calls.iter_connections());
+        let connections = connections.chain(self.imports.iter_connections());
+        let connections =
+            connections.chain(self.snapshots.values().flat_map(Snapshot::iter_connections));
         for connection in connections.chain(session_connection) {
             self.links.probe_if_quiet(connection);
         }
@@ -453,7 +522,7 @@ impl ClientCore {
         if lacks_table
             || session.is_some_and(|session| session.is_slow(&self.links))
             || self.reads.is_slow(now)
-            || !self.administrations.is_empty()
+            || self.awaits_table()
         {
             Urgency::Stalled
         } else if self.is_following_table() {

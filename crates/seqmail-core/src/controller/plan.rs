@@ -109,6 +109,18 @@ fn apply_administration(table: &mut Table, request: &Administration) {
                 table.shard_map.graphs.entry(*group).or_insert_with(|| shards.clone());
             }
         }
+        Administration::SetRunPhase { expected, phase } => {
+            let next = table.run.with_phase(*phase);
+            if table.run != *expected || next.is_restoring() {
+                return;
+            }
+            // New primaries load what was imported, as after a failover.
+            if table.run.is_restoring() {
+                let served = table.assignments.iter_mut().filter(|entry| entry.primary.is_some());
+                served.for_each(|assignment| start_epoch(assignment, true));
+            }
+            table.run = next;
+        }
         Administration::SetDraining { node_id, is_draining } => {
             if let Some(member) = table.members.get_mut(node_id) {
                 member.is_draining = *is_draining;

@@ -3,6 +3,8 @@
 //! Each item is a message, a count, and that many delivery tags. A multicast payload is therefore
 //! stored once.
 
+use serde::{Deserialize, Serialize};
+
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
@@ -16,8 +18,8 @@ pub(crate) struct DeliveryTag {
     fields: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum DeliveryKind {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeliveryKind {
     Next = 0,
     /// The first message of a pair. Its number is above every number of the pair's earlier lives.
     First = 1,

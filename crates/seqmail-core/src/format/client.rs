@@ -3,16 +3,22 @@
 //! A client gets the table from any node and then talks to primaries directly. Every response that
 //! depends on a shard is sent only after a commit that covers it.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
-use crate::placement::{GraphMap, Table, TableDelta};
+use crate::placement::{GraphMap, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::SendError;
 
 /// Chosen by the client, and echoed in the response.
 pub type RequestId = u64;
+
+/// The longest that a shard withholds its output for one snapshot.
+pub(crate) const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -72,6 +78,50 @@ pub enum Request {
     Consume {
         count: u64,
     },
+    /// One shard's part in a consistent cut. Answered by `Response::Snapshot`.
+    Snapshot {
+        snapshot_id: RequestId,
+        shard: ShardId,
+        request: SnapshotRequest,
+    },
+    /// Ends this connection's part in a cut, as closing it does. There is no response.
+    DiscardSnapshot {
+        snapshot_id: RequestId,
+    },
+    /// Answered by `Response::Imported` once the batch has committed, or by `NotPrimary`.
+    Import {
+        request_id: RequestId,
+        batch: ImportBatch,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum SnapshotRequest {
+    /// Copies the shard, and withholds all of its later output.
+    Take { content: SnapshotContent, min_table_version: u64 },
+    /// Releases the output. Send it only after every shard has answered `Taken`.
+    Confirm,
+    /// Removes the next part of the copy.
+    Read,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SnapshotContent {
+    Everything,
+    /// Leaves out states and payloads.
+    Counters,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SnapshotReply {
+    /// Only shard 0 has the `description`.
+    Taken { table_version: u64, description: Option<Box<RunDescription>> },
+    /// The copy is committed, and no primary released later output before the `Confirm`.
+    Confirmed,
+    /// Whole `Record`s.
+    Part { records: Bytes, is_last: bool },
+    /// The whole cut must be taken again.
+    Failed,
 }
 
 /// Identifies the `OpenSession` that opened a session.
@@ -87,6 +137,8 @@ pub enum Administration {
     PlaceGraph { group: GroupId, shards: GraphMap },
     /// Moves every replica and controller seat off the node, or lets it take them again.
     SetDraining { node_id: NodeId, is_draining: bool },
+    /// A compare-and-swap: ignored unless the table has `expected`.
+    SetRunPhase { expected: RunState, phase: RunPhase },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -173,5 +225,13 @@ pub enum Response {
     SessionHeld {
         attempt: u64,
         holder: SessionId,
+    },
+    Snapshot {
+        snapshot_id: RequestId,
+        shard: ShardId,
+        reply: SnapshotReply,
+    },
+    Imported {
+        request_id: RequestId,
     },
 }

@@ -5,6 +5,7 @@
 
 mod operation;
 mod record;
+mod snapshot;
 mod state;
 mod transfer;
 mod update;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 pub(crate) use record::ShardLog;
+pub(crate) use snapshot::ShardSnapshot;
 pub(crate) use state::SavedState;
 pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};

@@ -101,6 +101,29 @@ impl ShardLog {
         slot
     }
 
+    /// Adds an actor that has only totals and pairs.
+    pub(super) fn insert_actor(&mut self, actor: ActorImage) -> Slot {
+        let slot = self.image.actors.len() as Slot;
+        self.image.actors.push(actor);
+        let actor = self.image.modify_actor(slot);
+        write_reset_actor(&mut self.operations, slot, actor);
+        write_pairs(&mut self.operations, ADD_INBOUND, slot, &actor.inbound, 0);
+        write_pairs(&mut self.operations, ADD_OUTBOUND, slot, &actor.outbound, 0);
+        slot
+    }
+
+    /// Adds a send whose deliveries have their sequence numbers already.
+    pub(super) fn insert_send(
+        &mut self,
+        message: Message<'_>,
+        tags: impl ExactSizeIterator<Item = DeliveryTag>,
+    ) {
+        let mut encoded = Vec::new();
+        message.write(&mut encoded);
+        self.outbox_chunk.write_item(&encoded, tags.len());
+        tags.for_each(|tag| self.outbox_chunk.write_tag(tag));
+    }
+
     /// Adds a pair whose next message is number `count + 1`, and returns its index.
     pub fn add_sender(&mut self, slot: Slot, sender: ActorId, count: u64) -> usize {
         let inbound = &mut self.image.modify_actor(slot).inbound;

@@ -33,7 +33,7 @@ struct TransferWriter {
     buffer: Vec<u8>,
 }
 
-struct SharedState(Arc<Vec<u8>>);
+pub(super) struct SharedState(pub Arc<Vec<u8>>);
 
 impl AsRef<[u8]> for SharedState {
     fn as_ref(&self) -> &[u8] {

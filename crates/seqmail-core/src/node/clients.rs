@@ -27,6 +27,9 @@ impl Node {
         if self.environment.links.get_connection_backlog(connection) > MAX_CLIENT_BACKLOG_BYTES {
             return Err(DecodeError("the client does not read its responses"));
         }
+        if let Some(client) = self.snapshots.get_mut(&connection) {
+            client.last_request_at = self.environment.now;
+        }
         match decode_value(frame)? {
             Request::GetTable { known_version } => self.send_table(connection, known_version),
             Request::Create(table) => {
@@ -77,6 +80,7 @@ impl Node {
             Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
                 self.close_session(connection);
                 let shard = self.find_shard(ActorId::for_client(&name));
+                let shard = shard.filter(|_| self.run.is_running());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
                     Some((shard, (host, log))) => {
                         let slot = host.open_session(
@@ -101,6 +105,17 @@ impl Node {
                 {
                     host.consume_messages(slot, count, &self.environment.config.limits, log);
                 }
+            }
+            Request::Snapshot { snapshot_id, shard, request } => {
+                self.handle_snapshot_request(connection, snapshot_id, shard, request)
+            }
+            Request::DiscardSnapshot { snapshot_id } => {
+                self.discard_snapshots(|other, other_id| {
+                    (other, other_id) == (connection, snapshot_id)
+                })
+            }
+            Request::Import { request_id, batch } => {
+                self.import_batch(connection, request_id, &batch)?
             }
         }
         Ok(())
@@ -164,7 +179,7 @@ impl Node {
         self.respond(connection, &response);
     }
 
-    fn respond(&mut self, connection: ConnectionId, response: &Response) {
+    pub(super) fn respond(&mut self, connection: ConnectionId, response: &Response) {
         self.environment.links.send_to_client(connection, encode_value(response));
     }
 }

@@ -36,6 +36,7 @@ impl Node {
             self.answer_probes();
             self.record_chunk_changes();
             self.flush_shards();
+            self.answer_committed_imports();
             self.handle_link_events();
             self.transmit_data();
             self.send_report();
@@ -95,6 +96,8 @@ impl Node {
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();
+        self.expire_snapshots();
+        self.expire_pause();
     }
 
     fn is_disk_stalled(&self) -> bool {
@@ -144,6 +147,9 @@ impl Node {
             local.is_committing = local.replica.is_committing(environment);
             self.is_report_due |= local.replica.get_report().is_some();
             let Some(primary_epoch) = local.replica.get_primary_epoch() else { continue };
+            if table.run.is_restoring() {
+                continue;
+            }
             let log = &mut local.replica.copy.log;
             let host = local.host.get_or_insert_with(|| {
                 tracing::debug!(shard = %local.id, epoch = primary_epoch.0, "started a primary");

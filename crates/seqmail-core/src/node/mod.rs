@@ -7,10 +7,13 @@ mod batching;
 mod clients;
 mod dispatch;
 mod flush;
+mod imports;
 mod load;
 mod metrics;
+mod pause;
 mod peers;
 mod shards;
+mod snapshots;
 mod table;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -23,8 +26,11 @@ pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
+use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::shards::Shards;
+use self::snapshots::ClientSnapshots;
+use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
 use crate::controller::reporter::Reporter;
@@ -36,8 +42,8 @@ use crate::io::{NetworkCommand, NetworkEvent};
 use crate::journal::JournalWrite;
 use crate::link::{LinkEvent, Links, Origin};
 use crate::outbox::Outbox;
-use crate::placement::Table;
 use crate::placement::gossip::TableCopy;
+use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
 use crate::replication::{Environment, Replica};
 use crate::shard::WindowBudget;
@@ -74,7 +80,7 @@ pub struct Node {
     join_versions: Vec<(NodeId, u64)>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,
-    /// `None` while the node has no table, or lacks a graph map that a peer has.
+    /// `None` while the actors must not run, or the node lacks a table or a peer's graph map.
     admission: Option<Arc<Admission>>,
     admission_count: u64,
     shards: Shards,
@@ -93,6 +99,12 @@ pub struct Node {
     is_report_due: bool,
     sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
     client_context: TurnContext,
+    /// A copy of the table's.
+    run: RunState,
+    run_changed_at: Instant,
+    description: RunDescription,
+    snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
+    imports: BTreeMap<ShardId, ShardImport>,
     last_tick_at: Instant,
     deadline: Instant,
     outputs: VecDeque<Output>,
@@ -156,6 +168,11 @@ impl Node {
             is_report_due: true,
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
+            run: RunState::default(),
+            run_changed_at: now.monotonic,
+            description: RunDescription::default(),
+            snapshots: BTreeMap::new(),
+            imports: BTreeMap::new(),
             last_tick_at: now.monotonic,
             deadline: now.monotonic,
             outputs: VecDeque::new(),
@@ -227,6 +244,9 @@ impl Node {
     pub fn finish_turn(&mut self, turn: &mut Turn) {
         self.measure_turn(turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
+        if !self.run.is_running() {
+            return self.discard_turn(turn);
+        }
         self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
     }
 
@@ -290,7 +310,10 @@ impl Node {
                     self.controller.handle_peer_exit(self.environment.now, peer);
                     self.is_report_due = true;
                 }
-                LinkEvent::ClientClosed(connection) => self.close_session(connection),
+                LinkEvent::ClientClosed(connection) => {
+                    self.close_session(connection);
+                    self.discard_snapshots(|other, _| other == connection);
+                }
             }
         }
     }

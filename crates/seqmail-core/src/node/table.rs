@@ -84,6 +84,7 @@ impl Node {
         self.is_report_due = true;
         self.measure_load();
         self.count_failovers();
+        self.apply_run_state();
         self.update_admission();
     }
 
@@ -91,7 +92,7 @@ impl Node {
     /// has used it. No turn runs until the map is here, or a reply would be refused wrongly.
     pub(super) fn update_admission(&mut self) {
         self.outbox.is_admission_changed = false;
-        let table = self.tables.table.as_ref();
+        let table = self.tables.table.as_ref().filter(|table| table.run.is_running());
         let table = table.filter(|table| table.shard_map.graphs.len() >= self.known_graph_count);
         self.admission_count += 1;
         self.admission = table.map(|table| {

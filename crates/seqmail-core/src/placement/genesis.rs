@@ -42,7 +42,8 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
     }
     let shard_count = (nodes.len() * SHARDS_PER_NODE) as u16;
     let shard_map = ShardMap { shard_count, graphs: BTreeMap::new() };
-    let table = Table { version: 1, members, controllers: vec![], assignments: vec![], shard_map };
+    let (controllers, assignments, run) = Default::default();
+    let table = Table { version: 1, members, controllers, assignments, shard_map, run };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[]);
     let assignments =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::GraphMap;
+use super::{GraphMap, RunState};
 use crate::format::DecodeError;
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
@@ -18,6 +18,7 @@ pub struct Table {
     /// Indexed by shard. The length never changes.
     pub assignments: Vec<Assignment>,
     pub shard_map: ShardMap,
+    pub run: RunState,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +88,7 @@ pub struct TableDelta {
     pub controllers: Option<Vec<NodeId>>,
     pub assignments: Vec<(ShardId, Assignment)>,
     pub graphs: Vec<(GroupId, GraphMap)>,
+    pub run: Option<RunState>,
 }
 
 impl Table {
@@ -152,6 +154,7 @@ impl Table {
             self.assignments[shard.to_index()] = assignment.clone();
         }
         self.shard_map.graphs.extend(delta.graphs.iter().cloned());
+        self.run = delta.run.unwrap_or(self.run);
         true
     }
 
@@ -173,6 +176,7 @@ impl Table {
                 .filter(|(group, _)| !self.shard_map.graphs.contains_key(group))
                 .map(|(group, graph)| (*group, graph.clone()))
                 .collect(),
+            run: (self.run != next.run).then_some(next.run),
         };
         (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)
     }

@@ -3,6 +3,7 @@
 //! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
 //! one place: [`ShardHost::release_committed`] is the only way out for a send, ack or response.
 
+mod cut;
 mod delivery;
 mod flow;
 mod inbox;
@@ -26,6 +27,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::pacing::Room;
 pub(crate) use self::window::WindowBudget;
 
+use self::cut::OutputHold;
 use self::delivery::Arrivals;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
@@ -62,6 +64,7 @@ pub(crate) struct ShardHost {
     effects: VecDeque<(u64, Effect)>,
     /// Outbox chunks before this record index are in the node's outbox.
     next_routed_index: u64,
+    holds: Vec<OutputHold>,
     sessions: BTreeMap<Slot, Session>,
     /// Clients with messages that are not parked yet.
     unparked_clients: BTreeSet<Slot>,
@@ -130,6 +133,7 @@ impl ShardHost {
             arrivals: Arrivals::default(),
             effects: VecDeque::new(),
             next_routed_index: 0,
+            holds: Vec::new(),
             sessions: BTreeMap::new(),
             unparked_clients: BTreeSet::new(),
             flow: FlowControl::default(),
@@ -159,6 +163,7 @@ impl ShardHost {
         environment: &mut Environment,
     ) {
         let commit_index = log.commit_index;
+        let commit_index = commit_index.min(self.get_releasable_index(environment.now));
         if self.next_routed_index <= commit_index {
             let chunks = log.image.iter_chunks(self.next_routed_index);
             let chunks = chunks

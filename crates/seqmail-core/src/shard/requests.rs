@@ -232,7 +232,7 @@ impl ShardHost {
         }
     }
 
-    fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
+    pub(super) fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
         self.defer_effect(log, Effect::Respond(connection, Box::new(response)));
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 use seqmail_core::format::client::Administration;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
-use super::driver::Deadline;
+use super::driver::{Deadline, Operation};
 use super::status::is_controller_settled;
 use super::{Client, ClientError, ClusterStatus};
 use crate::{ActorId, ClusterFile, NodeId, NodeStatus, Table};
@@ -25,15 +25,7 @@ impl Client {
     pub fn create_cluster(cluster: &ClusterFile, timeout: Duration) -> Result<(), ClientError> {
         let client = Self::connect_anonymous(cluster)?;
         let creation = client.shared.start_operation(|core| core.create_cluster());
-        creation.wait_with(Deadline::new("create_cluster", timeout), |core| {
-            match describe_node_failures(core, cluster.get_addresses()) {
-                failures if failures.is_empty() => {
-                    "a node has not taken the table, or the controller has not started".to_owned()
-                }
-                failures => format!("these nodes did not answer: {failures}"),
-            }
-        })?;
-        Ok(())
+        client.wait_for_creation(creation, Deadline::new("create_cluster", timeout))
     }
 
     /// Lets a suspended actor run again, starting with the message on which it failed.
@@ -65,6 +57,22 @@ impl Client {
             return Err(ClientError::UnknownNode(node_id));
         }
         self.administer(Administration::SetDraining { node_id, is_draining: false }, deadline)
+    }
+
+    pub(super) fn wait_for_creation(
+        &self,
+        creation: Operation,
+        deadline: Deadline,
+    ) -> Result<(), ClientError> {
+        creation.wait_with(deadline, |core| {
+            match describe_node_failures(core, &self.shared.seed_addresses) {
+                failures if failures.is_empty() => {
+                    "a node has not taken the table, or the controller has not started".to_owned()
+                }
+                failures => format!("these nodes did not answer: {failures}"),
+            }
+        })?;
+        Ok(())
     }
 
     /// Waits until the table shows the change.

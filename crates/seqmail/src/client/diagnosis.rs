@@ -2,7 +2,7 @@
 
 use seqmail_core::client::ClientCore;
 
-use crate::{ShardHealth, ShardId, Table};
+use crate::{RunPhase, ShardHealth, ShardId, Table};
 
 const MAX_LISTED_COUNT: usize = 8;
 
@@ -17,7 +17,8 @@ pub(super) fn describe_shards(
     shards.sort_by_key(|shard| {
         table.assignments[shard.to_index()].get_health() != ShardHealth::Stopped
     });
-    join_limited(shards.iter().map(|shard| describe_shard(core, table, *shard)))
+    let shards = join_limited(shards.iter().map(|shard| describe_shard(core, table, *shard)));
+    format!("{}{shards}", describe_phase(table))
 }
 
 pub(super) fn describe_missing_table(core: &ClientCore, seed_addresses: &[String]) -> String {
@@ -43,7 +44,7 @@ pub(super) fn describe_controller(core: &ClientCore, seed_addresses: &[String]) 
     let Some(table) = core.get_table() else { return describe_missing_table(core, seed_addresses) };
     let members = table.controllers.iter().filter_map(|node_id| table.members.get(node_id));
     let addresses: Vec<_> = members.map(|member| member.address.clone()).collect();
-    let mut cause = "the controller has not made the change".to_owned();
+    let mut cause = format!("{}the controller has not made the change", describe_phase(table));
     let failures = describe_node_failures(core, &addresses);
     if !failures.is_empty() {
         cause += &format!("; unreachable of its {} members: {failures}", addresses.len());
@@ -56,6 +57,15 @@ pub(super) fn join_limited(mut items: impl Iterator<Item = String>) -> String {
     match items.count() {
         0 => listed,
         omitted_count => format!("{listed}, and {omitted_count} more"),
+    }
+}
+
+fn describe_phase(table: &Table) -> &'static str {
+    match table.run.phase {
+        RunPhase::Running => "",
+        RunPhase::Paused { .. } => "the run is paused for its final checkpoint; ",
+        RunPhase::Stopped => "the run was stopped after its final checkpoint; ",
+        RunPhase::Restoring { .. } => "the restore of a checkpoint has not finished; ",
     }
 }
 

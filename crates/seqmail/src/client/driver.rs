@@ -62,7 +62,7 @@ pub(super) struct Deadline {
 /// An operation of the core. Dropping it cancels the operation.
 pub(super) struct Operation<'a> {
     shared: &'a Shared,
-    id: OperationId,
+    pub id: OperationId,
 }
 
 pub(super) fn start_driver(
@@ -309,7 +309,7 @@ impl State {
                 self.inbox = Inbox::new(consumed_count);
             }
             Event::SessionFailed(error) => self.session_error = Some(error),
-            Event::TableChanged => {}
+            Event::TableChanged | Event::SnapshotAdvanced => {}
         }
     }
 }
@@ -348,8 +348,9 @@ impl Operation<'_> {
 
 impl Drop for Operation<'_> {
     fn drop(&mut self) {
-        let mut state = self.shared.lock();
-        state.core.cancel(self.id);
-        state.results.remove(&self.id);
+        self.shared.update(self.shared.lock(), |state| {
+            state.core.cancel(self.id);
+            state.results.remove(&self.id);
+        });
     }
 }

@@ -17,7 +17,7 @@ const MAX_EDGE_COUNT: usize = 1 << 28;
 /// The map continues past the largest key with this many entries, 4 bits each, that spell a digest
 /// of the graph. Comparing partitions instead would depend on the C library's `rand`. Those keys
 /// are not in the graph, so any shard suits them, and every cluster has at least 16 shards.
-const DIGEST_ENTRY_COUNT: usize = 16;
+pub(super) const DIGEST_ENTRY_COUNT: usize = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GraphError {

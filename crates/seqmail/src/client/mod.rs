@@ -1,6 +1,8 @@
 //! The blocking client: a `ClientCore` behind a mutex, and a thread that drives it.
 
 mod administration;
+mod audit;
+mod checkpoint;
 mod diagnosis;
 mod driver;
 mod error;
@@ -10,6 +12,7 @@ mod interrupt;
 mod metis;
 mod partition;
 mod request;
+mod restore;
 mod send;
 mod status;
 

@@ -26,12 +26,12 @@ impl<T> PathContext<T> for io::Result<T> {
 }
 
 /// Fsyncs a file or a directory.
-pub(super) fn sync_path(path: &Path) -> io::Result<()> {
+pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_path("fsync", path)
 }
 
 /// Creates `path` and its missing ancestors, durably and for their owner only.
-pub(super) fn create_directory(path: &Path) -> io::Result<()> {
+pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
     let path = path::absolute(path).with_path("create directory", path)?;
     let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);

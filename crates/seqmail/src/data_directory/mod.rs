@@ -16,11 +16,8 @@ use seqmail_core::id::NodeId;
 use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 
 use self::application::ApplicationRecord;
-pub(crate) use self::files::PathContext;
-use self::files::{
-    TEMPORARY_EXTENSION, allocate_file, create_directory, read_uncached, sync_path,
-    write_atomically,
-};
+pub(crate) use self::files::{PathContext, create_directory, sync_path};
+use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached, write_atomically};
 use self::identity::{IDENTITY_FILE, Identity};
 use crate::{App, Placement};
 

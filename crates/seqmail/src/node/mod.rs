@@ -29,6 +29,7 @@ pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
 use self::runtime::{Clock, Runtime};
 use self::watchdog::run_watchdog;
+use crate::checkpoint::describe_run;
 use crate::data_directory::{DataDirectory, DataDirectoryError};
 use crate::disk::Disk;
 use crate::transport::Transport;
@@ -97,6 +98,7 @@ impl Node {
 
         let mut directory = DataDirectory::open(&options.data_directory, cluster.get_cluster_id())?;
         directory.bind_application(app)?;
+        let description = describe_run(app, &options);
         let config = NodeConfig {
             cluster_id: cluster.get_cluster_id(),
             node_id: directory.get_node_id(),
@@ -108,8 +110,9 @@ impl Node {
             timeouts: options.timeouts,
         };
         let application = Arc::new(app.build_application());
-        let (core, clock) =
+        let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
+        core.set_description(description);
         tracing::info!(node_id = %directory.get_node_id(), address, machine, "node started");
 
         let waker = transport.get_waker();

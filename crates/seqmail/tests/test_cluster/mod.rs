@@ -25,7 +25,11 @@ pub struct TestCluster {
 impl TestCluster {
     /// Returns a cluster file and directories, without running nodes.
     pub fn prepare(app: App, limits: Limits) -> Self {
-        let addresses: Vec<_> = (0..3).map(|_| allocate_address()).collect();
+        Self::prepare_nodes(app, limits, 3)
+    }
+
+    pub fn prepare_nodes(app: App, limits: Limits, node_count: usize) -> Self {
+        let addresses: Vec<_> = (0..node_count).map(|_| allocate_address()).collect();
         Self {
             app,
             nodes: addresses.iter().map(|_| None).collect(),

@@ -1,0 +1,21 @@
+//! Checkpoints: a consistent cut of a cluster, as records that do not depend on its shards.
+//!
+//! `journal/checkpoints.md` argues why the cut is consistent, and `docs/checkpoints.md` specifies
+//! the file.
+
+mod audit;
+mod file;
+mod import;
+mod record;
+mod validation;
+
+pub use audit::{AuditReport, Auditor, Mismatch};
+pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
+pub use import::{ImportBatch, ImportRouter};
+pub use record::{ActorRecord, Delivery, Record, decode_records};
+pub use validation::{Inventory, ValidationError};
+
+pub use crate::format::chunk::DeliveryKind;
+
+/// A part of a snapshot, or a batch of an import, ends with the record that reaches this size.
+pub(crate) const PART_BYTES: usize = 1 << 20;

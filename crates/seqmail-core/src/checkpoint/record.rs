@@ -1,0 +1,163 @@
+//! The records of a checkpoint. Their `postcard` encoding is part of the file format.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::config::{MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
+use crate::format::DecodeError;
+use crate::format::chunk::{DeliveryKind, DeliveryTag};
+use crate::format::codec::Reader;
+use crate::id::ActorId;
+use crate::turn::Timer;
+
+/// Pair tables and delivery tags store 46 bits.
+const MAX_SEQUENCE: u64 = (1 << 46) - 1;
+
+/// One actor's messages are in the order in which they were stored. As after a failover, some may
+/// be duplicates of handled messages, which the pair counters reveal.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Actor(ActorRecord),
+    /// A message in its sender's outbox.
+    Sent {
+        sender: ActorId,
+        payload: Bytes,
+        deliveries: Vec<Delivery>,
+    },
+    /// A message in its recipient's inbox journal.
+    Parked {
+        sender: ActorId,
+        payload: Bytes,
+        delivery: Delivery,
+    },
+}
+
+/// An actor or a named client.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ActorRecord {
+    pub id: ActorId,
+    /// Message counts over all pairs, reclaimed ones included.
+    pub accepted_total: u64,
+    pub handled_total: u64,
+    /// The highest sequence number of any reclaimed outbound pair.
+    pub sequence_floor: u64,
+    /// Each sender, with the sequence number of its last handled message.
+    pub inbound: Vec<(ActorId, u64)>,
+    /// Each recipient, with the sequence number of its last accepted message.
+    pub outbound: Vec<(ActorId, u64)>,
+    /// Sorted. Each is in `inbound`.
+    pub voters: Vec<ActorId>,
+    pub timers: Vec<Timer>,
+    /// `None` until the actor's first recorded turn.
+    pub state: Option<Bytes>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delivery {
+    pub recipient: ActorId,
+    pub sequence: u64,
+    pub kind: DeliveryKind,
+}
+
+/// Iterates over concatenated records, and checks each. It ends after an error.
+pub fn decode_records(bytes: &[u8]) -> impl Iterator<Item = Result<Record, DecodeError>> {
+    let mut reader = Reader::new(bytes);
+    std::iter::from_fn(move || {
+        if reader.is_empty() {
+            return None;
+        }
+        let record = Record::read(&mut reader);
+        if record.is_err() {
+            reader = Reader::new(&[]);
+        }
+        Some(record)
+    })
+}
+
+impl Record {
+    /// Returns the actor in whose shard the record is stored.
+    pub fn get_owner(&self) -> ActorId {
+        match self {
+            Self::Actor(actor) => actor.id,
+            Self::Sent { sender, .. } => *sender,
+            Self::Parked { delivery, .. } => delivery.recipient,
+        }
+    }
+
+    pub fn get_deliveries(&self) -> &[Delivery] {
+        match self {
+            Self::Actor(_) => &[],
+            Self::Sent { deliveries, .. } => deliveries,
+            Self::Parked { delivery, .. } => std::slice::from_ref(delivery),
+        }
+    }
+
+    /// An item is an actor or a delivery. A shard's image shows how many it has imported.
+    pub(crate) fn get_item_count(&self) -> u64 {
+        self.get_deliveries().len().max(1) as u64
+    }
+
+    pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
+        reader.read_value().and_then(Self::validate)
+    }
+
+    fn validate(self) -> Result<Self, DecodeError> {
+        let deliveries = self.get_deliveries();
+        let is_close = |delivery: &Delivery| delivery.kind == DeliveryKind::Close;
+        match &self {
+            Self::Actor(actor) => actor.validate()?,
+            Self::Sent { payload, .. } | Self::Parked { payload, .. } => {
+                if payload.len() > MAX_MESSAGE_BYTES {
+                    return Err(DecodeError("a payload exceeds the message size limit"));
+                } else if deliveries.is_empty() {
+                    return Err(DecodeError("a message has no recipient"));
+                } else if deliveries.iter().any(is_close) && !deliveries.iter().all(is_close) {
+                    return Err(DecodeError("a message is also the close of a pair"));
+                } else if deliveries.iter().any(|delivery| delivery.sequence > MAX_SEQUENCE) {
+                    return Err(DecodeError("a sequence number exceeds 46 bits"));
+                }
+            }
+        }
+        Ok(self)
+    }
+}
+
+impl ActorRecord {
+    fn validate(&self) -> Result<(), DecodeError> {
+        let list_peers = |pairs: &[(ActorId, u64)]| {
+            let mut peers: Vec<_> = pairs.iter().map(|(peer, _)| *peer).collect();
+            peers.sort_unstable();
+            peers
+        };
+        let is_ascending = |actors: &[ActorId]| actors.is_sorted_by(|left, right| left < right);
+        let senders = list_peers(&self.inbound);
+        let counts = self.inbound.iter().chain(&self.outbound).map(|(_, count)| *count);
+        if !is_ascending(&senders) || !is_ascending(&list_peers(&self.outbound)) {
+            Err(DecodeError("an actor has a pair twice"))
+        } else if counts.chain([self.sequence_floor]).any(|count| count > MAX_SEQUENCE) {
+            Err(DecodeError("a pair counter exceeds 46 bits"))
+        } else if self.accepted_total.max(self.handled_total) > i64::MAX as u64 {
+            Err(DecodeError("a message total exceeds 63 bits"))
+        } else if !is_ascending(&self.voters)
+            || self.voters.iter().any(|voter| senders.binary_search(voter).is_err())
+        {
+            Err(DecodeError("an actor's voters are not sorted, distinct senders"))
+        } else if self.state.as_ref().is_some_and(|state| state.len() > MAX_STATE_BYTES) {
+            Err(DecodeError("a state exceeds the state size limit"))
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl From<DeliveryTag> for Delivery {
+    fn from(tag: DeliveryTag) -> Self {
+        Self { recipient: tag.get_recipient(), sequence: tag.get_sequence(), kind: tag.get_kind() }
+    }
+}
+
+impl From<Delivery> for DeliveryTag {
+    fn from(delivery: Delivery) -> Self {
+        Self::new(delivery.recipient, delivery.sequence, delivery.kind)
+    }
+}

@@ -1,0 +1,204 @@
+//! Reads a snapshot of the whole cluster: repeats the cut until one succeeds and, for a final
+//! checkpoint, pauses the cluster first and stops it afterwards.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::administration::Change;
+use super::cut::Cut;
+use super::links::Links;
+use super::routing::Routing;
+use super::{ClientCore, OperationId};
+use crate::checkpoint::RunDescription;
+use crate::format::client::{Administration, RequestId, SnapshotContent, SnapshotReply};
+use crate::id::{ConnectionId, ShardId};
+use crate::placement::{PAUSE_LEASE, RunPhase, RunState, ShardMap};
+use crate::time::Instant;
+
+/// The delay after a failed attempt doubles, since each attempt holds up the cluster's output.
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(1600);
+const RENEWALS_PER_LEASE: u32 = 5;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SnapshotKind {
+    /// The cluster keeps running.
+    Live(SnapshotContent),
+    /// The cluster is paused for as long as the operation is outstanding, and for good after
+    /// [`ClientCore::stop_after_snapshot`].
+    Final,
+}
+
+#[derive(Debug)]
+pub enum SnapshotStep {
+    /// A consistent cut exists. The records of any earlier one are void.
+    Started { description: RunDescription, shard_map: ShardMap },
+    /// Whole, encoded `Record`s.
+    Records(Bytes),
+    /// All records of the cut have been returned.
+    Complete,
+    /// The cluster has not run since the cut, and will not.
+    Stopped,
+}
+
+pub(super) struct Snapshot {
+    kind: SnapshotKind,
+    cut: Option<Cut>,
+    pub steps: VecDeque<SnapshotStep>,
+    /// The shards that the last attempt failed on, or that the next one waits for.
+    failed_shards: Vec<ShardId>,
+    retry_time: Instant,
+    retry_delay: Duration,
+    /// The caller has stored the complete cut.
+    is_stored: bool,
+    /// The newest run state, and when it was first seen.
+    run: Option<(RunState, Instant)>,
+    run_change: Option<Change>,
+}
+
+impl ClientCore {
+    /// Starts to read a consistent snapshot. It never completes: take its steps with
+    /// [`ClientCore::poll_snapshot`], and then cancel it.
+    pub fn start_snapshot(&mut self, kind: SnapshotKind) -> OperationId {
+        let operation_id = self.start_operation();
+        let snapshot = Snapshot {
+            kind,
+            cut: None,
+            steps: VecDeque::new(),
+            failed_shards: Vec::new(),
+            retry_time: Instant::default(),
+            retry_delay: MIN_RETRY_DELAY,
+            is_stored: false,
+            run: None,
+            run_change: None,
+        };
+        self.snapshots.insert(operation_id, snapshot);
+        operation_id
+    }
+
+    /// Returns the next step. Only a few are read ahead.
+    pub fn poll_snapshot(&mut self, operation_id: OperationId) -> Option<SnapshotStep> {
+        let step = self.snapshots.get_mut(&operation_id)?.steps.pop_front();
+        self.needs_flush |= step.is_some();
+        step
+    }
+
+    /// Call once a `Final` snapshot is `Complete` and stored. The next step is `Stopped`, or
+    /// `Started` if the pause had lapsed.
+    pub fn stop_after_snapshot(&mut self, operation_id: OperationId) {
+        if let Some(snapshot) = self.snapshots.get_mut(&operation_id) {
+            // Steps that are left belong to a newer cut than the stored one.
+            snapshot.is_stored =
+                snapshot.steps.is_empty() && snapshot.cut.as_ref().is_some_and(Cut::is_complete);
+            self.needs_flush = true;
+        }
+    }
+}
+
+impl Snapshot {
+    pub fn list_pending_shards(&self) -> Vec<ShardId> {
+        match &self.cut {
+            Some(cut) => cut.iter_awaited_shards().collect(),
+            None => self.failed_shards.clone(),
+        }
+    }
+
+    pub fn iter_connections(&self) -> impl Iterator<Item = ConnectionId> {
+        self.cut.iter().flat_map(Cut::iter_sources).map(|(_, connection)| connection)
+    }
+
+    pub fn flush(&mut self, links: &mut Links, routing: &Routing) {
+        let Some(table) = routing.get_table().filter(|table| !table.run.is_restoring()) else {
+            return;
+        };
+        let content = match self.kind {
+            SnapshotKind::Live(content) => content,
+            SnapshotKind::Final => SnapshotContent::Everything,
+        };
+        if self.kind == SnapshotKind::Final && !self.maintain_pause(table.run, links) {
+            return;
+        }
+        if self.cut.is_none() && links.now >= self.retry_time {
+            match Cut::start(table, content, links, routing) {
+                Ok(cut) => self.cut = Some(cut),
+                Err(shards) => self.failed_shards = shards,
+            }
+        }
+        if let Some(cut) = &mut self.cut
+            && let Err(shards) = cut.advance(&mut self.steps, links, routing)
+        {
+            self.fail_attempt(shards, links);
+        }
+    }
+
+    pub fn handle_reply(
+        &mut self,
+        snapshot_id: RequestId,
+        shard: ShardId,
+        reply: &SnapshotReply,
+        links: &mut Links,
+    ) {
+        if let Some(cut) = self.cut.as_mut().filter(|cut| cut.snapshot_id == snapshot_id)
+            && !cut.handle_reply(shard, reply.clone(), &mut self.steps)
+        {
+            self.fail_attempt(vec![shard], links);
+        }
+    }
+
+    pub fn handle_failure(&mut self, connection: ConnectionId, links: &mut Links) {
+        let sources = self.cut.iter().flat_map(Cut::iter_sources);
+        let mut shards: Vec<_> =
+            sources.filter_map(|(shard, other)| (other == connection).then_some(shard)).collect();
+        shards.sort();
+        shards.dedup();
+        if !shards.is_empty() {
+            self.fail_attempt(shards, links);
+        }
+    }
+
+    pub fn discard_cut(&mut self, links: &mut Links) {
+        self.cut.take().into_iter().for_each(|cut| cut.discard(links));
+        self.steps.clear();
+        self.is_stored = false;
+    }
+
+    fn fail_attempt(&mut self, shards: Vec<ShardId>, links: &mut Links) {
+        self.discard_cut(links);
+        self.failed_shards = shards;
+        self.retry_time = links.now + self.retry_delay;
+        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+    }
+
+    /// Starts, renews or makes permanent the pause. Returns whether the cluster is paused.
+    fn maintain_pause(&mut self, run: RunState, links: &mut Links) -> bool {
+        self.run.take_if(|(previous, _)| *previous != run);
+        if self.run.is_none() {
+            self.run_change = None;
+        }
+        let (_, seen_at) = *self.run.get_or_insert((run, links.now));
+        if self.cut.as_ref().is_some_and(|cut| cut.table.run.generation != run.generation) {
+            self.fail_attempt(Vec::new(), links);
+        }
+        let is_renewal_due = links.now - seen_at >= PAUSE_LEASE / RENEWALS_PER_LEASE;
+        let next_phase = match run.phase {
+            RunPhase::Running => Some(RunPhase::Paused { renewal_count: 0 }),
+            RunPhase::Paused { .. } if self.is_stored => Some(RunPhase::Stopped),
+            RunPhase::Paused { renewal_count } if is_renewal_due => {
+                Some(RunPhase::Paused { renewal_count: renewal_count.wrapping_add(1) })
+            }
+            RunPhase::Stopped if self.is_stored => {
+                self.is_stored = false;
+                self.steps.push_back(SnapshotStep::Stopped);
+                None
+            }
+            _ => None,
+        };
+        if let Some(phase) = next_phase {
+            let start = || Change::new(Administration::SetRunPhase { expected: run, phase });
+            self.run_change.get_or_insert_with(start).send_if_due(links);
+        }
+        !run.is_running()
+    }
+}

@@ -1,0 +1,173 @@
+//! Converts between a shard's image and checkpoint records.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+
+use super::transfer::SharedState;
+use super::{ActorImage, ShardImage, ShardLog};
+use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, PART_BYTES, Record};
+use crate::format::chunk::{visit_valid_deliveries, write_delivery};
+use crate::format::client::SnapshotContent;
+use crate::format::message::Message;
+use crate::format::{append_value, encode_value};
+use crate::id::ActorId;
+
+/// A copy of an image that shares its states and chunks, and frees them as it is read.
+pub(crate) struct ShardSnapshot {
+    content: SnapshotContent,
+    records: VecDeque<Record>,
+    /// Each with whether it is an outbox chunk. They are decoded once `records` is empty.
+    chunks: VecDeque<(bool, Bytes)>,
+}
+
+impl ShardSnapshot {
+    /// `log` must have no open record.
+    pub fn new(log: &mut ShardLog, content: SnapshotContent) -> Self {
+        let image = &mut log.image;
+        let records =
+            image.actors.iter_mut().map(|actor| Record::Actor(actor.build_record(content)));
+        let records = records.collect();
+        let chunks = image.iter_chunks(0).map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
+        Self { content, records, chunks: chunks.collect() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.chunks.is_empty()
+    }
+
+    /// Removes and encodes the next records.
+    pub fn take_part(&mut self) -> Bytes {
+        let mut part = Vec::new();
+        while part.len() < PART_BYTES {
+            if let Some(record) = self.records.pop_front() {
+                append_value(&mut part, &record);
+            } else if let Some((is_outbox, chunk)) = self.chunks.pop_front() {
+                self.decode_chunk(is_outbox, &chunk);
+            } else {
+                break;
+            }
+        }
+        part.into()
+    }
+
+    fn decode_chunk(&mut self, is_outbox: bool, chunk: &Bytes) {
+        let mut item_start = None;
+        visit_valid_deliveries(chunk, |item, tag| {
+            let (sender, delivery) = (item.message.actor, Delivery::from(tag));
+            if item_start.replace(item.start) == Some(item.start)
+                && let Some(Record::Sent { deliveries, .. }) = self.records.back_mut()
+            {
+                return deliveries.push(delivery);
+            }
+            // The payload of a close is a table version, which means nothing to another cluster.
+            let payload = match (self.content, delivery.kind) {
+                (SnapshotContent::Counters, _) | (_, DeliveryKind::Close) => Bytes::new(),
+                (SnapshotContent::Everything, _) => chunk.slice_ref(item.message.payload),
+            };
+            self.records.push_back(match is_outbox {
+                true => Record::Sent { sender, payload, deliveries: vec![delivery] },
+                false => Record::Parked { sender, payload, delivery },
+            });
+        });
+    }
+}
+
+impl ActorImage {
+    fn build_record(&mut self, content: SnapshotContent) -> ActorRecord {
+        let state = self.state.as_mut().filter(|_| content == SnapshotContent::Everything);
+        ActorRecord {
+            id: self.id,
+            accepted_total: self.accepted_total,
+            handled_total: self.handled_total,
+            sequence_floor: self.sequence_floor,
+            inbound: self.inbound.iter_pairs().collect(),
+            outbound: self.outbound.iter_pairs().collect(),
+            voters: self
+                .voters
+                .iter()
+                .map(|index| self.inbound.get_peer(*index as usize))
+                .collect(),
+            timers: self.timers.clone(),
+            state: state.map(|state| Bytes::from_owner(SharedState(state.get_bytes().clone()))),
+        }
+    }
+}
+
+impl ShardImage {
+    /// Returns the number of actors and deliveries. It reads every chunk.
+    pub fn count_items(&self) -> u64 {
+        let mut item_count = self.actors.len() as u64;
+        for (_, chunk) in self.iter_chunks(0) {
+            visit_valid_deliveries(chunk, |_, _| item_count += 1);
+        }
+        item_count
+    }
+}
+
+impl ShardLog {
+    /// Adds validated records to the open record.
+    pub fn import_records(&mut self, records: &[Record]) {
+        self.request_commit();
+        // No primary of this cluster can resend a message of a pair that was closed before it.
+        let close_notice = encode_value(&0_u64);
+        // As when they were parked, a chunk has one recipient's messages, or one close.
+        let get_parked_recipient = |record: &Record| match record {
+            Record::Parked { delivery, .. } if delivery.kind != DeliveryKind::Close => {
+                Some(delivery.recipient)
+            }
+            _ => None,
+        };
+        let shares_chunk = |left: &Record, right: &Record| {
+            get_parked_recipient(left).is_some_and(|left| Some(left) == get_parked_recipient(right))
+        };
+        for run in records.chunk_by(shares_chunk) {
+            let mut inbox_chunk = Vec::new();
+            for record in run {
+                let build_message = |sender: &ActorId, payload| {
+                    let is_close = record.get_deliveries()[0].kind == DeliveryKind::Close;
+                    Message {
+                        actor: *sender,
+                        payload: if is_close { &close_notice } else { payload },
+                    }
+                };
+                match record {
+                    Record::Actor(actor) => self.import_actor(actor),
+                    Record::Sent { sender, payload, deliveries } => {
+                        let tags = deliveries.iter().map(|delivery| (*delivery).into());
+                        self.insert_send(build_message(sender, &payload[..]), tags);
+                    }
+                    Record::Parked { sender, payload, delivery } => {
+                        let message = build_message(sender, &payload[..]);
+                        write_delivery(&mut inbox_chunk, message, (*delivery).into());
+                    }
+                }
+            }
+            if !inbox_chunk.is_empty() {
+                self.add_inbox_chunk(inbox_chunk.into());
+            }
+        }
+    }
+
+    fn import_actor(&mut self, record: &ActorRecord) {
+        let ActorRecord { id, accepted_total, handled_total, sequence_floor, .. } = *record;
+        let mut actor =
+            ActorImage { id, accepted_total, handled_total, sequence_floor, ..Default::default() };
+        for &(sender, count) in &record.inbound {
+            actor.inbound.push(sender, count);
+        }
+        for &(recipient, count) in &record.outbound {
+            actor.outbound.push(recipient, count);
+        }
+        let slot = self.insert_actor(actor);
+        if !record.voters.is_empty() {
+            self.record_voters(slot, &record.voters);
+        }
+        if !record.timers.is_empty() {
+            self.record_timers(slot, |timers| timers.clone_from(&record.timers));
+        }
+        if let Some(state) = &record.state {
+            self.record_state(slot, state);
+        }
+    }
+}

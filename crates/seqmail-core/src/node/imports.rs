@@ -1,0 +1,81 @@
+//! Fills this node's shards from a checkpoint, through ordinary commits.
+//!
+//! While the table says `Restoring`, a primary has no `ShardHost`. The change that ends the phase
+//! starts new primaries, which load the imported data as after a failover.
+
+use std::collections::VecDeque;
+
+use super::Node;
+use crate::checkpoint::{ImportBatch, decode_records};
+use crate::format::client::{RequestId, Response};
+use crate::format::{DecodeError, encode_value};
+use crate::id::{ConnectionId, Epoch};
+use crate::placement::RunPhase;
+
+/// One primary's progress.
+pub(super) struct ShardImport {
+    primary_epoch: Epoch,
+    item_count: u64,
+    /// Each request with the record index that its response waits for, in order.
+    uncommitted: VecDeque<(u64, ConnectionId, RequestId)>,
+}
+
+impl Node {
+    pub(super) fn import_batch(
+        &mut self,
+        connection: ConnectionId,
+        request_id: RequestId,
+        batch: &ImportBatch,
+    ) -> Result<(), DecodeError> {
+        let phase = RunPhase::Restoring { checkpoint_id: batch.checkpoint_id };
+        let table = self.tables.table.as_ref().filter(|table| table.run.phase == phase);
+        let replica = self.shards.get_mut(batch.shard).map(|local| &mut local.replica);
+        let primary = replica.and_then(|replica| Some((replica.get_primary_epoch()?, replica)));
+        let Some((table, (primary_epoch, replica))) = table.zip(primary) else {
+            self.respond(connection, &Response::NotPrimary { request_id });
+            return Ok(());
+        };
+        let log = &mut replica.copy.log;
+        self.imports
+            .retain(|shard, import| *shard != batch.shard || import.primary_epoch == primary_epoch);
+        let import = self.imports.entry(batch.shard).or_insert_with(|| ShardImport {
+            primary_epoch,
+            item_count: log.image.count_items(),
+            uncommitted: VecDeque::new(),
+        });
+        if batch.previous_item_count > import.item_count {
+            return Err(DecodeError("an import batch follows items that the shard lacks"));
+        }
+        let (mut item_count, mut records) = (batch.previous_item_count, Vec::new());
+        for record in decode_records(&batch.records) {
+            let record = record?;
+            if table.shard_map.get_shard(record.get_owner()) != batch.shard {
+                return Err(DecodeError("an import batch has a record of another shard"));
+            }
+            item_count += record.get_item_count();
+            records.extend((item_count > import.item_count).then_some(record));
+        }
+        log.import_records(&records);
+        import.item_count = import.item_count.max(item_count);
+        import.uncommitted.push_back((log.get_covering_index(), connection, request_id));
+        Ok(())
+    }
+
+    pub(super) fn answer_committed_imports(&mut self) {
+        self.imports.retain(|&shard, import| {
+            let replica = self.shards.get_mut(shard).map(|local| &local.replica);
+            let replica =
+                replica.filter(|replica| replica.get_primary_epoch() == Some(import.primary_epoch));
+            while let Some(&(index, connection, request_id)) = import.uncommitted.front() {
+                let response = match replica {
+                    Some(replica) if index > replica.copy.log.commit_index => break,
+                    Some(_) => Response::Imported { request_id },
+                    None => Response::NotPrimary { request_id },
+                };
+                self.environment.links.send_to_client(connection, encode_value(&response));
+                import.uncommitted.pop_front();
+            }
+            replica.is_some()
+        });
+    }
+}

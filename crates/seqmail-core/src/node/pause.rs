@@ -1,0 +1,46 @@
+//! What a node does while the table says that the actors must not run.
+
+use super::Node;
+use super::shards::LocalShard;
+use crate::format::client::Administration;
+use crate::placement::{PAUSE_LEASE, RunPhase};
+use crate::turn::Turn;
+
+impl Node {
+    pub(super) fn apply_run_state(&mut self) {
+        let run = self.tables.table.as_ref().map(|table| table.run).unwrap_or_default();
+        if run == self.run {
+            return;
+        }
+        if !matches!(run.phase, RunPhase::Paused { renewal_count: 1.. }) {
+            tracing::info!(phase = ?run.phase, "the run changed its phase");
+        }
+        (self.run, self.run_changed_at) = (run, self.environment.now);
+        if !run.is_running() {
+            for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+                host.end_sessions(log);
+            }
+        }
+    }
+
+    /// Ends a pause whose client has gone. Only the controller's leader takes the request.
+    pub(super) fn expire_pause(&mut self) {
+        if matches!(self.run.phase, RunPhase::Paused { .. })
+            && self.environment.now - self.run_changed_at >= PAUSE_LEASE
+        {
+            let (expected, phase) = (self.run, RunPhase::Running);
+            self.controller.handle_administration(Administration::SetRunPhase { expected, phase });
+        }
+    }
+
+    /// A turn that began before a pause must not change what the final checkpoint has.
+    #[cold]
+    pub(super) fn discard_turn(&mut self, turn: &mut Turn) {
+        match self.shards.get_host(turn.owner.shard) {
+            Some((host, _)) if host.primary_epoch == turn.owner.primary_epoch => {
+                host.discard_turn(turn)
+            }
+            _ => turn.behavior = None,
+        }
+    }
+}

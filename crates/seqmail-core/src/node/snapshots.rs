@@ -1,0 +1,112 @@
+//! Serves snapshots of this node's shards. Each belongs to one client connection.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::Node;
+use super::shards::LocalShard;
+use crate::checkpoint::RunDescription;
+use crate::format::client::{
+    HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
+};
+use crate::id::{ConnectionId, ShardId};
+use crate::image::ShardSnapshot;
+use crate::time::Instant;
+
+/// A client probes a quiet connection several times a second, so this one has lost its client.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The unread snapshots of one connection. They outlive a move of their shard.
+#[derive(Default)]
+pub(super) struct ClientSnapshots {
+    pub last_request_at: Instant,
+    snapshots: BTreeMap<(RequestId, ShardId), ShardSnapshot>,
+}
+
+impl Node {
+    /// Sets what checkpoints say about the run.
+    pub fn set_description(&mut self, description: RunDescription) {
+        self.description = description;
+    }
+
+    pub(super) fn handle_snapshot_request(
+        &mut self,
+        connection: ConnectionId,
+        snapshot_id: RequestId,
+        shard: ShardId,
+        request: SnapshotRequest,
+    ) {
+        let reply = match request {
+            SnapshotRequest::Take { min_table_version, .. }
+                if self.tables.get_version() < min_table_version =>
+            {
+                None
+            }
+            SnapshotRequest::Take { content, .. } => {
+                self.take_snapshot(connection, snapshot_id, shard, content)
+            }
+            SnapshotRequest::Confirm => {
+                let host = self.shards.get_host(shard);
+                if host.is_some_and(|(host, log)| host.confirm_hold(connection, snapshot_id, log)) {
+                    return;
+                }
+                None
+            }
+            SnapshotRequest::Read => self.read_snapshot(connection, (snapshot_id, shard)),
+        };
+        let reply = reply.unwrap_or(SnapshotReply::Failed);
+        self.respond(connection, &Response::Snapshot { snapshot_id, shard, reply });
+    }
+
+    /// Frees the selected snapshots, and releases the output that they withhold.
+    pub(super) fn discard_snapshots(
+        &mut self,
+        is_selected: impl Fn(ConnectionId, RequestId) -> bool,
+    ) {
+        self.snapshots.retain(|&connection, client| {
+            client.snapshots.retain(|&(snapshot_id, _), _| !is_selected(connection, snapshot_id));
+            !client.snapshots.is_empty()
+        });
+        for (host, _) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            host.end_holds(&is_selected);
+        }
+    }
+
+    pub(super) fn expire_snapshots(&mut self) {
+        let now = self.environment.now;
+        self.snapshots.retain(|_, client| now - client.last_request_at < SILENCE_TIMEOUT);
+    }
+
+    fn take_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        snapshot_id: RequestId,
+        shard: ShardId,
+        content: SnapshotContent,
+    ) -> Option<SnapshotReply> {
+        let now = self.environment.now;
+        let local = self.shards.get_mut(shard)?;
+        local.replica.seal_record(&mut self.environment);
+        let (host, log) = local.get_host()?;
+        host.hold_output(connection, snapshot_id, now + HOLD_TIMEOUT, log);
+        let client = self.snapshots.entry(connection).or_default();
+        client.last_request_at = now;
+        client.snapshots.insert((snapshot_id, shard), ShardSnapshot::new(log, content));
+        let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
+        Some(SnapshotReply::Taken { table_version: self.tables.get_version(), description })
+    }
+
+    fn read_snapshot(
+        &mut self,
+        connection: ConnectionId,
+        key: (RequestId, ShardId),
+    ) -> Option<SnapshotReply> {
+        let snapshots = &mut self.snapshots.get_mut(&connection)?.snapshots;
+        let snapshot = snapshots.get_mut(&key)?;
+        let (records, is_last) = (snapshot.take_part(), snapshot.is_empty());
+        if is_last {
+            snapshots.remove(&key);
+        }
+        Some(SnapshotReply::Part { records, is_last })
+    }
+}

@@ -1,0 +1,87 @@
+//! A primary's part in a consistent cut, and in the pause of a final checkpoint.
+//!
+//! From its snapshot until every shard has one, a shard releases nothing newer than its snapshot.
+//! So no snapshot has the receipt of a send, or has dropped a send for an acknowledgement, that
+//! another snapshot lacks. Turns continue meanwhile.
+
+use std::mem;
+
+use super::ShardHost;
+use super::scheduler::RunState;
+use crate::format::client::{RequestId, Response, SnapshotReply};
+use crate::id::ConnectionId;
+use crate::image::ShardLog;
+use crate::time::Instant;
+use crate::turn::Turn;
+
+/// Withholds the output of the records after `index`. It ends with the primary.
+pub(super) struct OutputHold {
+    connection: ConnectionId,
+    snapshot_id: RequestId,
+    index: u64,
+    expires_at: Instant,
+}
+
+impl ShardHost {
+    /// `log` must have no open record.
+    pub fn hold_output(
+        &mut self,
+        connection: ConnectionId,
+        snapshot_id: RequestId,
+        expires_at: Instant,
+        log: &ShardLog,
+    ) {
+        let index = log.image.position.index;
+        self.holds.push(OutputHold { connection, snapshot_id, index, expires_at });
+    }
+
+    /// Ends the hold, and confirms it after a new commit, which a replaced primary cannot make.
+    /// Returns false if the hold has ended already.
+    pub fn confirm_hold(
+        &mut self,
+        connection: ConnectionId,
+        snapshot_id: RequestId,
+        log: &mut ShardLog,
+    ) -> bool {
+        let hold_count = self.holds.len();
+        self.end_holds(|other_connection, other_id| {
+            (other_connection, other_id) == (connection, snapshot_id)
+        });
+        let is_intact = self.holds.len() < hold_count;
+        if is_intact {
+            log.request_commit();
+            let (shard, reply) = (self.shard, SnapshotReply::Confirmed);
+            self.respond(log, connection, Response::Snapshot { snapshot_id, shard, reply });
+        }
+        is_intact
+    }
+
+    pub fn end_holds(&mut self, is_ended: impl Fn(ConnectionId, RequestId) -> bool) {
+        self.holds.retain(|hold| !is_ended(hold.connection, hold.snapshot_id));
+    }
+
+    /// Returns the last record whose output no hold withholds.
+    pub(super) fn get_releasable_index(&mut self, now: Instant) -> u64 {
+        self.holds.retain(|hold| now < hold.expires_at);
+        self.holds.iter().map(|hold| hold.index).min().unwrap_or(u64::MAX)
+    }
+
+    /// Keeps clients from sending, receiving and acknowledging.
+    pub fn end_sessions(&mut self, log: &ShardLog) {
+        for session in mem::take(&mut self.sessions).into_values() {
+            let response = Response::SessionMoved { attempt: session.attempt };
+            self.respond(log, session.connection, response);
+        }
+    }
+
+    /// Returns the actor to its last record, because the turn ended during a pause.
+    pub fn discard_turn(&mut self, turn: &mut Turn) {
+        (turn.behavior, turn.error) = (None, None);
+        let cell = &mut self.cells[turn.owner.slot as usize];
+        (cell.mailbox.running_count, cell.mailbox.handled_count) = (0, 0);
+        (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
+        cell.schedule.is_timer_due |= turn.timer.is_some();
+        cell.schedule.state = RunState::Idle;
+        self.scheduler.wake_actor(turn.owner.slot, &mut cell.schedule);
+    }
+}

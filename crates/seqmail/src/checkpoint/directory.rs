@@ -1,0 +1,88 @@
+//! Numbers the checkpoints of a directory, and publishes each atomically.
+
+use std::fs;
+use std::io::{self, BufWriter, ErrorKind, IntoInnerError};
+use std::path::{Path, PathBuf};
+
+use seqmail_core::checkpoint::{CheckpointWriter, Manifest};
+use tempfile::NamedTempFile;
+
+use super::Checkpoint;
+use crate::data_directory::{PathContext, create_directory, sync_path};
+
+const PREFIX: &str = "checkpoint-";
+const EXTENSION: &str = "seqmail";
+const PARTIAL_EXTENSION: &str = "partial";
+
+/// A checkpoint that is being written. Dropping it removes its file.
+pub(crate) struct PendingCheckpoint {
+    writer: CheckpointWriter<BufWriter<NamedTempFile>>,
+    checkpoint: Checkpoint,
+}
+
+impl PendingCheckpoint {
+    /// Takes the next number now, so that numbers follow the order of the cuts.
+    pub fn create(directory: &Path, manifest: Manifest) -> io::Result<Self> {
+        let last_number = list_files(directory)?.into_iter().map(|(number, _)| number).max();
+        let mut number = last_number.unwrap_or(0);
+        let file = loop {
+            number += 1;
+            let name = format!("{PREFIX}{number:06}.{PARTIAL_EXTENSION}");
+            match tempfile::Builder::new().prefix(&name).rand_bytes(0).tempfile_in(directory) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
+                result => break result.with_path("write to directory", directory)?,
+            }
+        };
+        let path = directory.join(format!("{PREFIX}{number:06}.{EXTENSION}"));
+        let writer = CheckpointWriter::new(BufWriter::new(file), &manifest);
+        Ok(Self {
+            writer: writer.with_path("write", &path)?,
+            checkpoint: Checkpoint { path, manifest },
+        })
+    }
+
+    pub fn write_records(&mut self, records: &[u8]) -> io::Result<()> {
+        self.writer.write_records(records).with_path("write", &self.checkpoint.path)
+    }
+
+    /// Gives the file its final name, durably. It never replaces another file.
+    pub fn publish(self) -> io::Result<Checkpoint> {
+        let path = &self.checkpoint.path;
+        let result = self.writer.finish().and_then(|output| {
+            let file = output.into_inner().map_err(IntoInnerError::into_error)?;
+            file.as_file().sync_all()?;
+            Ok(file.persist_noclobber(path)?)
+        });
+        result.with_path("write", path)?;
+        sync_path(path.parent().expect("a file path has a parent"))?;
+        Ok(self.checkpoint)
+    }
+}
+
+/// Creates `directory`, and fails if it cannot be written, before the cluster is disturbed.
+pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
+    create_directory(directory)?;
+    tempfile::tempfile_in(directory).map(drop).with_path("write to directory", directory)
+}
+
+pub(super) fn find_newest_file(directory: &Path) -> io::Result<Option<PathBuf>> {
+    let files = match list_files(directory) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        result => result?,
+    };
+    let complete =
+        files.into_iter().filter(|(_, path)| path.extension() == Some(EXTENSION.as_ref()));
+    Ok(complete.max().map(|(_, path)| path))
+}
+
+/// Returns the numbered files, partial ones included.
+fn list_files(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
+    let mut files = Vec::new();
+    for entry in fs::read_dir(directory).with_path("list", directory)? {
+        let path = entry.with_path("list", directory)?.path();
+        let digits = path.file_stem().and_then(|stem| stem.to_str()?.strip_prefix(PREFIX));
+        let number = digits.and_then(|digits| digits.parse::<u32>().ok());
+        files.extend(number.map(|number| (number.into(), path)));
+    }
+    Ok(files)
+}

@@ -1,0 +1,39 @@
+//! The errors of checkpoints, restores, audits and exports.
+
+use std::io;
+use std::path::PathBuf;
+
+use seqmail_core::checkpoint::{FileError, ValidationError};
+use seqmail_core::format::DecodeError;
+
+use crate::ClientError;
+
+#[derive(Debug, thiserror::Error)]
+#[non_exhaustive]
+pub enum CheckpointError {
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The message names the path.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    #[error("the cluster lost a node during each of {0} attempts to read a snapshot")]
+    Unstable(u32),
+    #[error("a node sent an invalid snapshot: {0}")]
+    MalformedSnapshot(DecodeError),
+    #[error("directory {0} has no checkpoint")]
+    NotFound(PathBuf),
+    #[error("cannot read checkpoint {path}: {error}")]
+    File { path: PathBuf, error: FileError },
+    #[error("checkpoint {0} was replaced while it was being read")]
+    Replaced(PathBuf),
+    #[error("cannot resume checkpoint {path}: {error}")]
+    Invalid { path: PathBuf, error: ValidationError },
+    #[error("checkpoint {path} belongs to application {found:?}, not {expected:?}")]
+    OtherApplication { path: PathBuf, found: String, expected: String },
+    #[error("cannot restore checkpoint {0}: the nodes already hold a run, and must be empty")]
+    ClusterExists(PathBuf),
+    #[error("the cluster is being restored from another checkpoint than {0}")]
+    OtherRestore(PathBuf),
+    #[error("the cluster is being restored, and runs once the restore is repeated to its end")]
+    RestoreIncomplete,
+}

@@ -1,0 +1,121 @@
+//! Checkpoint files in a directory. `docs/checkpoints.md` has their format.
+
+mod directory;
+mod error;
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, SystemTime};
+
+use seqmail_core::checkpoint::{
+    CheckpointReader, FileError, Inventory, Manifest, Record, RunDescription,
+};
+use serde_json::{Value, json};
+
+pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
+pub use self::error::CheckpointError;
+use crate::{App, NodeOptions};
+
+/// A checkpoint file. It needs no cluster, and is never modified.
+#[derive(Clone, Debug)]
+pub struct Checkpoint {
+    path: PathBuf,
+    pub(crate) manifest: Manifest,
+}
+
+impl Checkpoint {
+    /// Opens a checkpoint file, or the newest one in a directory. It reads only the manifest.
+    pub fn open(path: impl AsRef<Path>) -> Result<Self, CheckpointError> {
+        let path = path.as_ref();
+        if path.is_dir() {
+            return Self::find_newest(path)?.ok_or_else(|| CheckpointError::NotFound(path.into()));
+        }
+        Ok(Self { path: path.into(), manifest: open_reader(path)?.1 })
+    }
+
+    /// Returns `None` if `directory` has no checkpoint or does not exist. A damaged checkpoint is
+    /// an error, and is never passed over for an older one.
+    pub fn find_newest(directory: impl AsRef<Path>) -> Result<Option<Self>, CheckpointError> {
+        directory::find_newest_file(directory.as_ref())?.map(Self::open).transpose()
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Returns the time of the cut, by the clock of the machine that wrote the file.
+    pub fn get_time(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + Duration::from_micros(self.manifest.created_at)
+    }
+
+    pub fn get_description(&self) -> &RunDescription {
+        &self.manifest.description
+    }
+
+    /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can.
+    pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
+        self.read_inventory(app).map(drop)
+    }
+
+    pub(crate) fn read_inventory(&self, app: &App) -> Result<Inventory, CheckpointError> {
+        self.check_application_name(app)?;
+        let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
+        let mut inventory = Inventory::default();
+        self.visit_records(|record| inventory.add_record(&record).map_err(describe))?;
+        (inventory.check_application(&app.build_application(), &self.manifest.shard_map))
+            .map_err(describe)?;
+        Ok(inventory)
+    }
+
+    pub(crate) fn check_application_name(&self, app: &App) -> Result<(), CheckpointError> {
+        let found = &self.get_description().application_name;
+        if *found == app.name {
+            return Ok(());
+        }
+        let (path, found, expected) = (self.path.clone(), found.clone(), app.name.clone());
+        Err(CheckpointError::OtherApplication { path, found, expected })
+    }
+
+    /// Calls `visit` with each record, in order. Only `Ok` means that the file is intact.
+    pub(crate) fn visit_records(
+        &self,
+        mut visit: impl FnMut(Record) -> Result<(), CheckpointError>,
+    ) -> Result<(), CheckpointError> {
+        let (reader, manifest) = open_reader(&self.path)?;
+        if manifest != self.manifest {
+            return Err(CheckpointError::Replaced(self.path.clone()));
+        }
+        for record in reader {
+            visit(record.map_err(|error| describe_file_error(&self.path, error))?)?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns what a node's checkpoints say about its run.
+pub(crate) fn describe_run(app: &App, options: &NodeOptions) -> RunDescription {
+    let mut timeouts = json!(options.timeouts);
+    for timeout in timeouts.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
+        if let Ok(duration) = serde_json::from_value::<Duration>(timeout.clone()) {
+            *timeout = Value::from(duration.as_secs_f64());
+        }
+    }
+    RunDescription {
+        application_name: app.name.clone(),
+        application_version: app.get_identity()[app.name.len() + 1..].to_owned(),
+        configuration: json!({"limits": options.limits, "timeouts": timeouts}).to_string(),
+    }
+}
+
+fn open_reader(
+    path: &Path,
+) -> Result<(CheckpointReader<BufReader<File>>, Manifest), CheckpointError> {
+    let file = File::open(path).map_err(FileError::from);
+    (file.and_then(|file| CheckpointReader::new(BufReader::new(file))))
+        .map_err(|error| describe_file_error(path, error))
+}
+
+fn describe_file_error(path: &Path, error: FileError) -> CheckpointError {
+    CheckpointError::File { path: path.into(), error }
+}

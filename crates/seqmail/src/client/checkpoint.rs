@@ -1,0 +1,143 @@
+//! Checkpoints of a running cluster.
+
+use std::io;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use seqmail_core::checkpoint::Manifest;
+use seqmail_core::client::{SnapshotKind, SnapshotStep};
+use seqmail_core::format::client::{Administration, SnapshotContent};
+
+use super::diagnosis::{describe_controller, describe_shards};
+use super::driver::{Deadline, Operation};
+use super::{Client, ClientError};
+use crate::checkpoint::{PendingCheckpoint, prepare_directory};
+use crate::context::to_wall_time;
+use crate::{Checkpoint, CheckpointError, RunPhase};
+
+/// How many cuts may be lost while they are being read.
+const MAX_ATTEMPTS: u32 = 5;
+/// A pause that cannot be ended within this time expires by itself.
+const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// One snapshot operation. Dropping it frees the nodes' copies.
+pub(super) struct SnapshotReader<'a> {
+    client: &'a Client,
+    name: &'static str,
+    operation: Operation<'a>,
+    attempt_count: u32,
+}
+
+impl Client {
+    /// Adds a consistent checkpoint to `directory`, while the cluster keeps running. The client's
+    /// timeout applies to each step, and not to the whole.
+    pub fn write_checkpoint(
+        &self,
+        directory: impl AsRef<Path>,
+    ) -> Result<Checkpoint, CheckpointError> {
+        self.write_snapshot(directory.as_ref(), SnapshotKind::Live(SnapshotContent::Everything))
+    }
+
+    /// Like [`Client::write_checkpoint`], but nothing is accepted, handled or emitted after the
+    /// cut, also after the nodes restart, until [`Client::continue_run`].
+    ///
+    /// If the checkpoint cannot be written, or this process dies first, the run continues.
+    pub fn write_checkpoint_and_stop(
+        &self,
+        directory: impl AsRef<Path>,
+    ) -> Result<Checkpoint, CheckpointError> {
+        self.write_snapshot(directory.as_ref(), SnapshotKind::Final).inspect_err(|_| {
+            let run = self.shared.lock().core.get_table().map(|table| table.run);
+            if let Some(expected) = run.filter(|run| matches!(run.phase, RunPhase::Paused { .. })) {
+                let request = Administration::SetRunPhase { expected, phase: RunPhase::Running };
+                let _ = self.administer(request, Deadline::new("unpause", UNPAUSE_TIMEOUT));
+            }
+        })
+    }
+
+    /// Lets a cluster that was stopped after a checkpoint run again, from its own disks. It does
+    /// nothing to a running cluster.
+    pub fn continue_run(&self) -> Result<(), CheckpointError> {
+        let deadline = self.shared.start_deadline("continue_run");
+        let mut expected = self.fetch_newest_table(deadline)?.run;
+        while !expected.is_running() {
+            if expected.is_restoring() {
+                return Err(CheckpointError::RestoreIncomplete);
+            }
+            let phase = RunPhase::Running;
+            self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
+            expected = self.wait_for_table(deadline, 1)?.run;
+        }
+        Ok(())
+    }
+
+    pub(super) fn start_snapshot(
+        &self,
+        name: &'static str,
+        kind: SnapshotKind,
+    ) -> SnapshotReader<'_> {
+        let operation = self.shared.start_operation(|core| core.start_snapshot(kind));
+        SnapshotReader { client: self, name, operation, attempt_count: 0 }
+    }
+
+    fn write_snapshot(
+        &self,
+        directory: &Path,
+        kind: SnapshotKind,
+    ) -> Result<Checkpoint, CheckpointError> {
+        const STARTED_FIRST: &str = "a cut starts before its other steps";
+        prepare_directory(directory)?;
+        let mut reader = self.start_snapshot("write_checkpoint", kind);
+        let (mut pending, mut published) = (None, None);
+        loop {
+            match reader.read_step()? {
+                SnapshotStep::Started { description, shard_map } => {
+                    drop(pending.take());
+                    let checkpoint_id = getrandom::u64().map_err(io::Error::from)?;
+                    let created_at = to_wall_time(SystemTime::now());
+                    let manifest = Manifest { checkpoint_id, created_at, description, shard_map };
+                    pending = Some(PendingCheckpoint::create(directory, manifest)?);
+                }
+                SnapshotStep::Records(records) => {
+                    pending.as_mut().expect(STARTED_FIRST).write_records(&records)?
+                }
+                SnapshotStep::Complete => {
+                    let checkpoint = pending.take().expect(STARTED_FIRST).publish()?;
+                    if kind != SnapshotKind::Final {
+                        return Ok(checkpoint);
+                    }
+                    published = Some(checkpoint);
+                    let operation_id = reader.operation.id;
+                    let state = self.shared.lock();
+                    self.shared.update(state, |state| state.core.stop_after_snapshot(operation_id));
+                }
+                SnapshotStep::Stopped => return Ok(published.expect(STARTED_FIRST)),
+            }
+        }
+    }
+}
+
+impl SnapshotReader<'_> {
+    pub fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
+        let step = self.wait_for_step()?;
+        self.attempt_count += u32::from(matches!(step, SnapshotStep::Started { .. }));
+        if self.attempt_count > MAX_ATTEMPTS {
+            return Err(CheckpointError::Unstable(MAX_ATTEMPTS));
+        }
+        Ok(step)
+    }
+
+    fn wait_for_step(&self) -> Result<SnapshotStep, ClientError> {
+        let (shared, operation_id) = (&self.client.shared, self.operation.id);
+        let step = shared.wait_until(
+            shared.start_deadline(self.name),
+            |state| state.core.poll_snapshot(operation_id),
+            |core| match core.get_pending_shards(operation_id) {
+                shards if shards.is_empty() => describe_controller(core, &shared.seed_addresses),
+                shards => describe_shards(core, &shards, &shared.seed_addresses),
+            },
+        )?;
+        // The thread can now request another part.
+        Ok(shared.update(shared.lock(), |_| step))
+    }
+}

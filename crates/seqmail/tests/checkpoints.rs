@@ -1,0 +1,315 @@
+//! Checkpoints, restores and audits on in-process nodes.
+
+mod test_cluster;
+
+use std::fs;
+use std::path::Path;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use seqmail::{
+    Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
+    RunPhase, SendFailure, Timer, TrackedBuffer,
+};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use test_cluster::{TIMEOUT, TestCluster, wait_until};
+
+const RELAY_COUNT: u64 = 40;
+const SINK: &str = "sink";
+
+/// Passes each token to the next actor of a ring until its hops are used up, and then emits it.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Relay {
+    handled_count: u64,
+}
+
+impl Actor for Relay {
+    const GROUP: u16 = 1;
+    const PLACEMENT: Placement = Placement::Graph;
+    /// A token and its remaining hops.
+    type Message = (u64, u64);
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, &(token, hops): &(u64, u64)) {
+        self.handled_count += 1;
+        let next = Address::<Self>::new((context.get_key() + 1) % RELAY_COUNT);
+        match hops {
+            0 => context.emit(SINK, &token).unwrap(),
+            _ => context.send(next, &(token, hops - 1)).unwrap(),
+        }
+    }
+}
+
+/// Keeps its messages in order. Some of them have an effect that tests switch off.
+#[derive(Debug, Default, Serialize, Deserialize)]
+struct Recorder {
+    commands: Vec<Command>,
+    weights: TrackedBuffer<u64>,
+    timer_count: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Command {
+    Note(u32),
+    Panic,
+    Block,
+    Grow(u64),
+    Tick,
+}
+
+static IS_PANIC_FIXED: AtomicBool = AtomicBool::new(false);
+static BLOCKER: Mutex<()> = Mutex::new(());
+static HAS_BLOCKED: AtomicBool = AtomicBool::new(false);
+
+impl Actor for Recorder {
+    const GROUP: u16 = 2;
+    type Message = Command;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
+        self.commands.push(*command);
+        match *command {
+            Command::Note(_) => {}
+            Command::Panic => assert!(IS_PANIC_FIXED.load(Ordering::SeqCst)),
+            Command::Block if !HAS_BLOCKED.swap(true, Ordering::SeqCst) => drop(BLOCKER.lock()),
+            Command::Block => {}
+            Command::Grow(length) => self.weights = (0..length).collect::<Vec<_>>().into(),
+            Command::Tick => context.set_timer(0, Duration::ZERO),
+        }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, _: Timer) {
+        self.timer_count += 1;
+        context.set_timer(0, Duration::from_millis(5));
+    }
+}
+
+fn build_app() -> App {
+    App::new("checkpoint test", 1).register::<Relay>().register::<Recorder>()
+}
+
+fn list_edges() -> impl Iterator<Item = (u64, u64)> {
+    (0..RELAY_COUNT).map(|key| (key, (key + 1) % RELAY_COUNT))
+}
+
+fn start_empty_nodes(node_count: usize) -> TestCluster {
+    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), node_count);
+    cluster.start_all();
+    cluster
+}
+
+fn restore(checkpoint: &Checkpoint, node_count: usize) -> TestCluster {
+    let cluster = start_empty_nodes(node_count);
+    Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, TIMEOUT).unwrap();
+    cluster
+}
+
+fn get_phase(client: &Client) -> RunPhase {
+    client.get_status().unwrap().table.unwrap().run.phase
+}
+
+fn wait_for_commands(client: &Client, key: u64, expected: &[Command]) -> Recorder {
+    let recorder = wait_until("the recorder has its commands", || {
+        let recorder = client.read(Address::<Recorder>::new(key)).unwrap()?;
+        (recorder.commands.len() >= expected.len()).then_some(recorder)
+    });
+    assert_eq!(recorder.commands, expected);
+    recorder
+}
+
+fn list_file_names(directory: &Path) -> Vec<String> {
+    let entries = fs::read_dir(directory).unwrap();
+    let mut names: Vec<_> =
+        entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+#[test]
+fn tokens_in_flight_finish_once_on_fewer_and_on_more_nodes() {
+    const HOP_COUNT: u64 = 400;
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("source");
+    client.place_graph::<Relay>(list_edges()).unwrap();
+    let relays: Vec<_> = (0..RELAY_COUNT).map(Address::<Relay>::new).collect();
+    let sends: Vec<_> = (0..)
+        .zip(&relays)
+        .map(|(token, relay)| client.start_send(*relay, &(token, HOP_COUNT)))
+        .collect();
+    sends.iter().for_each(|send| send.wait().unwrap());
+    let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+    let report = checkpoint.audit().unwrap();
+    assert_eq!((report.queued_count, &report.mismatches[..]), (RELAY_COUNT, &[][..]));
+
+    for cluster in [cluster, restore(&checkpoint, 2), restore(&checkpoint, 5)] {
+        let sink = cluster.connect(SINK);
+        sink.place_graph::<Relay>(list_edges()).unwrap();
+        let mut tokens: Vec<_> =
+            relays.iter().map(|_| sink.receive().unwrap().decode::<u64>().unwrap()).collect();
+        tokens.sort_unstable();
+        assert_eq!(tokens, Vec::from_iter(0..RELAY_COUNT));
+        for relay in sink.read_many(&relays).unwrap() {
+            assert_eq!(relay, Some(Relay { handled_count: HOP_COUNT + 1 }));
+        }
+        let report = sink.audit().unwrap();
+        assert_eq!(report.accepted_count, RELAY_COUNT * (HOP_COUNT + 3) - RELAY_COUNT);
+        assert_eq!(report.mismatches, []);
+    }
+}
+
+#[test]
+fn client_keeps_its_counters_and_the_numbers_of_its_inbox() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (sink, relay) = (cluster.connect(SINK), Address::<Relay>::new(3));
+    sink.place_graph::<Relay>(list_edges()).unwrap();
+    sink.send(relay, &(0, 0)).unwrap();
+    (1..6).for_each(|token| sink.send(Address::<Relay>::new(10 + token), &(token, 0)).unwrap());
+    let received: Vec<_> = (0..6).map(|_| sink.receive().unwrap()).collect();
+    sink.acknowledge(2).unwrap();
+
+    let restored = restore(&sink.write_checkpoint_and_stop(directory.path()).unwrap(), 4);
+    let sink = restored.connect(SINK);
+    assert_eq!(sink.get_accepted_count(relay), Ok(1));
+    sink.send(relay, &(6, 0)).unwrap();
+    assert_eq!((0..4).map(|_| sink.receive().unwrap()).collect::<Vec<_>>(), received[2..]);
+    assert_eq!(sink.receive().unwrap().number, 7);
+}
+
+#[test]
+fn suspended_and_blocked_actors_keep_their_messages_and_large_states_their_bytes() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("source");
+    let blocker = BLOCKER.lock().unwrap();
+    let scripts = [Command::Panic, Command::Block, Command::Grow(600_000)]
+        .map(|command| [Command::Note(1), command, Command::Note(2), Command::Note(3)]);
+    for (key, script) in (0..).zip(&scripts) {
+        script
+            .iter()
+            .for_each(|command| client.send(Address::<Recorder>::new(key), command).unwrap());
+    }
+    wait_for_commands(&client, 2, &scripts[2]);
+    wait_until("the messages of the stalled actors are parked", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter();
+        let shards: Vec<_> =
+            nodes.flat_map(|node| node.status).flat_map(|node| node.shards).collect();
+        let is_suspended = shards.iter().any(|shard| !shard.faults.is_empty());
+        let is_parked = shards.iter().any(|shard| shard.parked_bytes > 0);
+        (is_suspended && is_parked && HAS_BLOCKED.load(Ordering::SeqCst)).then_some(())
+    });
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    drop(blocker);
+
+    IS_PANIC_FIXED.store(true, Ordering::SeqCst);
+    let restored = restore(&checkpoint, 2);
+    let restored_client = restored.connect("source");
+    for (key, script) in (0..).zip(&scripts) {
+        wait_for_commands(&restored_client, key, script);
+    }
+    let weights = wait_for_commands(&restored_client, 2, &scripts[2]).weights;
+    assert!(weights.iter().copied().eq(0..600_000));
+    // The blocked turn ended after the cut, so the stopped cluster has discarded it.
+    assert_eq!(client.audit().unwrap(), checkpoint.audit().unwrap());
+    client.continue_run().unwrap();
+    wait_for_commands(&client, 1, &scripts[1]);
+}
+
+#[test]
+fn stopped_cluster_does_nothing_until_it_is_continued_even_after_a_restart() {
+    let (mut cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (client, ticker) = (cluster.connect("source"), Address::<Recorder>::new(0));
+    let get_timer_count =
+        |client: &Client| client.read(ticker).unwrap().map_or(0, |state| state.timer_count);
+    client.send(ticker, &Command::Tick).unwrap();
+    wait_until("the timer fires", || (get_timer_count(&client) > 0).then_some(()));
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let final_count = get_timer_count(&client);
+
+    client.set_timeout(Duration::from_millis(300));
+    let Err(SendFailure::Unknown(pending, error)) = client.send(ticker, &Command::Note(1)) else {
+        panic!("a stopped cluster resolved a send");
+    };
+    assert!(
+        error.to_string().contains("the run was stopped after its final checkpoint"),
+        "{error}"
+    );
+    client.set_timeout(TIMEOUT);
+    cluster.stop_all();
+    cluster.start_all();
+    client.wait_until_redundant().unwrap();
+    assert_eq!((get_phase(&client), get_timer_count(&client)), (RunPhase::Stopped, final_count));
+
+    let restored = restore(&checkpoint, 3);
+    let restored_client = restored.connect("source");
+    wait_until("the timer continues", || {
+        (get_timer_count(&restored_client) > final_count).then_some(())
+    });
+    assert_eq!(restored_client.get_accepted_count(ticker), Ok(1));
+
+    client.continue_run().unwrap();
+    pending.wait().unwrap();
+    wait_until("the timer continues", || (get_timer_count(&client) > final_count).then_some(()));
+}
+
+#[test]
+fn checkpoints_are_numbered_and_a_partial_one_is_never_chosen() {
+    let (cluster, parent) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (client, directory) = (cluster.connect("source"), parent.path().join("new/run"));
+    assert!(Checkpoint::find_newest(&directory).unwrap().is_none());
+    let first = client.write_checkpoint(&directory).unwrap();
+    let first_bytes = fs::read(first.get_path()).unwrap();
+    fs::write(directory.join("checkpoint-000002.partial"), &first_bytes[..40]).unwrap();
+    assert_eq!(Checkpoint::open(&directory).unwrap().get_path(), first.get_path());
+
+    let second = client.write_checkpoint(&directory).unwrap();
+    assert_eq!(Checkpoint::open(&directory).unwrap().get_path(), second.get_path());
+    assert_eq!(fs::read(first.get_path()).unwrap(), first_bytes);
+    let expected = ["000001.seqmail", "000002.partial", "000003.seqmail"];
+    assert_eq!(list_file_names(&directory), expected.map(|name| format!("checkpoint-{name}")));
+    let description = second.get_description();
+    assert_eq!(
+        (&*description.application_name, &*description.application_version),
+        ("checkpoint test", "1")
+    );
+
+    let error = client.write_checkpoint_and_stop(first.get_path().join("below")).unwrap_err();
+    assert!(error.to_string().starts_with("cannot create directory"), "{error}");
+    assert_eq!(get_phase(&client), RunPhase::Running);
+}
+
+#[test]
+fn unusable_checkpoint_changes_no_node() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("source");
+    client.send(Address::<Recorder>::new(0), &Command::Note(1)).unwrap();
+    let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+    let target = start_empty_nodes(2);
+    let get_error = |app: &App, checkpoint: &Checkpoint| {
+        Client::restore_cluster(&target.file, app, checkpoint, TIMEOUT).unwrap_err().to_string()
+    };
+
+    let error = get_error(&App::new("checkpoint", "test 1"), &checkpoint);
+    assert!(error.ends_with(r#"application "checkpoint test", not "checkpoint""#), "{error}");
+    let error = get_error(&App::new("checkpoint test", 2).register::<Relay>(), &checkpoint);
+    assert!(error.contains("group 2, which the application does not register"), "{error}");
+    let (bytes, copy_path) =
+        (fs::read(checkpoint.get_path()).unwrap(), directory.path().join("copy"));
+    fs::write(&copy_path, &bytes[..bytes.len() - 1]).unwrap();
+    let error = get_error(&target.app, &Checkpoint::open(&copy_path).unwrap());
+    assert!(error.contains("it is truncated"), "{error}");
+    let status = Client::connect_anonymous(&target.file).unwrap().get_status().unwrap();
+    assert_eq!(status.table, None);
+
+    Client::restore_cluster(&target.file, &target.app, &checkpoint, TIMEOUT).unwrap();
+    for file in [&target.file, &cluster.file] {
+        let result = Client::restore_cluster(file, &target.app, &checkpoint, TIMEOUT);
+        assert!(matches!(result, Err(CheckpointError::ClusterExists(_))), "{result:?}");
+    }
+}
