@@ -22,7 +22,7 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use command_line::CommandLine;
-pub use program::Program;
+pub use program::{Program, parse_and_run};
 
 /// It keeps the heap in huge pages and reuses large buffers. An application with its own global
 /// allocator turns off this crate's default features.

@@ -38,17 +38,7 @@ impl Program {
             #[command(subcommand)]
             command: Command,
         }
-        let exit_status = match Arguments::try_parse_from(arguments) {
-            Ok(Arguments { command }) => command.run(self).map_or_else(report_error, |()| 0),
-            Err(error) => {
-                // A closed pipe is not worth a second error.
-                let _ = error.print();
-                error.exit_code() as u8
-            }
-        };
-        // A host such as Python exits without flushing Rust's buffer.
-        let _ = io::stdout().flush();
-        exit_status
+        parse_and_run(arguments, |Arguments { command }| command.run(self).map(|()| 0))
     }
 }
 
@@ -56,6 +46,25 @@ impl From<App> for Program {
     fn from(app: App) -> Self {
         Self::new(app)
     }
+}
+
+/// Passes the parsed `arguments` to `run`, prints any error, and returns the exit status. It is for
+/// a program that adds subcommands of its own.
+pub fn parse_and_run<A: Parser>(
+    arguments: Vec<OsString>,
+    run: impl FnOnce(A) -> anyhow::Result<u8>,
+) -> u8 {
+    let exit_status = match A::try_parse_from(arguments) {
+        Ok(arguments) => run(arguments).unwrap_or_else(report_error),
+        Err(error) => {
+            // A closed pipe is not worth a second error.
+            let _ = error.print();
+            error.exit_code() as u8
+        }
+    };
+    // A host such as Python exits without flushing Rust's buffer.
+    let _ = io::stdout().flush();
+    exit_status
 }
 
 fn report_error(error: anyhow::Error) -> u8 {

@@ -19,7 +19,6 @@ mod usage;
 
 use std::fmt::Display;
 use std::io::Write;
-use std::process::ExitCode;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -35,13 +34,14 @@ use monitor::Monitor;
 use options::BenchOptions;
 use report::Report;
 
-/// Runs the benchmark and prints its report. The exit code is success only if it is verified.
-pub fn run_benchmark(options: BenchOptions) -> Result<ExitCode> {
+/// Runs the benchmark and prints its report. The exit status is 0 only if it is verified.
+pub fn run_benchmark(options: BenchOptions, command_line: CommandLine) -> Result<u8> {
     options.validate()?;
-    let run = Arc::new(Run { options, monitor: Monitor::default(), mesh: OnceLock::new() });
+    let run =
+        Arc::new(Run { options, command_line, monitor: Monitor::default(), mesh: OnceLock::new() });
     let result = supervise_run(&run);
     if let Some(Interrupted(signal)) = result.as_ref().err().and_then(|e| e.downcast_ref()) {
-        return Ok(ExitCode::from(128 + signal));
+        return Ok(128 + signal);
     }
     let mut stdout = std::io::stdout();
     match (&result, run.options.json) {
@@ -53,12 +53,13 @@ pub fn run_benchmark(options: BenchOptions) -> Result<ExitCode> {
         }
         (Err(_), false) => {}
     }
-    Ok(if result?.verified { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(u8::from(!result?.verified))
 }
 
 /// What the supervisor and the driver share.
 struct Run {
     options: BenchOptions,
+    command_line: CommandLine,
     monitor: Monitor,
     mesh: OnceLock<Mesh>,
 }
@@ -110,8 +111,7 @@ fn supervise_run(run: &Arc<Run>) -> Result<Report> {
 fn start_local_cluster(run: &Run) -> Result<LocalCluster> {
     let options = &run.options;
     let cluster = LocalCluster::start(LocalClusterOptions {
-        program: CommandLine::from_current_executable()
-            .context("cannot find this program's executable")?,
+        program: run.command_line.clone(),
         node_count: options.nodes as usize,
         nodes_per_machine: options.nodes_per_machine as usize,
         parent_directory: options.data_dir.clone(),

@@ -1,0 +1,43 @@
+//! The `seqmail` command: the standard subcommands for the vote mesh, its benchmark and a demo.
+
+mod mesh;
+mod run;
+mod verify;
+
+use std::ffi::OsString;
+
+use clap::{Parser, Subcommand};
+use seqmail_cli::{CommandLine, Program};
+
+use run::options::{BenchOptions, DemoOptions};
+
+/// Runs the subcommand in `arguments`, and returns the exit status. `command_line` must start a
+/// process that calls this function again.
+pub fn run_with_arguments(command_line: CommandLine, arguments: Vec<OsString>) -> u8 {
+    seqmail_cli::parse_and_run(arguments, |Arguments { command }| match command {
+        Command::Demo(options) => run::run_benchmark(options.into_bench_options(), command_line),
+        Command::Bench(options) => run::run_benchmark(*options, command_line),
+        Command::Standard(command) => {
+            let program = Program::new(mesh::actor::build_app()).set_command_line(command_line);
+            command.run(program).map(|()| 0)
+        }
+    })
+}
+
+/// Actors with exactly-once, ordered delivery across machine failures
+#[derive(Parser)]
+#[command(name = "seqmail", version)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Run the vote mesh on a local cluster, kill a machine, and verify every vote
+    Demo(DemoOptions),
+    /// Run, measure and verify the vote mesh
+    Bench(Box<BenchOptions>),
+    #[command(flatten)]
+    Standard(seqmail_cli::Command),
+}
