@@ -22,7 +22,7 @@ use std::io::Write;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use seqmail::ClusterFile;
 use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions, TerminationSignals};
