@@ -14,6 +14,7 @@ use super::handshake::NodeHello;
 use super::{DecodeError, append_value, encode_value};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::io::Frame;
+use crate::journal::Lsn;
 use crate::placement::{Table, TableDelta};
 
 /// Smaller bodies are copied into the frame; larger ones are referenced.
@@ -54,6 +55,25 @@ pub enum PeerMessage {
         recipients: Vec<NodeId>,
     },
     Administer(Administration),
+    Disk(DiskMessage),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum DiskMessage {
+    /// The sender's disk has reached this mark.
+    Synced(DiskMark),
+    /// Asks for the highest mark of the sender's earlier runs.
+    Query,
+    /// Answers a `Query`.
+    Observed(DiskMark),
+}
+
+/// How far a disk is durable. The table version comes first: a run that is admitted on an old disk
+/// reuses entry numbers, but under a newer table than any earlier run had.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct DiskMark {
+    pub table_version: u64,
+    pub durable_end: Lsn,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -173,6 +193,8 @@ pub enum ShardReport {
     Stale {
         floor: Position,
     },
+    /// The primary's disk has lost synced writes, and the other complete replica is not up.
+    OldDisk,
     /// The primary is overloaded, and `target` has time for this shard. Void in any other table
     /// version, in which either node may already have given or taken a shard.
     Overloaded {

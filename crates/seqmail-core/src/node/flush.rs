@@ -73,6 +73,10 @@ impl Node {
         for peer in self.outbox.iter_awaited_peers() {
             environment.links.request_echo(now, peer);
         }
+        environment.storage.append_sync_marker_if_idle();
+        if let Some(table) = &self.tables.table {
+            environment.disk_marks.handle_tick(table, &environment.storage, &mut environment.links);
+        }
         environment.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
             self.reporter.contact_seed(environment);

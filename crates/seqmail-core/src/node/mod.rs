@@ -45,7 +45,7 @@ use crate::outbox::Outbox;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
-use crate::replication::{Environment, Replica};
+use crate::replication::{DiskMarks, Environment, Replica};
 use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
@@ -134,6 +134,7 @@ impl Node {
         let environment = Environment {
             now: now.monotonic,
             links: Links::new(hello, config.node_id, config.timeouts.failure),
+            disk_marks: DiskMarks::new(&storage, recovered.table.as_ref()),
             storage,
             repair_limit: RateLimit::new(
                 config.limits.repair_bytes_per_second,

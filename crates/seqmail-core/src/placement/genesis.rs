@@ -65,6 +65,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         complete_epoch: Epoch(0),
         floor: Position::default(),
         is_halted: false,
+        old_disk: None,
         home,
         load_home: None,
     }

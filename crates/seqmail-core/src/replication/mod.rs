@@ -4,6 +4,7 @@
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
 
+mod disk_marks;
 mod feed;
 mod primary;
 mod takeover;
@@ -12,6 +13,8 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
+
+pub(crate) use self::disk_marks::DiskMarks;
 
 use self::primary::Primary;
 use self::takeover::Takeover;
@@ -34,6 +37,7 @@ pub(crate) struct Environment {
     pub config: NodeConfig,
     pub links: Links,
     pub storage: Storage,
+    pub disk_marks: DiskMarks,
     pub repair_limit: RateLimit,
     pub next_nonce: u64,
     pub meter: Meter,

@@ -2,7 +2,8 @@
 //!
 //! It continues from the highest position, provided that the replica which holds it is known to
 //! have everything committed. Otherwise the shard stops. A recent old disk passes that test, so a
-//! replica that has restarted first gives the other complete replica time to return.
+//! replica that has restarted first gives the other complete replica time to return. Meanwhile it
+//! asks the other nodes whether they have seen its disk further ahead, and stops if so.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,8 @@ enum State {
     Stale {
         floor: Position,
     },
+    /// Waits for the other complete replica, since this disk may have lost a commit.
+    OldDisk,
 }
 
 /// Returns the other replicas that are up. One that is not makes a new table, and a new list.
@@ -111,20 +114,36 @@ impl Takeover {
             self.state = State::Stale { floor: position.max(assignment.floor) };
             return false;
         }
-        let Some(source) = source else {
-            let is_alone =
-                !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
-            let has_waited =
-                environment.now - self.started_at >= environment.config.timeouts.cold_start;
-            return !(copy.may_be_old && is_alone) || has_waited;
-        };
+        let Some(source) = source else { return self.may_continue(copy, environment) };
         copy.send(source, ReplicationMessage::Fetch { base: own_position }, environment);
         self.state = State::Fetching(source);
         false
     }
 
     pub fn get_report(&self, assignment: &Assignment) -> Option<ShardReport> {
-        let State::Stale { floor } = self.state else { return None };
-        (!assignment.is_halted || assignment.floor < floor).then_some(ShardReport::Stale { floor })
+        match self.state {
+            State::Stale { floor } => (!assignment.is_halted || assignment.floor < floor)
+                .then_some(ShardReport::Stale { floor }),
+            State::OldDisk => {
+                (assignment.old_disk != assignment.primary).then_some(ShardReport::OldDisk)
+            }
+            State::Probing | State::Fetching(_) => None,
+        }
+    }
+
+    /// Decides for a copy that is behind no witness.
+    fn may_continue(&mut self, copy: &LocalCopy, environment: &mut Environment) -> bool {
+        let assignment = copy.get_assignment();
+        let is_alone = !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
+        if !is_alone || !copy.may_be_old {
+            return true;
+        }
+        if environment.disk_marks.is_disk_old || assignment.old_disk == assignment.primary {
+            tracing::error!(shard = %copy.shard, "the only reachable complete replica is on an old disk");
+            self.state = State::OldDisk;
+            return false;
+        }
+        environment.disk_marks.is_query_due = true;
+        environment.now - self.started_at >= environment.config.timeouts.cold_start
     }
 }

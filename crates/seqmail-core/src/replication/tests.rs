@@ -42,6 +42,7 @@ fn build_environment(node: NodeHello) -> Environment {
         links: Links::new(hello, config.node_id, config.timeouts.failure),
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
+        disk_marks: Default::default(),
         next_nonce: 0,
         meter: Default::default(),
         config,

@@ -43,6 +43,8 @@ enum EntryHeader {
     Consensus {
         is_checkpoint: bool,
     },
+    /// Has no content. Its batch proves that the one before it was synced, and so is not torn.
+    SyncMarker,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +74,9 @@ pub(crate) struct Storage {
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
+    /// The end of the journal at the last tick, and after the last sync marker.
+    idle_end: Lsn,
+    marked_end: Lsn,
     write_started_at: Option<Instant>,
     next_estimate_at: Instant,
     target_bytes: usize,
@@ -86,6 +91,8 @@ impl Storage {
             checkpoint: None,
             received_copies: BTreeMap::new(),
             last_table_lsn: None,
+            idle_end: Lsn::default(),
+            marked_end: Lsn::default(),
             write_started_at: None,
             next_estimate_at: Instant::default(),
             target_bytes: limits.journal_target_bytes,
@@ -95,6 +102,10 @@ impl Storage {
 
     pub fn is_durable(&self, lsn: Lsn) -> bool {
         lsn < self.journal.get_durable_end()
+    }
+
+    pub fn get_durable_end(&self) -> Lsn {
+        self.journal.get_durable_end()
     }
 
     /// Whether every epoch that the node knows of would survive a power loss.
@@ -170,6 +181,17 @@ impl Storage {
     pub fn append_consensus(&mut self, bytes: Vec<u8>, is_checkpoint: bool) -> Lsn {
         let header = EntryHeader::Consensus { is_checkpoint };
         self.append_entry(Owner::Consensus, is_checkpoint, &header, vec![bytes.into()])
+    }
+
+    /// Call once for each tick. Recovery takes a corrupt last batch for a torn write, so a batch
+    /// with commits stays the last for at most two ticks.
+    pub fn append_sync_marker_if_idle(&mut self) {
+        let end = self.journal.get_next_lsn();
+        let is_idle = std::mem::replace(&mut self.idle_end, end) == end;
+        if is_idle && end != self.marked_end && end == self.get_durable_end() {
+            self.journal.append([encode_value(&EntryHeader::SyncMarker).into()]);
+            self.marked_end = self.journal.get_next_lsn();
+        }
     }
 
     /// Lets truncation remove a replica that the node no longer holds.

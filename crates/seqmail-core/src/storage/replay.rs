@@ -96,6 +96,7 @@ impl Storage {
                     recovered.table = Some(table);
                     storage.pins.insert(Owner::Table, pin);
                 }
+                EntryHeader::SyncMarker => {}
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {
                         table.apply_delta(&decode_value(&body)?);

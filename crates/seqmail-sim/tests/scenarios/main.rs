@@ -10,5 +10,6 @@ mod moves;
 mod ownership;
 mod reclamation;
 mod regressions;
+mod stale_disks;
 mod steps;
 mod support;

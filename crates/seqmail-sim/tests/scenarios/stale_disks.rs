@@ -1,0 +1,93 @@
+//! A disk has lost a commit that the standby lacks too, and the other replica stays away.
+
+use seqmail_core::placement::ShardHealth;
+use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+const STATE_PATTERN: [u8; 16] = *b"committed state.";
+
+fn build_lagging_standbys(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    config.timeouts.standby_interval = seconds(30);
+    config
+}
+
+/// Commits a state with `STATE_PATTERN`, and writes nothing after it.
+fn store_pattern(world: &mut World, subject: Subject) -> Outcome {
+    let message = world.send_reaction(0, subject.actor, Reaction::Store(STATE_PATTERN.to_vec()));
+    world.run_until("the state is committed", |world| is_confirmed(world, message))
+}
+
+/// Runs for much longer than `cold_start`, and checks that the shard has not continued.
+fn assert_stopped(world: &mut World, subject: Subject) -> Outcome {
+    world.start_read(0, subject.actor);
+    world.run_for(seconds(15))?;
+    assert_eq!(world.get_assignment(subject.shard).get_health(), ShardHealth::Stopped);
+    Ok(())
+}
+
+#[test]
+fn old_disk_that_other_nodes_have_seen_ahead_stops_until_its_partner_returns() {
+    for is_primary_old in [true, false] {
+        assert_scenario(build_lagging_standbys, |world| {
+            world.create_cluster()?;
+            let subject = world.add_subject_apart(&world.list_client_nodes());
+            let (old, partner) = match is_primary_old {
+                true => (subject.primary, subject.backup),
+                false => (subject.backup, subject.primary),
+            };
+            let copy = world.copy_disk(old);
+            store_pattern(world, subject)?;
+            world.run_for(millis(300))?;
+            world.inject_all([Fault::PowerLoss(partner), Fault::PowerLoss(old)])?;
+            world.restore_disk(old, copy);
+            world.lift(&Fault::PowerLoss(old))?;
+            assert_stopped(world, subject)?;
+            // The disk has been written to since, so now only the table shows that it is old.
+            world.restart_machine(old)?;
+            assert_stopped(world, subject)?;
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn repaired_old_disk_continues_alone_after_a_power_loss() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart(&world.list_client_nodes());
+        let copy = world.copy_disk(subject.primary);
+        world.run_load(seconds(2))?;
+        world.set_load(false);
+        world.inject(Fault::PowerLoss(subject.primary))?;
+        world.restore_disk(subject.primary, copy);
+        world.lift_all()?;
+        world.run_for(seconds(5))?;
+        world.wait_until_redundant()?;
+        // The other nodes have seen more entries on this disk than it has even now.
+        let [primary, backup, _] = world.get_replicas(subject.shard).map(Option::unwrap);
+        assert_eq!(primary, subject.primary);
+        world.destroy_machine(backup)?;
+        world.restart_machine(primary)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn bit_flip_in_the_last_commit_before_a_total_power_loss_is_not_taken_for_a_torn_write() {
+    assert_scenario(build_lagging_standbys, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart(&world.list_client_nodes());
+        world.run_for(seconds(1))?;
+        store_pattern(world, subject)?;
+        world.run_for(millis(200))?;
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        assert_eq!(world.corrupt_pattern(subject.backup, &STATE_PATTERN), 1);
+        let mut returning = (0..5).filter(|machine| *machine != subject.primary);
+        returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(10))?;
+        assert_stopped(world, subject)?;
+        world.check_convergence()
+    });
+}
