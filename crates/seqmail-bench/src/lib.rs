@@ -19,7 +19,7 @@ pub fn run_with_arguments(command_line: CommandLine, arguments: Vec<OsString>) -
         Command::Bench(options) => run::run_benchmark(*options, command_line),
         Command::Standard(command) => {
             let program = Program::new(mesh::actor::build_app()).set_command_line(command_line);
-            command.run(program).map(|()| 0)
+            command.run(program)
         }
     })
 }

@@ -5,21 +5,30 @@ use std::net::Ipv6Addr;
 /// The port of an address that has none.
 pub(crate) const DEFAULT_PORT: u16 = 7640;
 
-/// Splits at commas, semicolons and whitespace. `ClusterFile` validates the result.
+/// `ClusterFile` validates the result.
 pub(crate) fn parse_address_list(arguments: &[String]) -> Vec<String> {
-    let is_separator = |character: char| ",;".contains(character) || character.is_whitespace();
-    (arguments.iter().flat_map(|argument| argument.split(is_separator)))
-        .filter(|address| !address.is_empty())
-        .map(add_default_port)
-        .collect()
+    split_list(arguments).map(add_default_port).collect()
+}
+
+/// Splits at commas, semicolons and whitespace. `$(cat FILE)` may bring a byte order mark.
+pub(crate) fn split_list(arguments: &[String]) -> impl Iterator<Item = &str> {
+    let is_separator =
+        |character: char| ",;\u{feff}".contains(character) || character.is_whitespace();
+    let entries = arguments.iter().flat_map(move |argument| argument.split(is_separator));
+    entries.filter(|entry| !entry.is_empty())
+}
+
+pub(crate) fn join_host_and_port(host: &str, port: u16) -> String {
+    match host.parse::<Ipv6Addr>() {
+        Ok(_) => format!("[{host}]:{port}"),
+        Err(_) => format!("{host}:{port}"),
+    }
 }
 
 pub(crate) fn add_default_port(address: &str) -> String {
     let address = address.trim();
-    if address.parse::<Ipv6Addr>().is_ok() {
-        format!("[{address}]:{DEFAULT_PORT}")
-    } else if address.ends_with(']') || !address.contains(':') {
-        format!("{address}:{DEFAULT_PORT}")
+    if address.parse::<Ipv6Addr>().is_ok() || address.ends_with(']') || !address.contains(':') {
+        join_host_and_port(address, DEFAULT_PORT)
     } else {
         address.to_owned()
     }

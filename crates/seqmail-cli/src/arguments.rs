@@ -6,6 +6,8 @@ use std::time::Duration;
 use anyhow::Result;
 use seqmail::{Client, ClusterFile};
 
+use crate::Config;
+
 #[derive(Debug, clap::Args)]
 pub(crate) struct ClusterPath {
     /// The cluster file
@@ -23,6 +25,19 @@ impl ClusterPath {
         let client = Client::connect_anonymous(&self.load()?)?;
         client.set_timeout(timeout);
         Ok(client)
+    }
+}
+
+#[derive(Debug, clap::Args)]
+pub(crate) struct ConfigPath {
+    /// The configuration file
+    #[arg(long = "config", value_name = "FILE")]
+    config_path: Option<PathBuf>,
+}
+
+impl ConfigPath {
+    pub fn load(&self) -> Result<Config> {
+        self.config_path.as_deref().map_or_else(|| Ok(Config::default()), Config::load)
     }
 }
 

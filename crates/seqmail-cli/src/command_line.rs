@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// The command that starts a program, up to its subcommand: `./model`, or `python model.py`.
@@ -25,6 +25,19 @@ impl CommandLine {
     pub(crate) fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.executable);
         command.args(&self.arguments).arg(subcommand);
+        command
+    }
+
+    pub(crate) fn build_node_command(
+        &self,
+        cluster_path: &Path,
+        data_directory: &Path,
+        address: &str,
+        machine: &str,
+    ) -> Command {
+        let mut command = self.build_command("node");
+        command.arg("--cluster").arg(cluster_path).arg("--data-dir").arg(data_directory);
+        command.args(["--exit-with-stdin", "--address", address, "--machine", machine]);
         command
     }
 }

@@ -6,7 +6,9 @@ mod address_list;
 mod administration;
 mod arguments;
 mod command_line;
+mod config;
 mod journal;
+mod launch;
 pub mod local_cluster;
 mod node;
 mod program;
@@ -22,6 +24,8 @@ use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
 pub use command_line::CommandLine;
+pub use config::Config;
+pub use launch::Run;
 pub use program::{Program, parse_and_run};
 
 /// It keeps the heap in huge pages and reuses large buffers. An application with its own global
@@ -39,6 +43,12 @@ pub fn run(program: impl Into<Program>) -> ExitCode {
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
+    /// Run the application from its start to its results. The command is the same on every machine
+    Launch(launch::LaunchArguments),
+    /// Print how the latest launch ended, and exit with its status
+    Outcome(launch::OutcomeArguments),
+    #[command(hide = true)]
+    Drive(launch::DriveArguments),
     /// Write a new cluster file: the node addresses and the cluster's key
     Init(setup::InitArguments),
     /// Run a node until it is killed. The command is the same on every machine
@@ -57,12 +67,15 @@ pub enum Command {
 }
 
 impl Command {
-    /// Logs to standard error, unless the program has set a `tracing` subscriber.
-    pub fn run(self, program: impl Into<Program>) -> Result<()> {
+    /// Returns the exit status. Logs to standard error, unless the program has set a `tracing` subscriber.
+    pub fn run(self, program: impl Into<Program>) -> Result<u8> {
         start_logging()?;
         let program = program.into();
         let app = &program.app;
-        match self {
+        let result = match self {
+            Self::Launch(arguments) => return arguments.run(&program),
+            Self::Outcome(arguments) => return arguments.run(),
+            Self::Drive(arguments) => arguments.run(&program),
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(app),
             Self::Create(arguments) => arguments.run(),
@@ -70,7 +83,8 @@ impl Command {
             Self::Drain(arguments) => arguments.run(),
             Self::Resume(arguments) => arguments.run(),
             Self::Journal(command) => command.run(),
-        }
+        };
+        result.map(|()| 0)
     }
 }
 

@@ -8,12 +8,15 @@ use anyhow::Result;
 use seqmail::{App, Node, NodeOptions};
 
 use crate::address_list::add_default_port;
-use crate::arguments::ClusterPath;
+use crate::arguments::{ClusterPath, ConfigPath};
+use crate::config::parse_size;
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArguments {
     #[command(flatten)]
     cluster: ClusterPath,
+    #[command(flatten)]
+    config: ConfigPath,
     /// This node's journal. Created if it is missing
     #[arg(long = "data-dir", value_name = "DIRECTORY")]
     data_directory: PathBuf,
@@ -50,7 +53,7 @@ impl NodeArguments {
             address: self.address.as_deref().map(add_default_port),
             listen: self.listen,
             machine: self.machine,
-            ..NodeOptions::new(self.data_directory)
+            ..self.config.load()?.build_node_options(self.data_directory)?
         };
         for (name, bytes) in &self.limits {
             options.set_limit(name, *bytes)?;
@@ -61,8 +64,5 @@ impl NodeArguments {
 
 fn parse_limit(text: &str) -> Result<(String, usize), String> {
     let (name, size) = text.split_once('=').ok_or("expected NAME=SIZE")?;
-    let bytes = parse_size::parse_size(size.trim()).ok().and_then(|bytes| bytes.try_into().ok());
-    let bytes =
-        bytes.ok_or_else(|| format!("expected a size such as 4096 or 1MiB, not {size:?}"))?;
-    Ok((name.to_owned(), bytes))
+    Ok((name.to_owned(), parse_size(size)?))
 }

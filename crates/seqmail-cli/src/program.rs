@@ -2,22 +2,61 @@
 
 use std::ffi::OsString;
 use std::io::{self, Write};
+use std::sync::Arc;
 
+use anyhow::{Context, Result};
 use clap::Parser;
 use seqmail::App;
 
-use crate::{Command, CommandLine};
+use crate::{Command, CommandLine, Run};
 
-/// An application as a command-line program.
+/// An application as a command-line program, with the hooks that `launch` calls.
+///
+/// The hooks run in order, on the main thread of one process of one host. After a failure of that
+/// host, an error or a checkpoint, they all run again from the start.
 #[derive(Clone)]
 pub struct Program {
     pub(crate) app: App,
-    pub(crate) command_line: Option<CommandLine>,
+    command_line: Option<CommandLine>,
+    pub(crate) input_hook: Option<Hook<()>>,
+    pub(crate) finish_condition: Option<Hook<bool>>,
+    pub(crate) results_hook: Option<Hook<()>>,
 }
 
 impl Program {
     pub fn new(app: App) -> Self {
-        Self { app, command_line: None }
+        Self {
+            app,
+            command_line: None,
+            input_hook: None,
+            finish_condition: None,
+            results_hook: None,
+        }
+    }
+
+    /// Sets the hook that places graphs and supplies input with [`Run::send`].
+    #[must_use]
+    pub fn on_start(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
+        self.input_hook = Some(Arc::new(hook));
+        self
+    }
+
+    /// Sets the condition that ends the run. It is polled once all input has been accepted, and
+    /// must stay true. Without one, the run lasts until a signal.
+    #[must_use]
+    pub fn finish_when(
+        mut self,
+        condition: impl Fn(&Run) -> Result<bool> + Send + Sync + 'static,
+    ) -> Self {
+        self.finish_condition = Some(Arc::new(condition));
+        self
+    }
+
+    /// Sets the hook that writes the application's own files to [`Run::get_results_directory`].
+    #[must_use]
+    pub fn on_finish(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
+        self.results_hook = Some(Arc::new(hook));
+        self
     }
 
     /// Sets the command that starts this program again. The default is the current executable,
@@ -30,7 +69,8 @@ impl Program {
 
     /// Runs the subcommand in `arguments`, whose first element is the name for usage messages.
     ///
-    /// Returns the exit status: 0 on success, 1 after an error, and 2 after invalid arguments.
+    /// Returns the exit status: 0 on success, 1 after an error, 2 after invalid arguments, and 75
+    /// after a launch that a signal has interrupted.
     pub fn run_with_arguments(self, arguments: Vec<OsString>) -> u8 {
         #[derive(Parser)]
         #[command(about = "Runs and administers a seqmail cluster")]
@@ -38,7 +78,12 @@ impl Program {
             #[command(subcommand)]
             command: Command,
         }
-        parse_and_run(arguments, |Arguments { command }| command.run(self).map(|()| 0))
+        parse_and_run(arguments, |Arguments { command }| command.run(self))
+    }
+
+    pub(crate) fn get_command_line(&self) -> Result<CommandLine> {
+        (self.command_line.clone().map_or_else(CommandLine::from_current_executable, Ok))
+            .context("cannot find this program's executable")
     }
 }
 
@@ -67,7 +112,9 @@ pub fn parse_and_run<A: Parser>(
     exit_status
 }
 
+type Hook<T> = Arc<dyn Fn(&Run) -> Result<T> + Send + Sync>;
+
 fn report_error(error: anyhow::Error) -> u8 {
-    eprintln!("error: {error:#}");
+    let _ = writeln!(io::stderr(), "error: {error:#}");
     1
 }

@@ -2,14 +2,14 @@
 
 use std::collections::HashSet;
 use std::fmt;
-use std::fs::{self, File, OpenOptions};
+use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::SocketAddr;
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
 
 use crate::transport::tls::{self, TlsConfig};
 
@@ -75,27 +75,24 @@ impl ClusterFile {
             .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })
     }
 
-    /// Writes a new file at `path`, readable only by its owner. Never overwrites a file.
+    /// Writes a new file at `path`, readable only by its owner. Never overwrites a file, and the
+    /// file appears complete, so machines that share a directory may race to write it.
     pub fn save_new(&self, path: &Path) -> Result<(), ClusterFileError> {
-        let convert_error = |error: io::Error| match error.kind() {
+        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
+        let directory = directory.unwrap_or(Path::new("."));
+        let save = || -> io::Result<()> {
+            // Its mode is 0600.
+            let mut file = NamedTempFile::new_in(directory)?;
+            file.write_all(self.format().as_bytes())?;
+            // The data directories are unusable without this file, so it must survive a power loss.
+            file.as_file().sync_all()?;
+            file.persist_noclobber(path)?;
+            File::open(directory)?.sync_all()
+        };
+        save().map_err(|error| match error.kind() {
             io::ErrorKind::AlreadyExists => ClusterFileError::AlreadyExists { path: path.into() },
             _ => ClusterFileError::Write { path: path.into(), error },
-        };
-        let mut file = OpenOptions::new()
-            .write(true)
-            .create_new(true)
-            .mode(0o600)
-            .open(path)
-            .map_err(convert_error)?;
-        // The data directories are unusable without this file, so it must survive a power loss.
-        let directory = path.parent().filter(|parent| !parent.as_os_str().is_empty());
-        file.write_all(self.format().as_bytes())
-            .and_then(|()| file.sync_all())
-            .and_then(|()| File::open(directory.unwrap_or(Path::new(".")))?.sync_all())
-            .map_err(|error| {
-                let _ = fs::remove_file(path);
-                convert_error(error)
-            })
+        })
     }
 
     /// The random id that distinguishes this cluster from every other.
@@ -244,7 +241,7 @@ mod tests {
         let path = directory.path().join("cluster.toml");
         let cluster = generate_valid_cluster();
         cluster.save_new(&path).unwrap();
-        assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
+        assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
         let error = generate_valid_cluster().save_new(&path).unwrap_err();
         assert!(matches!(error, ClusterFileError::AlreadyExists { .. }));
 

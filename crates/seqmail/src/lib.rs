@@ -22,6 +22,7 @@ mod render;
 mod reply;
 mod state;
 mod step;
+mod topology;
 mod transport;
 
 pub use seqmail_core::checkpoint::{
@@ -59,6 +60,7 @@ pub use random::Random;
 pub use reply::ReplyTo;
 pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
+pub use topology::{EdgeListOptions, Topology, TopologyError};
 
 /// Private decoders, for `fuzz/`.
 #[cfg(feature = "fuzzing")]

@@ -1,13 +1,13 @@
 //! A cluster of node processes on loopback, labelled as separate machines, with fault injection.
 
-mod directory;
-mod ports;
+pub(crate) mod directory;
+pub(crate) mod ports;
 mod process;
 mod signals;
 
 use std::fs::{self, File};
 use std::ops::Range;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -65,7 +65,7 @@ impl LocalCluster {
     /// one adds it to the cluster.
     pub fn prepare(options: LocalClusterOptions, spare_count: usize) -> Result<Self> {
         ensure!(options.nodes_per_machine > 0, "nodes_per_machine must be at least 1");
-        let ports = ports::reserve_ports(options.node_count)?;
+        let ports = ports::reserve_ports(HOST, None, options.node_count)?;
         let directory = RunDirectory::create(options.parent_directory.as_deref())?;
         let log_directory = options.log_directory.as_deref().unwrap_or(directory.get_path());
         fs::create_dir_all(log_directory)
@@ -80,7 +80,7 @@ impl LocalCluster {
             .collect();
         let listed_nodes = nodes.iter().take(nodes.len().saturating_sub(spare_count));
         let cluster_file =
-            ClusterFile::generate(listed_nodes.map(|node| node.port.get_address()).collect())?;
+            ClusterFile::generate(listed_nodes.map(|node| node.get_address()).collect())?;
         let cluster = Self { nodes, options, cluster_file, directory, command_hook: |_, _| {} };
         cluster.cluster_file.save_new(&cluster.get_cluster_file_path())?;
         Ok(cluster)
@@ -111,13 +111,13 @@ impl LocalCluster {
 
     /// Returns the machine of the node that listens on `address`.
     pub fn find_machine(&self, address: &str) -> Option<usize> {
-        let index = self.nodes.iter().position(|node| node.port.get_address() == address)?;
+        let index = self.nodes.iter().position(|node| node.get_address() == address)?;
         Some(index / self.options.nodes_per_machine)
     }
 
     pub fn get_addresses(&self, machine: usize) -> Vec<String> {
         let nodes = self.nodes[self.get_node_range(machine)].iter();
-        nodes.map(|node| node.port.get_address()).collect()
+        nodes.map(|node| node.get_address()).collect()
     }
 
     pub fn get_data_directories(&self, machine: usize) -> Vec<PathBuf> {
@@ -170,12 +170,12 @@ impl LocalCluster {
             let node = &self.nodes[index];
             let log = (File::options().create(true).append(true).open(&node.log_path))
                 .with_context(|| format!("cannot open {}", node.log_path.display()))?;
-            let mut command = self.options.program.build_command("node");
-            command.arg("--exit-with-stdin");
-            command.arg("--cluster").arg(self.get_cluster_file_path());
-            command.arg("--data-dir").arg(&node.data_directory);
-            command.arg("--address").arg(node.port.get_address());
-            command.arg("--machine").arg(format!("machine-{machine}"));
+            let mut command = self.options.program.build_node_command(
+                &self.get_cluster_file_path(),
+                &node.data_directory,
+                &node.get_address(),
+                &format!("machine-{machine}"),
+            );
             (self.command_hook)(machine, &mut command);
             let process = ChildProcess::spawn(command, log).with_context(|| {
                 format!("cannot start {}", self.options.program.executable.display())
@@ -191,7 +191,7 @@ impl LocalCluster {
             if let Some(process) = &mut node.process
                 && let Some(status) = process.poll_exit()?
             {
-                let log = node.read_log_tail(CRASH_LOG_LINES);
+                let log = read_log_tail(&node.log_path, CRASH_LOG_LINES);
                 bail!("node {index} ended unexpectedly ({status}). Its log ends with:\n{log}");
             }
         }
@@ -212,7 +212,7 @@ impl LocalCluster {
     /// Returns the last `line_count` lines of each node's log, under a heading for each node.
     pub fn format_logs(&self, line_count: usize) -> String {
         let format_log = |(index, node): (usize, &LocalNode)| {
-            let (address, log) = (node.port.get_address(), node.read_log_tail(line_count));
+            let (address, log) = (node.get_address(), read_log_tail(&node.log_path, line_count));
             format!("--- node {index} ({address}) ---\n{log}\n")
         };
         self.nodes.iter().enumerate().map(format_log).collect()
@@ -245,8 +245,9 @@ impl Drop for LocalCluster {
     }
 }
 
+const HOST: &str = "127.0.0.1";
 /// Enough for a panic message with its backtrace.
-const CRASH_LOG_LINES: usize = 100;
+pub(crate) const CRASH_LOG_LINES: usize = 100;
 
 struct LocalNode {
     process: Option<ChildProcess>,
@@ -256,14 +257,18 @@ struct LocalNode {
 }
 
 impl LocalNode {
-    fn read_log_tail(&self, line_count: usize) -> String {
-        match fs::read(&self.log_path) {
-            Ok(bytes) => {
-                let text = String::from_utf8_lossy(&bytes);
-                let lines: Vec<_> = text.lines().collect();
-                lines[lines.len().saturating_sub(line_count)..].join("\n")
-            }
-            Err(error) => format!("cannot read {}: {error}", self.log_path.display()),
+    fn get_address(&self) -> String {
+        format!("{HOST}:{}", self.port.get_port())
+    }
+}
+
+pub(crate) fn read_log_tail(path: &Path, line_count: usize) -> String {
+    match fs::read(path) {
+        Ok(bytes) => {
+            let text = String::from_utf8_lossy(&bytes);
+            let lines: Vec<_> = text.lines().collect();
+            lines[lines.len().saturating_sub(line_count)..].join("\n")
         }
+        Err(error) => format!("cannot read {}: {error}", path.display()),
     }
 }

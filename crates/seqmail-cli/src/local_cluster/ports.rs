@@ -1,6 +1,6 @@
-//! Loopback ports that stay free while their node is down.
+//! Ports that stay free while their node is down.
 
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, TcpListener, UdpSocket};
 use std::ops::RangeInclusive;
 
 use anyhow::{Result, ensure};
@@ -15,29 +15,39 @@ pub struct PortReservation {
 }
 
 impl PortReservation {
-    pub fn get_address(&self) -> String {
-        format!("{}:{}", Ipv4Addr::LOCALHOST, self.port)
+    /// `host` is a name or an IP address of this host.
+    pub fn try_reserve(host: &str, port: u16) -> Option<Self> {
+        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
+        // A node that has a host name for its address listens on every interface.
+        let address = host.parse::<IpAddr>().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        TcpListener::bind((address, port)).ok()?;
+        Some(Self { port, _lock: lock })
     }
 
-    fn try_reserve(port: u16) -> Option<Self> {
-        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        TcpListener::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        Some(Self { port, _lock: lock })
+    pub fn get_port(&self) -> u16 {
+        self.port
     }
 }
 
-pub fn reserve_ports(count: usize) -> Result<Vec<PortReservation>> {
+pub fn reserve_ports(
+    host: &str,
+    range: Option<RangeInclusive<u16>>,
+    count: usize,
+) -> Result<Vec<PortReservation>> {
     let ephemeral = read_ephemeral_range().unwrap_or(DEFAULT_EPHEMERAL_RANGE);
-    let mut ports: Vec<_> = (FIRST_PORT..=u16::MAX).collect();
+    let range = range.unwrap_or(FIRST_PORT..=u16::MAX);
+    let mut ports: Vec<_> = range.clone().collect();
     // A random order avoids the ports of a cluster that has just ended, whose clients still dial.
     fastrand::shuffle(&mut ports);
     // Ephemeral ports come last, for a host on which that range covers everything.
     ports.sort_by_key(|port| ephemeral.contains(port));
-    let reservations: Vec<_> =
-        ports.into_iter().filter_map(PortReservation::try_reserve).take(count).collect();
+    let reservations =
+        ports.into_iter().filter_map(|port| PortReservation::try_reserve(host, port));
+    let reservations: Vec<_> = reservations.take(count).collect();
     ensure!(
         reservations.len() == count,
-        "only {} of {count} loopback ports could be reserved: check `ulimit -n`",
+        "only {} of {count} ports could be reserved on {host} in {range:?}: the others are in use, \
+         or `ulimit -n` is too low",
         reservations.len()
     );
     Ok(reservations)
@@ -56,14 +66,18 @@ fn read_ephemeral_range() -> Option<RangeInclusive<u16>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::local_cluster::HOST;
 
     #[test]
     fn reserved_port_accepts_a_listener_but_no_second_reservation() {
-        let reservation = reserve_ports(1).unwrap().remove(0);
-        assert!(PortReservation::try_reserve(reservation.port).is_none());
-        let _listener = TcpListener::bind(reservation.get_address()).unwrap();
+        let reservation = reserve_ports(HOST, None, 1).unwrap().remove(0);
+        assert!(PortReservation::try_reserve(HOST, reservation.port).is_none());
+        let _listener = TcpListener::bind((HOST, reservation.port)).unwrap();
         let port = reservation.port;
         drop(reservation);
-        assert!(PortReservation::try_reserve(port).is_none(), "the listener still has the port");
+        assert!(
+            PortReservation::try_reserve(HOST, port).is_none(),
+            "the listener still has the port"
+        );
     }
 }

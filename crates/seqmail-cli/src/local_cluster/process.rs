@@ -18,8 +18,14 @@ pub struct ChildProcess {
 
 impl ChildProcess {
     pub fn spawn(mut command: Command, log: File) -> io::Result<Self> {
+        command.stdout(log.try_clone()?).stderr(log);
+        Self::spawn_with_own_output(command)
+    }
+
+    /// The process inherits standard output and error, unless `command` redirects them.
+    pub fn spawn_with_own_output(mut command: Command) -> io::Result<Self> {
         // Its own process group keeps Ctrl-C from reaching the node before the launcher.
-        command.stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command.stdin(Stdio::piped()).process_group(0);
         #[allow(unsafe_code)]
         // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
         unsafe {

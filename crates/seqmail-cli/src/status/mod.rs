@@ -32,3 +32,8 @@ impl StatusArguments {
         report.check_health()
     }
 }
+
+/// Fails unless every shard commits.
+pub(crate) fn check_serving(status: &seqmail::ClusterStatus) -> Result<()> {
+    Report::build(status).check_serving()
+}

@@ -133,8 +133,7 @@ impl Report {
         report
     }
 
-    /// Fails unless every accepted message can be handled without an operator.
-    pub fn check_health(&self) -> Result<()> {
+    pub fn check_serving(&self) -> Result<()> {
         ensure!(self.nodes.iter().any(|node| node.load.is_some()), "no node is reachable");
         ensure!(
             self.table_version.is_some(),
@@ -143,6 +142,12 @@ impl Report {
         let unavailable_count = self.unavailable_shards.len();
         let shard_count: usize = self.shard_counts.values().sum();
         ensure!(self.is_serving, "{unavailable_count} of {shard_count} shards are not serving");
+        Ok(())
+    }
+
+    /// Fails unless every accepted message can be handled without an operator.
+    pub fn check_health(&self) -> Result<()> {
+        self.check_serving()?;
         let (gap_count, suspended_count) = (self.sequence_gaps.len(), self.suspended_actors.len());
         ensure!(gap_count == 0, "data is lost; sequence gaps: {gap_count}");
         ensure!(suspended_count == 0, "suspended actors: {suspended_count}; see `resume`");

@@ -29,6 +29,7 @@ use seqmail_core::format::decode_value;
 use self::driver::{Deadline, Shared};
 pub use self::error::{ClientError, RequestError, SendFailure};
 pub use self::graph::GraphError;
+pub(crate) use self::graph::{MAX_EDGE_COUNT, MAX_KEY};
 pub use self::inbox::Received;
 pub use self::interrupt::run_interruptibly;
 pub use self::request::PendingRequest;

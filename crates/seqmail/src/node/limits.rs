@@ -1,6 +1,8 @@
-//! The names and valid values of the fields of `Limits`.
+//! The names and valid values of the fields of `Limits` and `Timeouts`.
 
-use seqmail_core::config::Limits;
+use std::time::Duration;
+
+use seqmail_core::config::{Limits, Timeouts};
 use seqmail_core::journal::{BLOCK_BYTES, MAX_SEGMENT_BYTES};
 
 use super::NodeError;
@@ -56,4 +58,51 @@ pub(super) fn format_limit_names() -> String {
     let mut limits = Limits::default();
     let fields = list_limits(&mut limits).into_iter();
     fields.map(|(name, ..)| name.trim_start_matches("limits.")).collect::<Vec<_>>().join(", ")
+}
+
+/// Returns each field with its least value.
+pub(super) fn list_timeouts(
+    timeouts: &mut Timeouts,
+) -> Vec<(&'static str, &mut Duration, Duration)> {
+    macro_rules! list_fields {
+        ($($field:ident: $min_millis:literal),* $(,)?) => {{
+            let Timeouts { $($field),* } = timeouts;
+            vec![$((
+                concat!("timeouts.", stringify!($field)),
+                $field,
+                Duration::from_millis($min_millis),
+            )),*]
+        }};
+    }
+    list_fields! {
+        failure: 1,
+        receipt_delay: 0,
+        park_delay: 0,
+        idle_pair: 1,
+        standby_interval: 1,
+        cold_start: 0,
+        rebalance_delay: 0,
+        overload: 0,
+    }
+}
+
+pub(super) fn check_timeout(
+    name: &'static str,
+    value: Duration,
+    min_value: Duration,
+) -> Result<(), NodeError> {
+    let reason = match value {
+        _ if value < min_value => "expected at least 1ms",
+        Duration::MAX if name == "timeouts.overload" => return Ok(()),
+        // Multiples of it are added to the time.
+        _ if value > Duration::from_secs(30 * 86_400) => "expected at most 30 days",
+        _ => return Ok(()),
+    };
+    Err(build_option_error(name, format!("{value:?}"), reason))
+}
+
+pub(super) fn format_timeout_names() -> String {
+    let mut timeouts = Timeouts::default();
+    let fields = list_timeouts(&mut timeouts).into_iter();
+    fields.map(|(name, ..)| name.trim_start_matches("timeouts.")).collect::<Vec<_>>().join(", ")
 }

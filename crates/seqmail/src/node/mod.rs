@@ -51,6 +51,8 @@ pub enum NodeError {
     InvalidOption { name: &'static str, value: String, reason: &'static str },
     #[error("unknown limit {name:?}; expected one of {}", limits::format_limit_names())]
     UnknownLimit { name: String },
+    #[error("unknown timeout {name:?}; expected one of {}", limits::format_timeout_names())]
+    UnknownTimeout { name: String },
     #[error("no address in the cluster file belongs to this host; set the node's address")]
     NoLocalAddress,
     #[error(

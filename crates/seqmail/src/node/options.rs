@@ -3,11 +3,12 @@
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use seqmail_core::config::{Limits, Timeouts};
 
 use super::NodeError;
-use super::limits::list_limits;
+use super::limits::{check_timeout, list_limits, list_timeouts};
 use crate::ClusterFile;
 use crate::cluster_file::canonicalize_address;
 use crate::transport::bind_listener;
@@ -44,12 +45,23 @@ impl NodeOptions {
 
     /// Sets the field of `limits` that is called `name`, with `-` or `_` between its words.
     pub fn set_limit(&mut self, name: &str, bytes: usize) -> Result<(), NodeError> {
-        let full_name = format!("limits.{}", name.trim().to_lowercase().replace('-', "_"));
+        let full_name = qualify_name("limits", name);
         let (name, value, rule) = (list_limits(&mut self.limits).into_iter())
             .find(|(name, ..)| *name == full_name)
             .ok_or_else(|| NodeError::UnknownLimit { name: name.to_owned() })?;
         rule.check_value(name, bytes)?;
         *value = bytes;
+        Ok(())
+    }
+
+    /// Like [`NodeOptions::set_limit`], for a field of `timeouts`.
+    pub fn set_timeout(&mut self, name: &str, timeout: Duration) -> Result<(), NodeError> {
+        let full_name = qualify_name("timeouts", name);
+        let (name, value, min_value) = (list_timeouts(&mut self.timeouts).into_iter())
+            .find(|(name, ..)| *name == full_name)
+            .ok_or_else(|| NodeError::UnknownTimeout { name: name.to_owned() })?;
+        check_timeout(name, timeout, min_value)?;
+        *value = timeout;
         Ok(())
     }
 
@@ -77,27 +89,23 @@ impl NodeOptions {
     }
 
     pub(super) fn validate_limits(&self) -> Result<(), NodeError> {
-        let (mut limits, timeouts) = (self.limits.clone(), &self.timeouts);
-        for (name, value, rule) in list_limits(&mut limits) {
+        for (name, value, rule) in list_limits(&mut self.limits.clone()) {
             rule.check_value(name, *value)?;
         }
-        let intervals = [
-            ("timeouts.failure", timeouts.failure),
-            ("timeouts.idle_pair", timeouts.idle_pair),
-            ("timeouts.standby_interval", timeouts.standby_interval),
-        ];
-        match intervals.into_iter().find(|(_, interval)| interval.as_millis() == 0) {
-            Some((name, value)) => {
-                Err(build_option_error(name, format!("{value:?}"), "expected at least 1ms"))
-            }
-            None => Ok(()),
+        for (name, value, min_value) in list_timeouts(&mut self.timeouts.clone()) {
+            check_timeout(name, *value, min_value)?;
         }
+        Ok(())
     }
 
     pub(super) fn bind_listener(&self, address: &str) -> Result<TcpListener, NodeError> {
         let socket = self.listen.map_or_else(|| choose_listen_socket(address), Ok)?;
         bind_listener(&socket.to_string()).map_err(NodeError::Bind)
     }
+}
+
+fn qualify_name(section: &str, name: &str) -> String {
+    format!("{section}.{}", name.trim().to_lowercase().replace('-', "_"))
 }
 
 fn choose_listen_socket(address: &str) -> Result<SocketAddr, NodeError> {

@@ -1,0 +1,135 @@
+//! The configuration file: limits, timeouts, launch settings and the application's parameters.
+
+#[cfg(test)]
+mod tests;
+mod values;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::Read;
+use std::num::NonZeroU16;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use seqmail::NodeOptions;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+pub(crate) use self::values::parse_size;
+use self::values::{Interval, PortRange, Size};
+
+/// A validated configuration. The default is that of an empty file.
+#[derive(Clone, Debug, Default)]
+pub struct Config {
+    text: String,
+    document: Document,
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Self> {
+        let load = || {
+            let mut bytes = Vec::new();
+            File::open(path)?.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes)?;
+            ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes");
+            Self::parse(str::from_utf8(&bytes).context("expected UTF-8")?)
+        };
+        load().with_context(|| format!("cannot load configuration file {}", path.display()))
+    }
+
+    /// Fails on an unknown key, except in `[application]`: see [`Config::parse_parameters`].
+    pub fn parse(text: &str) -> Result<Self> {
+        let config = Self { text: text.to_owned(), document: toml::from_str(text)? };
+        config.build_node_options(PathBuf::new())?;
+        Ok(config)
+    }
+
+    /// Returns the `[application]` section as a `T`. A key that `T` does not read is an error.
+    pub fn parse_parameters<T: DeserializeOwned>(&self) -> Result<T> {
+        let mut unknown_keys = Vec::new();
+        let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
+        let table = self.document.application.clone();
+        let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
+        // A misspelled key also causes a missing one, which is the less helpful error.
+        ensure!(unknown_keys.is_empty(), "unknown key `{}` in [application]", unknown_keys[0]);
+        result
+            .map_err(|error| anyhow::anyhow!("invalid [application]: {}", error.to_string().trim()))
+    }
+
+    /// Returns the `[application]` section, unchecked.
+    pub fn get_parameter_table(&self) -> &toml::Table {
+        &self.document.application
+    }
+
+    /// Returns the file's content.
+    pub fn get_text(&self) -> &str {
+        &self.text
+    }
+
+    /// Returns the default options with `[limits]` and `[timeouts]` applied.
+    pub fn build_node_options(&self, data_directory: PathBuf) -> Result<NodeOptions> {
+        let mut options = NodeOptions::new(data_directory);
+        for (name, Size(bytes)) in &self.document.limits {
+            options.set_limit(name, *bytes)?;
+        }
+        for (name, Interval(timeout)) in &self.document.timeouts {
+            options.set_timeout(name, *timeout)?;
+        }
+        Ok(options)
+    }
+
+    pub(crate) fn get_launch_settings(&self) -> &LaunchSettings {
+        &self.document.launch
+    }
+}
+
+/// The `[launch]` section. `docs/configuration.md` describes each key.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(crate) struct LaunchSettings {
+    pub data_directory: Option<PathBuf>,
+    pub nodes_per_machine: NonZeroU16,
+    pub interface: Option<String>,
+    ports: Option<PortRange>,
+    pub disk_bytes_per_node: Option<Size>,
+    pub start_timeout: Interval,
+    pub client_timeout: Interval,
+    pub driver_timeout: Interval,
+    pub suspension_timeout: Interval,
+    pub checkpoint_interval: Interval,
+}
+
+impl LaunchSettings {
+    pub fn get_ports(&self) -> Option<RangeInclusive<u16>> {
+        self.ports.clone().map(|PortRange(range)| range)
+    }
+}
+
+impl Default for LaunchSettings {
+    fn default() -> Self {
+        Self {
+            data_directory: None,
+            nodes_per_machine: NonZeroU16::MIN,
+            interface: None,
+            ports: None,
+            disk_bytes_per_node: None,
+            start_timeout: Interval(Duration::from_secs(300)),
+            client_timeout: Interval(Duration::from_secs(60)),
+            driver_timeout: Interval(Duration::from_secs(10)),
+            suspension_timeout: Interval(Duration::from_secs(10)),
+            checkpoint_interval: Interval(Duration::MAX),
+        }
+    }
+}
+
+const MAX_FILE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Document {
+    limits: BTreeMap<String, Size>,
+    timeouts: BTreeMap<String, Interval>,
+    launch: LaunchSettings,
+    application: toml::Table,
+}

@@ -1,0 +1,123 @@
+//! Decides from the run directory whether a launcher joins the latest launch or starts the next.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use super::records::{
+    CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Status,
+};
+use super::shared_file::{create_directory, list_names, list_numbers};
+
+pub struct Request<'a> {
+    pub run_directory: &'a Path,
+    /// Sorted.
+    pub hosts: &'a [String],
+    /// The launch whose disks the user has given up.
+    pub abandoned_launch: Option<u32>,
+    /// Where a new run starts.
+    pub initial_checkpoint: Option<&'a Path>,
+}
+
+/// Machines that make the same request get the same launch, in any interleaving.
+pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
+    create_directory(request.run_directory)?;
+    loop {
+        let Some((launch, plan)) = find_latest_launch(request.run_directory)? else {
+            check_unused(request.run_directory)?;
+            let checkpoint = request.initial_checkpoint.map(Path::to_owned);
+            publish_plan(request, 1, 1, checkpoint)?;
+            continue;
+        };
+        let is_abandoned = request.abandoned_launch == Some(launch.number);
+        let Some(outcome) = launch.read::<Outcome>()? else {
+            let reason = if is_abandoned {
+                "it was abandoned with --abandon"
+            } else if plan.hosts == request.hosts {
+                return Ok((launch, plan));
+            } else if launch.is_cluster_created(&plan)? {
+                check_hosts(request, &launch, &plan)?;
+                return Ok((launch, plan));
+            } else {
+                "another launch with different hosts has replaced it"
+            };
+            launch.abort(&plan, Status::Failed, reason.to_owned())?;
+            continue;
+        };
+        ensure!(
+            outcome.status != Status::Finished,
+            "the run in {} has finished; pass another --run-dir to start a new one",
+            request.run_directory.display()
+        );
+        let number = launch.number + 1;
+        if outcome.is_cluster_needed && !is_abandoned {
+            check_hosts(request, &launch, &plan)?;
+            publish_plan(request, number, plan.cluster_launch, plan.checkpoint)?;
+        } else {
+            publish_plan(request, number, number, plan.checkpoint)?;
+        }
+    }
+}
+
+pub fn find_latest_launch(run_directory: &Path) -> Result<Option<(LaunchDirectory, Plan)>> {
+    // The newest directory has no plan while its first machine is writing one.
+    for number in list_numbers(run_directory, LaunchDirectory::PREFIX, "")?.into_iter().rev() {
+        let launch = LaunchDirectory::new(run_directory, number);
+        if let Some(plan) = launch.read()? {
+            return Ok(Some((launch, plan)));
+        }
+    }
+    Ok(None)
+}
+
+/// The advice for disks that are out of reach.
+pub fn describe_abandoning(launch: &LaunchDirectory) -> String {
+    format!(
+        "If that data is lost, add `--abandon {}` to go back to the latest checkpoint, or to the \
+         start if there is none",
+        launch.number
+    )
+}
+
+fn publish_plan(
+    request: &Request,
+    number: u32,
+    cluster_launch: u32,
+    checkpoint: Option<PathBuf>,
+) -> Result<Plan> {
+    let launch = LaunchDirectory::new(request.run_directory, number);
+    create_directory(&launch.get_path())?;
+    launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint })
+}
+
+fn check_hosts(request: &Request, launch: &LaunchDirectory, plan: &Plan) -> Result<()> {
+    let cluster_launch = launch.get_cluster_launch(plan);
+    let Plan { hosts, .. } = (cluster_launch.read()?)
+        .with_context(|| format!("{} has been removed", cluster_launch.get_path().display()))?;
+    let foreign_host = request.hosts.iter().find(|host| !hosts.contains(host));
+    ensure!(
+        foreign_host.is_none(),
+        "launch {} of {} is still running, or ended without a checkpoint. Its data is on the disks \
+         of {}, and host {} is not one of them. Launch on those hosts to continue. {}",
+        launch.number,
+        request.run_directory.display(),
+        hosts.join(","),
+        foreign_host.map_or("", String::as_str),
+        describe_abandoning(launch)
+    );
+    Ok(())
+}
+
+/// A new run must not overwrite files of the user or of a run whose launches were deleted.
+fn check_unused(run_directory: &Path) -> Result<()> {
+    let names = list_names(run_directory)?;
+    let is_started = names.iter().any(|name| name.starts_with(LaunchDirectory::PREFIX));
+    for name in [CLUSTER_FILE_NAME, RESULTS_DIRECTORY_NAME] {
+        ensure!(
+            is_started || !names.contains(name),
+            "run directory {} already contains {name}, and no launch; pass another --run-dir",
+            run_directory.display()
+        );
+    }
+    Ok(())
+}

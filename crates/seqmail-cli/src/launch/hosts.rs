@@ -1,0 +1,195 @@
+//! Which hosts take part in a launch, which of them this is, and its address.
+
+use std::env;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::process::Command;
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::ifaddrs::getifaddrs;
+
+use crate::address_list::split_list;
+
+#[derive(Debug, clap::Args)]
+pub struct HostArguments {
+    /// Run a whole cluster of this many simulated machines on this host [default: 3, outside Slurm
+    /// and without --hosts]
+    #[arg(long, value_name = "MACHINES", conflicts_with_all = ["hosts", "host"])]
+    #[arg(value_parser = clap::value_parser!(u16).range(2..=1000))]
+    local: Option<u16>,
+    /// The hosts that run this command, separated by commas or spaces [default: the nodes of the
+    /// Slurm step]
+    #[arg(long, value_name = "HOST", num_args = 1..)]
+    hosts: Vec<String>,
+    /// Which of --hosts this is [default: the one that names this host]
+    #[arg(long, value_name = "HOST", requires = "hosts")]
+    host: Option<String>,
+}
+
+#[derive(Debug)]
+pub struct Hosts {
+    /// Sorted, in lowercase.
+    pub names: Vec<String>,
+    pub own_name: String,
+    /// The number of simulated machines, if the whole cluster runs on this host.
+    pub local_machine_count: Option<u16>,
+}
+
+impl HostArguments {
+    pub fn resolve(&self) -> Result<Hosts> {
+        if !self.hosts.is_empty() {
+            let names = normalize_names(&self.hosts).context("invalid --hosts")?;
+            let own_name = self.host.clone().map_or_else(|| find_own_name(&names), Ok)?;
+            Hosts::new(names, &own_name)
+        } else if self.local.is_none() && env::var_os("SLURM_JOB_ID").is_some() {
+            read_slurm_step()
+        } else {
+            let own_name = get_host_name()?;
+            let local_machine_count = Some(self.local.unwrap_or(3));
+            Ok(Hosts { names: vec![own_name.clone()], own_name, local_machine_count })
+        }
+    }
+}
+
+impl Hosts {
+    /// Returns the failure domains that this launcher runs.
+    pub fn list_own_machines(&self) -> Vec<String> {
+        match self.local_machine_count {
+            Some(count) => (0..count).map(|index| format!("machine-{index}")).collect(),
+            None => vec![self.own_name.clone()],
+        }
+    }
+
+    /// Returns the name or IP address that peers dial.
+    pub fn choose_own_address(&self, interface: Option<&str>) -> Result<String> {
+        if self.local_machine_count.is_some() {
+            return Ok(Ipv4Addr::LOCALHOST.to_string());
+        } else if let Some(interface) = interface {
+            return find_interface_address(interface).map(|address| address.to_string());
+        }
+        ensure!(
+            is_own_address(&self.own_name),
+            "host name {:?} does not resolve to an address of this host; pass --interface",
+            self.own_name
+        );
+        Ok(self.own_name.clone())
+    }
+
+    fn new(names: Vec<String>, own_name: &str) -> Result<Self> {
+        let own_name = own_name.trim().to_lowercase();
+        ensure!(names.contains(&own_name), "host {own_name:?} is not one of {}", names.join(","));
+        ensure!(names.len() > 1, "a cluster needs at least 2 hosts; for one host, pass --local 3");
+        if names.len() == 2 {
+            tracing::warn!("with 2 hosts, the run stops while either is down");
+        }
+        Ok(Self { names, own_name, local_machine_count: None })
+    }
+}
+
+fn read_slurm_step() -> Result<Hosts> {
+    let read = |name| {
+        env::var(name).with_context(|| {
+            format!(
+                "this is a Slurm job, but {name} is not set: start the command with `srun \
+                 --ntasks-per-node=1`, or pass --local 3"
+            )
+        })
+    };
+    let node_list = read("SLURM_STEP_NODELIST")?;
+    // Only Slurm knows every form of its compressed lists. This makes no call to the controller.
+    let output = Command::new("scontrol").args(["show", "hostnames", &node_list]).output();
+    let output = output.context("cannot run `scontrol show hostnames`; pass --hosts")?;
+    let errors = String::from_utf8_lossy(&output.stderr);
+    ensure!(output.status.success(), "`scontrol show hostnames {node_list}` failed: {errors}");
+    let names = normalize_names(&[String::from_utf8_lossy(&output.stdout).into_owned()])?;
+    let task_count = read("SLURM_STEP_NUM_TASKS")?;
+    ensure!(
+        task_count == names.len().to_string(),
+        "the Slurm step has {task_count} tasks on {} nodes: pass --ntasks-per-node=1 to srun, and \
+         --nodes-per-machine to this command",
+        names.len()
+    );
+    Hosts::new(names, &read("SLURMD_NODENAME")?)
+}
+
+/// A name becomes part of file names, so it is checked here.
+fn normalize_names(arguments: &[String]) -> Result<Vec<String>> {
+    let mut names: Vec<_> = split_list(arguments).map(str::to_lowercase).collect();
+    names.sort();
+    // `srun hostname` and the node files of other schedulers list a host once for each core.
+    names.dedup();
+    for name in &names {
+        let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+        ensure!(
+            name.bytes().all(is_allowed) || name.parse::<IpAddr>().is_ok(),
+            "{name:?} is not a host name or an IP address; a host has no port, and a range is \
+             written for the shell, as in node{{01..12}}"
+        );
+    }
+    Ok(names)
+}
+
+fn find_own_name(names: &[String]) -> Result<String> {
+    let host_name = get_host_name()?;
+    // An exact match saves a DNS lookup of every host on every host.
+    if names.contains(&host_name) {
+        return Ok(host_name);
+    }
+    match &names.iter().filter(|name| is_own_address(name)).collect::<Vec<_>>()[..] {
+        [name] => Ok(name.to_string()),
+        [] => bail!("this host, {host_name}, is not in --hosts {}", names.join(",")),
+        [first, second, ..] => bail!("both {first} and {second} name this host; pass --host"),
+    }
+}
+
+fn get_host_name() -> Result<String> {
+    let name = nix::unistd::gethostname().context("cannot get the host name")?;
+    Ok(name.to_string_lossy().to_lowercase())
+}
+
+fn is_own_address(name: &str) -> bool {
+    let can_bind = |socket: SocketAddr| UdpSocket::bind(socket).is_ok();
+    (name, 0).to_socket_addrs().is_ok_and(|mut sockets| sockets.any(can_bind))
+}
+
+/// Prefers IPv4. A link-local IPv6 address is of no use to peers without its scope.
+fn find_interface_address(interface: &str) -> Result<IpAddr> {
+    let entries = getifaddrs().context("cannot list the network interfaces")?.filter_map(|entry| {
+        let socket = entry.address?;
+        let ipv6 = socket.as_sockaddr_in6().map(|socket| socket.ip());
+        let ipv6 = ipv6.filter(|address| !address.is_unicast_link_local()).map(IpAddr::V6);
+        let address = socket.as_sockaddr_in().map(|socket| IpAddr::V4(socket.ip())).or(ipv6)?;
+        Some((entry.interface_name, address))
+    });
+    let entries: Vec<_> = entries.collect();
+    let matching = entries.iter().filter(|(name, _)| name == interface.trim());
+    matching.map(|(_, address)| *address).min_by_key(IpAddr::is_ipv6).with_context(|| {
+        let list = entries.iter().map(|(name, address)| format!("{name} ({address})"));
+        let list = list.collect::<Vec<_>>().join(", ");
+        format!("interface {interface:?} has no address on this host, which has {list}")
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_spelling_of_a_host_list_gives_the_same_names() {
+        for text in
+            ["a,b_1,::1", "B_1 A ::1", "\u{feff}a\r\na\r\n\r\n::1\r\nb_1\r\n", "a; b_1, ::1,"]
+        {
+            assert_eq!(normalize_names(&[text.to_owned()]).unwrap(), ["::1", "a", "b_1"]);
+        }
+        for name in ["a:7640", "node[1-4]", "../a"] {
+            let error = normalize_names(&[name.to_owned()]).unwrap_err().to_string();
+            assert!(error.contains(name), "{error}");
+        }
+    }
+
+    #[test]
+    fn interface_gives_its_ipv4_address_or_lists_the_others() {
+        assert_eq!(find_interface_address("lo").unwrap(), Ipv4Addr::LOCALHOST);
+        let error = find_interface_address("missing0").unwrap_err().to_string();
+        assert!(error.contains("missing0") && error.contains("lo (127.0.0.1)"), "{error}");
+    }
+}

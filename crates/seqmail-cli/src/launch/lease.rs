@@ -1,0 +1,100 @@
+//! Which host runs the driver.
+//!
+//! A host claims a numbered term by publishing its file, and then renews a heartbeat. The lease is
+//! only for progress: if two drivers overlap, the cluster fences the older one's clients.
+
+use std::fs;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+
+use super::records::LaunchDirectory;
+use super::shared_file::{create_directory, list_numbers, publish_text, read_text};
+
+/// The files of a launch's terms.
+pub struct Terms(PathBuf);
+
+/// One host's view of the lease. It compares no clocks of different hosts.
+pub struct Lease {
+    pub terms: Terms,
+    host: String,
+    timeout: Duration,
+    /// The latest term and its heartbeat, and when they last changed.
+    observed: (u32, Option<String>),
+    change_time: Instant,
+    heartbeat_count: u64,
+}
+
+impl Terms {
+    pub fn open(launch: &LaunchDirectory) -> Result<Self> {
+        let path = launch.get_path().join("drivers");
+        create_directory(&path).map(|()| Self(path))
+    }
+
+    /// Returns 0 before the first claim.
+    pub fn read_latest(&self) -> Result<u32> {
+        Ok(list_numbers(&self.0, "", ".host")?.pop_last().unwrap_or_default())
+    }
+
+    /// Ends the term. The first message counts.
+    pub fn record_failure(&self, term: u32, message: &str) -> Result<()> {
+        publish_text(&self.get_path(term, "error"), message).map(drop)
+    }
+
+    /// Returns the messages, oldest first.
+    pub fn read_failures(&self) -> Result<Vec<String>> {
+        let terms = list_numbers(&self.0, "", ".error")?.into_iter();
+        terms.filter_map(|term| read_text(&self.get_path(term, "error")).transpose()).collect()
+    }
+
+    fn get_path(&self, term: u32, extension: &str) -> PathBuf {
+        self.0.join(format!("{term}.{extension}"))
+    }
+}
+
+impl Lease {
+    pub fn new(terms: Terms, host: String, timeout: Duration) -> Self {
+        let change_time = Instant::now();
+        Self { terms, host, timeout, observed: (0, None), change_time, heartbeat_count: 0 }
+    }
+
+    /// Returns the next term, if the latest one has ended or expired. This host must run no driver.
+    pub fn find_vacant_term(&mut self) -> Result<Option<u32>> {
+        let term = self.terms.read_latest()?;
+        let read = |extension| read_text(&self.terms.get_path(term, extension));
+        let observed = (term, read("heartbeat")?);
+        let is_own = read("host")?.as_ref() == Some(&self.host);
+        let has_failed = read("error")?.is_some();
+        if observed != self.observed {
+            (self.observed, self.change_time) = (observed, Instant::now());
+        }
+        let delay = match (is_own, has_failed) {
+            // The cause may be this host, so the others get the first chance.
+            (true, true) => self.timeout.min(RETRY_DELAY),
+            (false, false) if term > 0 => self.timeout,
+            _ => Duration::ZERO,
+        };
+        Ok((self.change_time.elapsed() >= delay).then_some(term + 1))
+    }
+
+    pub fn claim(&self, term: u32) -> Result<bool> {
+        publish_text(&self.terms.get_path(term, "host"), &self.host)
+    }
+
+    /// Returns false if another host has claimed a later term.
+    pub fn renew(&mut self, term: u32) -> Result<bool> {
+        if self.change_time.elapsed() >= (self.timeout / 10).min(MAX_HEARTBEAT_INTERVAL) {
+            self.change_time = Instant::now();
+            self.heartbeat_count += 1;
+            // Any change counts, so the write need not be atomic or durable.
+            let path = self.terms.get_path(term, "heartbeat");
+            fs::write(&path, self.heartbeat_count.to_string())
+                .with_context(|| format!("cannot write {}", path.display()))?;
+        }
+        Ok(self.terms.read_latest()? == term)
+    }
+}
+
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

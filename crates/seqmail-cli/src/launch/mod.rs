@@ -1,0 +1,224 @@
+//! The `launch` subcommand: one command that runs an application from its start to its results.
+//!
+//! Each host runs a launcher, which supervises that host's nodes. The launchers coordinate through
+//! files in the run directory. One of them at a time also runs the driver, a process that creates
+//! the cluster and calls the application's hooks. `journal/launcher.md` explains the design.
+
+mod disk;
+mod driver;
+mod history;
+mod hosts;
+mod lease;
+mod monitor;
+mod nodes;
+mod outcome;
+mod records;
+mod rendezvous;
+mod run;
+mod shared_file;
+mod signals;
+mod supervisor;
+
+use std::num::NonZeroU16;
+use std::path::{self, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use seqmail::ClusterFile;
+
+pub use self::driver::DriveArguments;
+use self::hosts::{HostArguments, Hosts};
+use self::nodes::Nodes;
+pub use self::outcome::OutcomeArguments;
+use self::records::{LaunchDirectory, Outcome, Plan, Status};
+use self::rendezvous::{Registration, poll_cluster_file};
+pub use self::run::Run;
+use self::signals::StopSignals;
+use self::supervisor::Supervisor;
+use crate::arguments::ConfigPath;
+use crate::local_cluster::ports::PortReservation;
+use crate::{Config, Program};
+
+#[derive(Debug, clap::Args)]
+pub struct LaunchArguments {
+    /// The run's key, logs, checkpoints and results, on storage that every host shares
+    #[arg(long = "run-dir", value_name = "DIRECTORY")]
+    run_directory: PathBuf,
+    #[command(flatten)]
+    config: ConfigPath,
+    #[command(flatten)]
+    hosts: HostArguments,
+    /// The parent of the nodes' journals, on a local disk [default: $TMPDIR or /var/tmp; the run
+    /// directory for a local cluster]
+    #[arg(long = "data-dir", value_name = "DIRECTORY")]
+    data_directory: Option<PathBuf>,
+    /// The number of node processes on each machine [default: 1]
+    #[arg(long, value_name = "COUNT")]
+    nodes_per_machine: Option<NonZeroU16>,
+    /// The network interface for the nodes' traffic [default: the one of the host's name]
+    #[arg(long, value_name = "NAME")]
+    interface: Option<String>,
+    /// Give up the disks of that launch, and go back to the latest checkpoint
+    #[arg(long = "abandon", value_name = "LAUNCH")]
+    abandoned_launch: Option<u32>,
+}
+
+impl LaunchArguments {
+    /// Returns the exit status.
+    pub(crate) fn run(self, program: &Program) -> Result<u8> {
+        let mut signals = StopSignals::install().context("cannot install signal handlers")?;
+        let (config, hosts) = (self.config.load()?, self.hosts.resolve()?);
+        let command_line = program.get_command_line()?;
+        let (directory, plan) = history::choose_launch(&history::Request {
+            run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,
+            hosts: &hosts.names,
+            abandoned_launch: self.abandoned_launch,
+            initial_checkpoint: None,
+        })?;
+        let launch = Launch::join(directory, plan, &config)?;
+        tracing::info!(host = hosts.own_name, "joining {}", launch.directory.get_path().display());
+
+        // A launcher that was started twice fails here, and must leave the launch alone.
+        let registered = self.resume_registration(&launch, &hosts)?;
+        let outcome = match registered.map_or_else(|| self.register(program, &launch, &hosts), Ok) {
+            Ok((registration, _ports)) => match launch.wait_for_cluster_file(&mut signals)? {
+                Ok(cluster) => {
+                    let nodes = Nodes::new(&launch, &command_line, &registration, &cluster)?;
+                    Supervisor::new(&launch, command_line, hosts.own_name, nodes)?.run(&mut signals)
+                }
+                Err(outcome) => outcome,
+            },
+            Err(error) => launch.fail_registration(&hosts.own_name, &error, &mut signals)?,
+        };
+        Ok(outcome::report_outcome(&launch.directory, &outcome))
+    }
+
+    fn resume_registration(&self, launch: &Launch, hosts: &Hosts) -> Result<Option<Registered>> {
+        let registration = Registration::read(&launch.get_cluster_launch(), &hosts.own_name)?;
+        let Some(mut registration) = registration else { return Ok(None) };
+        if let Some(path) = self.get_data_directory(launch)? {
+            registration.data_directory = path;
+        }
+        let ports = registration.reserve_ports()?;
+        Ok(Some((registration, ports)))
+    }
+
+    fn register(&self, program: &Program, launch: &Launch, hosts: &Hosts) -> Result<Registered> {
+        let settings = launch.config.get_launch_settings();
+        let data_directory = match self.get_data_directory(launch)? {
+            Some(path) => path,
+            None if hosts.local_machine_count.is_some() => launch.directory.get_path(),
+            None => disk::choose_default_directory()?,
+        };
+        let node_count = self.nodes_per_machine.unwrap_or(settings.nodes_per_machine).get().into();
+        let machines = hosts.list_own_machines().into_iter();
+        let machines: Vec<_> = machines.flat_map(|machine| vec![machine; node_count]).collect();
+        disk::check_disk(&data_directory, machines.len(), &launch.config)?;
+        let interface = self.interface.as_deref().or(settings.interface.as_deref());
+        let mut registration = Registration {
+            application: program.app.get_identity().to_owned(),
+            address: hosts.choose_own_address(interface)?,
+            data_directory,
+            nodes: Vec::new(),
+        };
+        let ports = registration.add_nodes(machines, settings.get_ports())?;
+        registration.publish(&launch.get_cluster_launch(), &hosts.own_name)?;
+        Ok((registration, ports))
+    }
+
+    fn get_data_directory(&self, launch: &Launch) -> Result<Option<PathBuf>> {
+        let configured = launch.config.get_launch_settings().data_directory.as_ref();
+        let path = self.data_directory.as_ref().or(configured);
+        path.map(path::absolute).transpose().context("invalid data directory")
+    }
+}
+
+/// The ports stay reserved while a node is down.
+type Registered = (Registration, Vec<PortReservation>);
+
+/// What every process of a launch knows.
+struct Launch {
+    directory: LaunchDirectory,
+    plan: Plan,
+    config: Config,
+}
+
+impl Launch {
+    /// Every process reads the first launcher's copy of the configuration, so that an edit of the
+    /// user's file cannot reach some nodes and not others.
+    fn join(directory: LaunchDirectory, plan: Plan, config: &Config) -> Result<Self> {
+        let path = directory.get_config_path();
+        shared_file::publish_text(&path, config.get_text())?;
+        let launch = Self { config: Config::load(&path)?, directory, plan };
+        if launch.config.get_text() != config.get_text() {
+            let path = path.display();
+            tracing::warn!("the configuration has changed, but this launch keeps using {path}");
+        }
+        Ok(launch)
+    }
+
+    fn get_cluster_launch(&self) -> LaunchDirectory {
+        self.directory.get_cluster_launch(&self.plan)
+    }
+
+    /// Grows with the hosts, so that the file server sees at most 200 polls a second.
+    fn get_poll_interval(&self) -> Duration {
+        let interval = Duration::from_millis(5 * self.plan.hosts.len().max(10) as u64);
+        interval.min(self.config.get_launch_settings().driver_timeout.0 / 4)
+    }
+
+    /// Returns the outcome instead if the launch ends first.
+    fn wait_for_cluster_file(
+        &self,
+        signals: &mut StopSignals,
+    ) -> Result<Result<ClusterFile, Outcome>> {
+        let Self { directory, plan, config } = self;
+        let (start_time, timeout) = (Instant::now(), config.get_launch_settings().start_timeout.0);
+        let (status, message) = loop {
+            let missing_hosts = match poll_cluster_file(&self.get_cluster_launch(), &plan.hosts) {
+                Ok(Ok(cluster)) => return Ok(Ok(cluster)),
+                Ok(Err(missing_hosts)) => missing_hosts.join(","),
+                Err(error) if directory.is_cluster_created(plan)? => return Err(error),
+                Err(error) => break (Status::Failed, format!("{error:#}")),
+            };
+            if let Some(outcome) = directory.read()? {
+                return Ok(Err(outcome));
+            } else if let Some(signal) = signals.poll_signal() {
+                break (Status::Interrupted, format!("a launcher received {signal}"));
+            } else if start_time.elapsed() > timeout {
+                let message = format!(
+                    "these hosts did not start within launch.start_timeout ({timeout:?}): \
+                     {missing_hosts}. Each must run this command, with {} on shared storage",
+                    directory.run_directory.display()
+                );
+                break (Status::Failed, message);
+            }
+            thread::sleep(self.get_poll_interval());
+        };
+        directory.abort(plan, status, message).map(Err)
+    }
+
+    /// Ends the launch once every host has joined it. A host that came later would take the outcome
+    /// for that of an earlier command, start the next launch, and wait there for its timeout.
+    fn fail_registration(
+        &self,
+        host: &str,
+        error: &anyhow::Error,
+        signals: &mut StopSignals,
+    ) -> Result<Outcome> {
+        let Self { directory, plan, config } = self;
+        let message = format!("host {host}: {error:#}");
+        rendezvous::publish_error(directory, host, &message)?;
+        tracing::error!("{message}");
+        let start_time = Instant::now();
+        while !rendezvous::have_all_hosts_joined(directory, &plan.hosts)?
+            && directory.read::<Outcome>()?.is_none()
+            && signals.poll_signal().is_none()
+            && start_time.elapsed() < config.get_launch_settings().start_timeout.0
+        {
+            thread::sleep(self.get_poll_interval());
+        }
+        directory.abort(plan, Status::Failed, message)
+    }
+}

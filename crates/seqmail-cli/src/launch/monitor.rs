@@ -1,0 +1,133 @@
+//! The driver's background threads. They end the process while a hook may be blocked.
+
+use std::collections::BTreeMap;
+use std::io::{self, Write};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+use std::{process, thread};
+
+use anyhow::{Result, ensure};
+use seqmail::{ActorFault, ActorId, Client, ClusterStatus, NodeReport};
+
+use super::driver::Driver;
+use super::history::describe_abandoning;
+use super::records::{Status, StopRequest};
+use crate::status::check_serving;
+
+/// Turns a run that cannot finish into a failure, so that it does not use up its allocation.
+pub struct Monitor {
+    driver: Arc<Driver>,
+    client: Client,
+    /// When each current fault was first seen.
+    fault_times: BTreeMap<ActorId, Instant>,
+    /// When every shard was last seen serving.
+    serving_time: Instant,
+}
+
+impl Monitor {
+    pub fn start(driver: Arc<Driver>) -> Result<()> {
+        let client = Client::connect_anonymous(&driver.cluster)?;
+        client.set_timeout(STATUS_INTERVAL * 5);
+        let (fault_times, serving_time) = (BTreeMap::new(), Instant::now());
+        let monitor = Self { driver: driver.clone(), client, fault_times, serving_time };
+        spawn_final_task("seqmail-monitor", driver.clone(), move |_| monitor.watch_cluster())?;
+        spawn_final_task("seqmail-stop", driver, wait_for_stop_request)
+    }
+
+    fn watch_cluster(mut self) -> Result<()> {
+        loop {
+            let status = self.client.get_status()?;
+            let launch = &self.driver.launch;
+            // An answering node has read its journal, so it would have a table.
+            if status.table.is_none() && status.nodes.iter().all(has_empty_disk) {
+                let message = format!(
+                    "the cluster was created, but the data directories of all nodes are empty; \
+                     check --data-dir. {}",
+                    describe_abandoning(&launch.directory)
+                );
+                return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
+            }
+            self.check_availability(&status)?;
+            if let Some(reason) = self.find_lasting_fault(&status) {
+                self.driver
+                    .launch
+                    .directory
+                    .publish(&StopRequest { status: Status::Failed, reason })?;
+            }
+            thread::sleep(STATUS_INTERVAL);
+        }
+    }
+
+    /// Fails also if only this host is cut off, so that another takes over.
+    fn check_availability(&mut self, status: &ClusterStatus) -> Result<()> {
+        let Err(cause) = check_serving(status) else {
+            self.serving_time = Instant::now();
+            return Ok(());
+        };
+        let timeout = self.driver.launch.config.get_launch_settings().client_timeout.0;
+        ensure!(
+            self.serving_time.elapsed() < timeout,
+            "the cluster was unavailable for launch.client_timeout ({timeout:?}): {cause}"
+        );
+        Ok(())
+    }
+
+    fn find_lasting_fault(&mut self, status: &ClusterStatus) -> Option<String> {
+        let shards =
+            status.nodes.iter().flat_map(|node| &node.status).flat_map(|node| &node.shards);
+        let faults: BTreeMap<_, _> =
+            shards.flat_map(|shard| &shard.faults).map(describe_fault).collect();
+        self.fault_times.retain(|actor, _| faults.contains_key(actor));
+        let timeout = self.driver.launch.config.get_launch_settings().suspension_timeout.0;
+        let mut lasting_fault = None;
+        for (actor, description) in faults {
+            let first_time = self.fault_times.entry(actor).or_insert_with(Instant::now);
+            if first_time.elapsed() >= timeout {
+                lasting_fault.get_or_insert(description);
+            }
+        }
+        lasting_fault
+    }
+}
+
+const STATUS_INTERVAL: Duration = Duration::from_secs(1);
+
+fn wait_for_stop_request(driver: &Driver) -> Result<()> {
+    loop {
+        // The launcher reports an outage of the shared storage.
+        if let Ok(Some(request)) = driver.launch.directory.read() {
+            return driver.stop(request);
+        }
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// Exits the process when `task` returns.
+fn spawn_final_task(
+    name: &str,
+    driver: Arc<Driver>,
+    task: impl FnOnce(&Driver) -> Result<()> + Send + 'static,
+) -> Result<()> {
+    thread::Builder::new().name(name.to_owned()).spawn(move || {
+        let Err(error) = task(&driver) else { process::exit(0) };
+        driver.record_failure(&error);
+        let _ = writeln!(io::stderr(), "error: {error:#}");
+        process::exit(1)
+    })?;
+    Ok(())
+}
+
+fn has_empty_disk(node: &NodeReport) -> bool {
+    node.status.as_ref().is_some_and(|status| status.table_version == 0)
+}
+
+fn describe_fault(fault: &ActorFault) -> (ActorId, String) {
+    match fault {
+        ActorFault::Suspended { actor, error, .. } => {
+            (*actor, format!("actor {actor} is suspended: {error}"))
+        }
+        ActorFault::SequenceGap { sender, recipient, expected, .. } => {
+            (*recipient, format!("message {expected} from {sender} to {recipient} is lost"))
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Runs one host's node processes, and restarts those that exit.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use seqmail::ClusterFile;
+
+use super::Launch;
+use super::rendezvous::Registration;
+use super::shared_file::create_directory;
+use super::signals::ignore_stop_signals;
+use crate::CommandLine;
+use crate::local_cluster::{CRASH_LOG_LINES, ChildProcess, read_log_tail};
+
+/// Dropping it kills the nodes.
+pub struct Nodes {
+    nodes: Vec<SupervisedNode>,
+    command_line: CommandLine,
+    cluster_path: PathBuf,
+    config_path: PathBuf,
+}
+
+impl Nodes {
+    /// The data directories are named after the cluster, so no run finds the data of another.
+    pub fn new(
+        launch: &Launch,
+        command_line: &CommandLine,
+        registration: &Registration,
+        cluster: &ClusterFile,
+    ) -> Result<Self> {
+        let cluster_id = cluster.get_cluster_id();
+        let log_directory = launch.directory.get_path().join("logs");
+        create_directory(&log_directory)?;
+        let entries = registration.nodes.iter().zip(registration.list_addresses());
+        let nodes = entries.map(|(entry, address)| {
+            let name = format!("{}-{}", entry.machine, entry.port);
+            let directory_name = format!("seqmail-{cluster_id:016x}-{name}");
+            SupervisedNode {
+                process: None,
+                address,
+                machine: entry.machine.clone(),
+                data_directory: registration.data_directory.join(directory_name),
+                log_path: log_directory.join(format!("{name}.log")),
+                start_time: Instant::now(),
+                failure_count: 0,
+            }
+        });
+        Ok(Self {
+            nodes: nodes.collect(),
+            command_line: command_line.clone(),
+            cluster_path: launch.get_cluster_launch().get_cluster_path(),
+            config_path: launch.directory.get_config_path(),
+        })
+    }
+
+    /// Starts the nodes that are due. Returns the error of a node that keeps failing, which is
+    /// still restarted.
+    pub fn poll(&mut self) -> Option<String> {
+        let mut persistent_error = None;
+        for index in 0..self.nodes.len() {
+            let Err(error) = self.poll_node(index) else { continue };
+            let node = &mut self.nodes[index];
+            let delay = node.schedule_restart();
+            let error = format!("node {}: {error:#}", node.address);
+            tracing::warn!(log = %node.log_path.display(), "{error}; restarting in {delay:?}");
+            if node.failure_count >= MAX_START_ATTEMPTS {
+                let log = read_log_tail(&node.log_path, CRASH_LOG_LINES);
+                persistent_error = Some(format!("{error}. Its log ends with:\n{log}"));
+            }
+        }
+        persistent_error
+    }
+
+    pub fn stop(&mut self) {
+        let mut processes: Vec<_> =
+            self.nodes.iter_mut().filter_map(|node| node.process.take()).collect();
+        // Every signal is sent before the first drop waits for an exit.
+        processes.iter_mut().for_each(ChildProcess::kill);
+    }
+
+    pub fn remove_data(&self) {
+        for path in self.nodes.iter().map(|node| &node.data_directory) {
+            match fs::remove_dir_all(path) {
+                Err(error) if error.kind() != ErrorKind::NotFound => {
+                    tracing::warn!(%error, "cannot remove {}", path.display());
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn poll_node(&mut self, index: usize) -> Result<()> {
+        let node = &mut self.nodes[index];
+        if let Some(process) = &mut node.process {
+            return process.poll_exit()?.map_or(Ok(()), |status| anyhow::bail!("ended ({status})"));
+        } else if Instant::now() < node.start_time {
+            return Ok(());
+        }
+        // The journal holds the actors' states, and its parent may be open to every user.
+        (DirBuilder::new().recursive(true).mode(0o700).create(&node.data_directory))
+            .with_context(|| format!("cannot create {}", node.data_directory.display()))?;
+        let log = (File::options().create(true).append(true).open(&node.log_path))
+            .with_context(|| format!("cannot open {}", node.log_path.display()))?;
+        let mut command = self.command_line.build_node_command(
+            &self.cluster_path,
+            &node.data_directory,
+            &node.address,
+            &node.machine,
+        );
+        command.arg("--config").arg(&self.config_path);
+        ignore_stop_signals(&mut command);
+        let process = ChildProcess::spawn(command, log)
+            .with_context(|| format!("cannot start {}", self.command_line.executable.display()))?;
+        node.process = Some(process);
+        Ok(())
+    }
+}
+
+const MAX_START_ATTEMPTS: u32 = 3;
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
+/// A node that ran for this long is restarted after the shortest delay again.
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+
+struct SupervisedNode {
+    process: Option<ChildProcess>,
+    address: String,
+    machine: String,
+    data_directory: PathBuf,
+    log_path: PathBuf,
+    /// When the process started, or is to start.
+    start_time: Instant,
+    /// The consecutive exits.
+    failure_count: u32,
+}
+
+impl SupervisedNode {
+    fn schedule_restart(&mut self) -> Duration {
+        if self.start_time.elapsed() >= MAX_RESTART_DELAY {
+            self.failure_count = 0;
+        }
+        let factor = 2_u32.saturating_pow(self.failure_count);
+        let delay = MIN_RESTART_DELAY.saturating_mul(factor).min(MAX_RESTART_DELAY);
+        self.process = None;
+        self.start_time = Instant::now() + delay;
+        self.failure_count += 1;
+        delay
+    }
+}

@@ -1,0 +1,137 @@
+//! The files of one launch. `docs/launching.md` shows the layout.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::shared_file::{publish_record, read_record};
+
+/// One start of the run on a set of hosts: the subdirectory `launch-NUMBER` of the run directory.
+#[derive(Clone, Debug)]
+pub struct LaunchDirectory {
+    pub run_directory: PathBuf,
+    pub number: u32,
+}
+
+/// A file of a launch that is written once.
+pub trait Record: Serialize + DeserializeOwned {
+    const FILE_NAME: &str;
+}
+
+/// What the launch does, as its first machine decided.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Plan {
+    /// Sorted.
+    pub hosts: Vec<String>,
+    /// The launch that holds the cluster's files: this one, unless it continues on the same disks.
+    pub cluster_launch: u32,
+    /// The checkpoint from which the cluster is created, absolute or within the run directory.
+    pub checkpoint: Option<PathBuf>,
+}
+
+/// The cluster has been created, so its disks may hold accepted messages.
+#[derive(Serialize, Deserialize)]
+pub struct Created {}
+
+/// Asks the driver to write a checkpoint and end the launch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StopRequest {
+    pub status: Status,
+    pub reason: String,
+}
+
+/// The end of the launch. Every machine exits once it exists.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Outcome {
+    pub status: Status,
+    pub message: String,
+    /// If true, the disks hold what no checkpoint has, and the next launch continues on them.
+    pub is_cluster_needed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Status {
+    Finished,
+    Interrupted,
+    Failed,
+}
+
+impl LaunchDirectory {
+    pub const PREFIX: &str = "launch-";
+
+    pub fn new(run_directory: &Path, number: u32) -> Self {
+        Self { run_directory: run_directory.to_owned(), number }
+    }
+
+    pub fn get_path(&self) -> PathBuf {
+        self.run_directory.join(format!("{}{}", Self::PREFIX, self.number))
+    }
+
+    pub fn get_config_path(&self) -> PathBuf {
+        self.get_path().join("config.toml")
+    }
+
+    pub fn get_cluster_path(&self) -> PathBuf {
+        self.get_path().join(CLUSTER_FILE_NAME)
+    }
+
+    pub fn get_cluster_launch(&self, plan: &Plan) -> Self {
+        Self::new(&self.run_directory, plan.cluster_launch)
+    }
+
+    pub fn read<T: Record>(&self) -> Result<Option<T>> {
+        read_record(&self.get_path().join(T::FILE_NAME))
+    }
+
+    /// Returns the record that counts: `record`, unless another was published first.
+    pub fn publish<T: Record>(&self, record: &T) -> Result<T> {
+        publish_record(&self.get_path().join(T::FILE_NAME), record)?;
+        self.read()?.with_context(|| format!("{} has been removed", self.get_path().display()))
+    }
+
+    pub fn is_cluster_created(&self, plan: &Plan) -> Result<bool> {
+        Ok(self.get_cluster_launch(plan).read::<Created>()?.is_some())
+    }
+
+    /// Ends the launch without a checkpoint. A cluster that was created stays on its disks.
+    pub fn abort(&self, plan: &Plan, status: Status, message: String) -> Result<Outcome> {
+        self.publish(&Outcome {
+            status,
+            message,
+            is_cluster_needed: self.is_cluster_created(plan)?,
+        })
+    }
+}
+
+impl Status {
+    pub fn get_exit_status(self) -> u8 {
+        match self {
+            Self::Finished => 0,
+            Self::Failed => 1,
+            // `EX_TEMPFAIL` of `sysexits.h`: run the command again later.
+            Self::Interrupted => 75,
+        }
+    }
+}
+
+pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+pub const RESULTS_DIRECTORY_NAME: &str = "results";
+
+impl Record for Plan {
+    const FILE_NAME: &str = "plan.json";
+}
+
+impl Record for Created {
+    const FILE_NAME: &str = "created.json";
+}
+
+impl Record for StopRequest {
+    const FILE_NAME: &str = "stop.json";
+}
+
+impl Record for Outcome {
+    const FILE_NAME: &str = "outcome.json";
+}

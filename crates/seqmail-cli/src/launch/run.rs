@@ -1,0 +1,160 @@
+//! What the application's hooks get: a client, the configuration, and exactly-once input.
+
+use std::collections::{HashMap, VecDeque};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow, bail};
+use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, PendingSend};
+
+use crate::Config;
+
+/// A connection to a launched run. Clones share it.
+#[derive(Clone)]
+pub struct Run(Arc<Shared>);
+
+impl Run {
+    /// The name of [`Run::get_client`], for `Context::emit`.
+    pub const CLIENT_NAME: &str = "launch";
+
+    /// Fences any earlier `Run` of the cluster. `launch` calls it, and so can a test of the hooks.
+    pub fn connect(
+        cluster: &ClusterFile,
+        app: &App,
+        config: Config,
+        results_directory: PathBuf,
+    ) -> Result<Self> {
+        let timeout = config.get_launch_settings().client_timeout.0.min(INPUT_TIMEOUT);
+        let connect = |name| Client::connect_with_timeout(cluster, app, name, timeout);
+        let (client, input_client) = (connect(Self::CLIENT_NAME)?, connect(INPUT_CLIENT_NAME)?);
+        let counts = input_client.get_pair_counts(input_client.get_id().expect("it is named"))?;
+        input_client.set_timeout(INPUT_TIMEOUT);
+        input_client.set_backpressure_timeout(INPUT_TIMEOUT);
+        let input = Input {
+            client: input_client,
+            skip_counts: counts.accepted.into_iter().filter(|(_, count)| *count > 0).collect(),
+            pending_sends: VecDeque::new(),
+            error: None,
+        };
+        let (client, input) = (Arc::new(client), Mutex::new(input));
+        Ok(Self(Arc::new(Shared { client, config, results_directory, input })))
+    }
+
+    /// Returns a client for `place_graph`, reads, requests and outputs. What it sends is sent again
+    /// when a hook runs again, so supply input with [`Run::send`].
+    pub fn get_client(&self) -> &Arc<Client> {
+        &self.0.client
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.0.config
+    }
+
+    pub fn get_results_directory(&self) -> &Path {
+        &self.0.results_directory
+    }
+
+    /// Supplies one input message, exactly once in the life of the run.
+    ///
+    /// The input hook runs again from its start after a failure or a checkpoint. It must send each
+    /// recipient the same sequence every time, and those that were accepted before are skipped.
+    /// Sends are pipelined and wait for room, so an error may concern an earlier message.
+    pub fn send<A: Actor>(&self, recipient: Address<A>, message: &A::Message) -> Result<()> {
+        self.send_to(recipient.into(), message)
+    }
+
+    /// Like [`Run::send`]. The message type is not checked.
+    pub fn send_to<M: Payload + ?Sized>(&self, recipient: ActorId, message: &M) -> Result<()> {
+        let mut input = self.lock_input();
+        input.settle_sends(PendingSend::is_resolved)?;
+        match input.skip_counts.get_mut(&recipient) {
+            Some(1) => drop(input.skip_counts.remove(&recipient)),
+            Some(count) => *count -= 1,
+            None => {
+                let send = input.client.start_send_to(recipient, message);
+                input.pending_sends.push_back((recipient, send));
+            }
+        }
+        Ok(())
+    }
+
+    /// For the input hook: waits until the input so far is accepted, and then until `condition`
+    /// holds. Returns at once if an earlier run of the hook has sent input after this point.
+    pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        let mut input = self.lock_input();
+        input.settle_sends(|_| true)?;
+        let has_passed = !input.skip_counts.is_empty();
+        drop(input);
+        if has_passed { Ok(()) } else { poll_until(condition) }
+    }
+
+    /// Waits until all input is accepted. No more can be sent.
+    pub fn close_input(&self) -> Result<()> {
+        let mut input = self.lock_input();
+        input.settle_sends(|_| true)?;
+        input.error = Some("only the input hook can send input".to_owned());
+        match input.skip_counts.iter().min() {
+            Some((recipient, count)) => bail!(
+                "the input hook sent actor {recipient} {count} fewer messages than it did before; \
+                 it must send the same sequence each time that it runs"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Meaningful before the first send.
+    pub(super) fn has_earlier_input(&self) -> bool {
+        !self.lock_input().skip_counts.is_empty()
+    }
+
+    fn lock_input(&self) -> MutexGuard<'_, Input> {
+        // A message that cannot be encoded panics before anything has changed.
+        self.0.input.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Polls less often as the wait goes on, so that a long run does not pay for a short one's latency.
+pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let mut delay = Duration::from_millis(1);
+    while !condition()? {
+        thread::sleep(delay);
+        delay = delay.mul_f32(1.25).min(Duration::from_secs(1));
+    }
+    Ok(())
+}
+
+const INPUT_CLIENT_NAME: &str = "launch-input";
+/// Input waits for as long as the actors need. The driver's monitor detects a lost cluster.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+
+struct Shared {
+    client: Arc<Client>,
+    config: Config,
+    results_directory: PathBuf,
+    input: Mutex<Input>,
+}
+
+struct Input {
+    client: Client,
+    /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
+    skip_counts: HashMap<ActorId, u64>,
+    pending_sends: VecDeque<(ActorId, PendingSend)>,
+    /// Fails every later send, because one after a refusal would take the refused one's number.
+    error: Option<String>,
+}
+
+impl Input {
+    fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
+        while self.error.is_none()
+            && let Some((recipient, send)) = self.pending_sends.front()
+            && should_wait(send)
+        {
+            let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
+            self.error = send.wait().err().map(describe);
+            self.pending_sends.pop_front();
+        }
+        self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
+    }
+}

@@ -1,0 +1,137 @@
+//! Files that several machines read and write on shared storage, without locks.
+//!
+//! A file is complete before it has a name, and the first writer of a name wins. That needs only
+//! `link`, which is atomic on NFS too.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tempfile::NamedTempFile;
+
+/// Returns false, and changes nothing, if `path` exists.
+pub fn publish_record(path: &Path, record: &impl Serialize) -> Result<bool> {
+    let file = RecordFile { format_version: FORMAT_VERSION, record };
+    publish_text(path, &(serde_json::to_string_pretty(&file)? + "\n"))
+}
+
+pub fn publish_text(path: &Path, text: &str) -> Result<bool> {
+    match write_file(path, text, |file| Ok(file.persist_noclobber(path)?)) {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        result => result.map(|()| true).with_context(|| format!("cannot write {}", path.display())),
+    }
+}
+
+pub fn replace_text(path: &Path, text: &str) -> Result<()> {
+    write_file(path, text, |file| Ok(file.persist(path)?))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let parse = |text: String| {
+        // The version comes first, because another version may have other keys.
+        let Version { format_version } = serde_json::from_str(&text)?;
+        ensure!(
+            format_version == FORMAT_VERSION,
+            "format_version is {format_version}, but this program reads version {FORMAT_VERSION}"
+        );
+        Ok(serde_json::from_str(&text)?)
+    };
+    read_text(path)?.map(parse).transpose().with_context(|| format!("invalid {}", path.display()))
+}
+
+pub fn read_text(path: &Path) -> Result<Option<String>> {
+    // An NFS client caches a failed lookup until it revalidates the directory, as `open` does.
+    match File::open(get_parent(path)).and_then(|_| fs::read_to_string(path)) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot read {}", path.display())),
+    }
+}
+
+pub fn list_names(directory: &Path) -> Result<BTreeSet<String>> {
+    let list = || -> io::Result<_> {
+        let entries = fs::read_dir(directory)?;
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+    };
+    list().with_context(|| format!("cannot list {}", directory.display()))
+}
+
+/// Returns each `N` for which `directory` has an entry `{prefix}N{suffix}`.
+pub fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<BTreeSet<u32>> {
+    let parse = |name: String| name.strip_prefix(prefix)?.strip_suffix(suffix)?.parse().ok();
+    Ok(list_names(directory)?.into_iter().filter_map(parse).collect())
+}
+
+pub fn create_directory(path: &Path) -> Result<()> {
+    (fs::create_dir_all(path).and_then(|()| File::open(get_parent(path))?.sync_all()))
+        .with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+const FORMAT_VERSION: u32 = 1;
+
+#[derive(Deserialize)]
+struct Version {
+    format_version: u32,
+}
+
+#[derive(Serialize)]
+struct RecordFile<T> {
+    format_version: u32,
+    #[serde(flatten)]
+    record: T,
+}
+
+fn write_file(
+    path: &Path,
+    text: &str,
+    persist: impl FnOnce(NamedTempFile) -> io::Result<File>,
+) -> io::Result<()> {
+    // The umask applies, as for any file.
+    let permissions = Permissions::from_mode(0o666);
+    let mut file =
+        tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path))?;
+    file.write_all(text.as_bytes())?;
+    file.as_file().sync_all()?;
+    persist(file)?;
+    File::open(get_parent(path))?.sync_all()
+}
+
+fn get_parent(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_concurrent_writer_wins_and_no_reader_sees_a_partial_file() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = &directory.path().join("file");
+        let results = std::thread::scope(|scope| {
+            let writers = ["a", "b", "c", "d"].map(|letter| {
+                scope.spawn(move || {
+                    let is_winner = publish_text(path, &letter.repeat(100_000)).unwrap();
+                    (is_winner, read_text(path).unwrap().unwrap())
+                })
+            });
+            writers.map(|writer| writer.join().unwrap())
+        });
+        assert_eq!(results.iter().filter(|(is_winner, _)| *is_winner).count(), 1);
+        assert!(results.iter().all(|(_, text)| text.len() == 100_000 && *text == results[0].1));
+        assert_eq!(list_names(directory.path()).unwrap(), ["file".to_owned()].into());
+    }
+
+    #[test]
+    fn record_of_another_version_is_an_error() {
+        let file = NamedTempFile::new().unwrap();
+        fs::write(&file, r#"{"format_version": 2}"#).unwrap();
+        let error = read_record::<serde_json::Value>(file.path()).unwrap_err();
+        assert!(format!("{error:#}").contains("format_version is 2"), "{error:#}");
+    }
+}

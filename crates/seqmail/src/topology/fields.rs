@@ -1,0 +1,117 @@
+//! Splits a line into fields, and reads a field as a key.
+
+use std::ops::Range;
+
+use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+
+use super::lines::quote_text;
+
+/// As a delimiter, it stands for any run of spaces and tabs.
+pub const WHITESPACE: u8 = b' ';
+
+/// Holds the trimmed, unquoted fields of the last line that it split.
+pub struct Splitter {
+    pub delimiter: u8,
+    reader: Reader,
+    input: Vec<u8>,
+    output: Vec<u8>,
+    ends: Vec<usize>,
+    ranges: Vec<Range<usize>>,
+}
+
+impl Splitter {
+    pub fn new(delimiter: u8) -> Self {
+        let reader = ReaderBuilder::new().delimiter(delimiter).build();
+        let (input, output, ends, ranges) = Default::default();
+        Self { delimiter, reader, input, output, ends, ranges }
+    }
+
+    /// Returns false if `text` ends inside quotes. Empty fields at the end are left out.
+    pub fn split(&mut self, text: &[u8]) -> bool {
+        self.input.clear();
+        self.input.extend_from_slice(strip_comment(text));
+        self.input.push(b'\n');
+        if self.delimiter == WHITESPACE {
+            self.input.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
+        }
+        if self.output.len() <= self.input.len() {
+            self.output.resize(self.input.len() + 1, 0);
+            self.ends.resize(self.input.len() + 1, 0);
+        }
+        let (result, _, _, count) =
+            self.reader.read_record(&self.input, &mut self.output, &mut self.ends);
+        self.ranges.clear();
+        let mut start = 0;
+        for &end in &self.ends[..count] {
+            if start < end || self.delimiter != WHITESPACE {
+                self.ranges.push(start..end);
+            }
+            start = end;
+        }
+        while self.ranges.len().checked_sub(1).is_some_and(|last| self.get_field(last).is_empty()) {
+            self.ranges.pop();
+        }
+        if result != ReadRecordResult::Record {
+            self.reader.reset();
+        }
+        result == ReadRecordResult::Record
+    }
+
+    pub fn get_field_count(&self) -> usize {
+        self.ranges.len()
+    }
+
+    /// A missing field is empty.
+    pub fn get_field(&self, index: usize) -> &[u8] {
+        let field = self.ranges.get(index).map_or(&[][..], |range| &self.output[range.clone()]);
+        // The reader leaves the quotes that follow a space, as in `"0", "1"`.
+        match field.trim_ascii() {
+            [b'"', content @ .., b'"'] => content,
+            field => field,
+        }
+    }
+
+    pub fn split_to_strings(&mut self, text: &[u8]) -> Vec<String> {
+        self.split(text);
+        let convert = |index| String::from_utf8_lossy(self.get_field(index)).into_owned();
+        (0..self.get_field_count()).map(convert).collect()
+    }
+}
+
+/// Takes an integer, also in the notation of a float. The error follows the field's name.
+pub fn parse_key(field: &[u8]) -> Result<u64, String> {
+    if (1..20).contains(&field.len()) && field.iter().all(u8::is_ascii_digit) {
+        return Ok(field.iter().fold(0, |key, digit| key * 10 + u64::from(digit - b'0')));
+    }
+    let text = str::from_utf8(field).unwrap_or_default();
+    let reason = match parse_number(text) {
+        _ if field.is_empty() => return Err("is missing".to_owned()),
+        None => "is not a number; keys are integers from 0",
+        Some(value) if value < 0.0 => "is negative",
+        Some(value) if value != (value as u64) as f64 => "is not a 64-bit integer",
+        Some(_) if is_rounded(text) => "has lost its last digits; save the keys as integers",
+        Some(value) => return Ok(value as u64),
+    };
+    Err(format!("{} {reason}", quote_text(field)))
+}
+
+pub fn parse_number(text: &str) -> Option<f64> {
+    text.parse().ok().filter(|value: &f64| value.is_finite())
+}
+
+/// True for `1.23457e+06`. R writes exact multiples of a power of ten as `1e+05`.
+fn is_rounded(text: &str) -> bool {
+    let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else { return false };
+    let Some((_, fraction)) = mantissa.split_once('.') else { return false };
+    exponent.parse().is_ok_and(|exponent: usize| fraction.len() < exponent)
+}
+
+fn strip_comment(text: &[u8]) -> &[u8] {
+    match memchr::memchr2(b'#', b'"', text) {
+        Some(index) if text[index] == b'#' && text[..index].ends_with(b" ") => &text[..index],
+        Some(index) if text[index..].starts_with(b"# ") && text[..index].ends_with(b"\t") => {
+            &text[..index]
+        }
+        _ => text,
+    }
+}

@@ -1,0 +1,141 @@
+//! The lines of a text file in UTF-8 or UTF-16, with any line ending.
+
+use std::io::{BufRead, BufReader, Read};
+
+use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
+
+use super::TopologyError;
+
+/// Far above any row of an edge list.
+const MAX_LINE_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Default)]
+pub struct Line {
+    /// From 1.
+    pub number: u64,
+    /// Without the line ending. Not always UTF-8: a title may be in a legacy encoding.
+    pub text: Vec<u8>,
+}
+
+pub struct LineReader<R> {
+    reader: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    line_count: u64,
+    is_after_carriage_return: bool,
+}
+
+impl<R: Read> LineReader<R> {
+    pub fn new(reader: R) -> Self {
+        let decoder =
+            DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(reader);
+        let reader = BufReader::with_capacity(256 << 10, decoder);
+        Self { reader, line_count: 0, is_after_carriage_return: false }
+    }
+
+    /// Reads a line, with those on which its quoted field continues. Returns false at the end.
+    pub fn read_row(&mut self, row: &mut Line) -> Result<bool, TopologyError> {
+        let has_row = self.read_line(row)?;
+        let mut next = Line::default();
+        while row.has_open_quote() {
+            // A stray quote must not hide the edges that follow it.
+            if !self.read_line(&mut next)?
+                || next.text.trim_ascii_start().first().is_some_and(u8::is_ascii_digit)
+                || row.text.len() > MAX_LINE_BYTES
+            {
+                return Err(row.build_quote_error());
+            }
+            row.text.push(b' ');
+            row.text.extend(&next.text);
+        }
+        Ok(has_row)
+    }
+
+    fn read_line(&mut self, line: &mut Line) -> Result<bool, TopologyError> {
+        self.line_count += 1;
+        line.number = self.line_count;
+        line.text.clear();
+        if self.is_after_carriage_return && self.reader.fill_buf()?.first() == Some(&b'\n') {
+            self.reader.consume(1);
+        }
+        loop {
+            let buffer = self.reader.fill_buf()?;
+            if buffer.is_empty() {
+                return Ok(!line.text.is_empty());
+            }
+            let end = memchr::memchr2(b'\n', b'\r', buffer);
+            let length = end.unwrap_or(buffer.len());
+            line.text.extend_from_slice(&buffer[..length]);
+            self.is_after_carriage_return = buffer.get(length) == Some(&b'\r');
+            self.reader.consume(length + usize::from(end.is_some()));
+            if line.number == 1 {
+                check_signature(&line.text)?;
+            }
+            if line.text.len() > MAX_LINE_BYTES {
+                let reason =
+                    format!("it exceeds {MAX_LINE_BYTES} bytes; expected one edge on each line");
+                return Err(line.build_error(reason));
+            } else if end.is_some() {
+                return Ok(true);
+            }
+        }
+    }
+}
+
+impl Line {
+    /// Spreadsheets save an empty row as its delimiters.
+    pub fn is_blank(&self) -> bool {
+        self.text.iter().all(|byte| b" \t,;|\"".contains(byte))
+    }
+
+    /// Returns the text after the marker, if the line is a comment.
+    pub fn get_comment(&self) -> Option<&[u8]> {
+        /// A cell with a failed formula is a bad key, and skipping it would lose an edge.
+        const CELL_ERRORS: [&str; 7] =
+            ["#N/A", "#REF!", "#VALUE!", "#DIV/0!", "#NAME?", "#NUM!", "#NULL!"];
+        match self.text.trim_ascii_start() {
+            text @ [b'#', ..]
+                if CELL_ERRORS.iter().any(|name| text.starts_with(name.as_bytes())) =>
+            {
+                None
+            }
+            [b'#' | b'%', comment @ ..] | [b'/', b'/', comment @ ..] => Some(comment),
+            _ => None,
+        }
+    }
+
+    pub fn build_error(&self, reason: String) -> TopologyError {
+        TopologyError::Line { line_number: self.number, reason }
+    }
+
+    pub fn build_quote_error(&self) -> TopologyError {
+        self.build_error(format!("a quote is not closed, in {}", quote_text(&self.text)))
+    }
+
+    /// A quote inside a field, as in `3.5" disk`, opens nothing.
+    fn has_open_quote(&self) -> bool {
+        let mut quotes = memchr::memchr_iter(b'"', &self.text);
+        let Some(first) = quotes.next() else { return false };
+        let is_field_start = self.text[..first].last().is_none_or(|byte| b" \t,;|".contains(byte));
+        is_field_start && quotes.count().is_multiple_of(2) && self.get_comment().is_none()
+    }
+}
+
+/// Quotes the start of `text` for an error message.
+pub fn quote_text(text: &[u8]) -> String {
+    const MAX_BYTES: usize = 60;
+    let ellipsis = if text.len() > MAX_BYTES { "..." } else { "" };
+    format!("{:?}{ellipsis}", String::from_utf8_lossy(&text[..text.len().min(MAX_BYTES)]))
+}
+
+fn check_signature(first_line: &[u8]) -> Result<(), TopologyError> {
+    let format = match first_line {
+        [b'P', b'K', 3, 4, ..] => "a ZIP archive, such as .xlsx or .npz",
+        [0x1f, 0x8b, ..] => "compressed with gzip",
+        [0x93, b'N', b'U', b'M', b'P', b'Y', ..] => "a NumPy array",
+        text if text.starts_with(b"%%MatrixMarket") => "in Matrix Market format",
+        text if text.contains(&0) => "binary, or UTF-16 without a byte order mark",
+        _ => return Ok(()),
+    };
+    Err(TopologyError::Format(format!(
+        "the file is {format}; save it as CSV, one edge on each line"
+    )))
+}
