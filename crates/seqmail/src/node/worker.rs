@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::{Arc, TryLockError};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use seqmail_core::turn::Turn;
 
@@ -10,7 +10,7 @@ use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
 use super::watchdog::WorkerMonitor;
 
-/// A slice reads the clock after turns 1, 2, 4 and 8, and then once in this many turns.
+/// A slice reads the clock around turns 1, 2, 4 and 8, and then once in this many turns.
 const CLOCK_STRIDE: u32 = 16;
 
 pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Stopped> {
@@ -73,6 +73,9 @@ impl<'a> Worker<'a> {
         let start_time = Instant::now();
         let mut turn_count = 0_u32;
         let mut last_actor = None;
+        // Only handlers run in parallel. Counting the waits for the lock would make every added
+        // loop thread a reason for another.
+        let (mut sampled_duration, mut sample_count) = (Duration::ZERO, 0);
         self.monitor.begin_slice(self.runtime, &mut state);
         let is_timed = self.monitor.is_slice_timed();
         while state.scheduler.allows_loop_turns() && state.core.start_turn(turn) {
@@ -82,17 +85,24 @@ impl<'a> Worker<'a> {
                 continue;
             }
             drop(state);
-            let turn_start = is_timed.then(Instant::now);
-            turn.run(&self.runtime.application, self.monitor.get_yield_flag());
-            // The slice's duration is also that of its first turn, or of one that stalled it.
-            let fills_slice = turn_count == 0 || self.monitor.should_yield();
-            let duration =
-                turn_start.or(fills_slice.then_some(start_time)).map(|start| start.elapsed());
             turn_count += 1;
             last_actor = Some(actor);
             let is_clock_due =
                 turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
-            let is_over = is_clock_due && start_time.elapsed() >= SLICE_DURATION;
+            let turn_start = (is_timed || is_clock_due).then(Instant::now);
+            turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+            let mut is_over = false;
+            let duration = match turn_start {
+                Some(turn_start) => {
+                    let now = Instant::now();
+                    sampled_duration += now - turn_start;
+                    sample_count += 1;
+                    is_over = now - start_time >= SLICE_DURATION;
+                    Some(now - turn_start)
+                }
+                // The slice's duration is also that of a turn that stalled it.
+                None => self.monitor.should_yield().then(|| start_time.elapsed()),
+            };
             state = self.runtime.lock_state()?;
             if let Some(duration) = duration {
                 state.core.record_turn_duration(actor, duration);
@@ -107,7 +117,7 @@ impl<'a> Worker<'a> {
         self.monitor.end_slice();
         turn.release_buffers();
         let stays_in_loop = last_actor.is_none_or(|actor| {
-            let mean_duration = start_time.elapsed() / turn_count;
+            let mean_duration = sampled_duration / sample_count;
             let has_ready_turn = state.core.has_ready_turn();
             state.scheduler.handle_slice_end(self.index, actor, mean_duration, has_ready_turn)
         });
