@@ -14,7 +14,7 @@ pub(super) fn run_io_thread(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
         state = io.run_pass(runtime, state)?;
         if state.must_skip_poll() {
             state.scheduler.dispatch_loop();
-            runtime.wake_workers(&state);
+            runtime.wake_workers(&mut state);
         }
     }
 }

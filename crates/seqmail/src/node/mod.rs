@@ -7,6 +7,7 @@ mod io_pass;
 mod io_thread;
 mod limits;
 mod options;
+mod pool;
 mod queries;
 mod runtime;
 mod scheduler;
@@ -136,8 +137,8 @@ impl Node {
         runtime.watchdog.get_or_init(|| watchdog.thread().clone());
         if app.has_global_lock {
             runtime.spawn_thread("seqmail-io", run_io_thread).map_err(NodeError::Start)?;
-        } else if let Ok(state) = runtime.lock_state() {
-            runtime.spawn_worker(&state).map_err(NodeError::Start)?;
+        } else if let Ok(mut state) = runtime.lock_state() {
+            runtime.spawn_worker(&mut state).map_err(NodeError::Start)?;
         }
         Ok(node)
     }

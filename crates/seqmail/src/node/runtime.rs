@@ -14,6 +14,7 @@ use seqmail_core::turn::{Application, get_panic_message};
 
 use super::NodeError;
 use super::io_pass::Io;
+use super::pool::{IDLE_TIMEOUT, WorkerPool};
 use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
 use super::watchdog::WorkerMonitor;
 use super::worker::run_worker;
@@ -30,12 +31,13 @@ pub(super) struct Runtime {
     pub io: Mutex<Option<Io>>,
     /// Indexed by worker.
     pub monitors: Box<[WorkerMonitor]>,
-    /// Changes only while `state` is locked.
-    pub worker_count: AtomicUsize,
+    /// The monitors that have ever had a worker. Changes only while `state` is locked.
+    pub used_monitor_count: AtomicUsize,
     pub watchdog: OnceLock<Thread>,
     /// Never held during a poll, TLS or a handler.
     state: Mutex<State>,
-    task_dispatched: Condvar,
+    /// Indexed by worker.
+    unpark_signals: Box<[Condvar]>,
     poll_waker: Arc<mio::Waker>,
     is_stopping: AtomicBool,
     error: Mutex<Option<NodeError>>,
@@ -44,6 +46,7 @@ pub(super) struct Runtime {
 pub(super) struct State {
     pub core: Core,
     pub scheduler: Scheduler,
+    pool: WorkerPool,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
     pub is_watchdog_asleep: bool,
@@ -51,7 +54,7 @@ pub(super) struct State {
 
 pub(super) type StateGuard<'a> = MutexGuard<'a, State>;
 
-/// The node is stopping, so the thread must end.
+/// The thread must end: the node is stopping, or does not need it.
 pub(super) struct Stopped;
 
 #[derive(Clone, Copy)]
@@ -73,17 +76,19 @@ impl Runtime {
         } else {
             Scheduler::new(core_count)
         };
-        let state = State { core, scheduler, is_poll_blocking: false, is_watchdog_asleep: false };
+        let pool = WorkerPool::default();
+        let state =
+            State { core, scheduler, pool, is_poll_blocking: false, is_watchdog_asleep: false };
         Self {
             application,
             clock,
             poll_waker: io.get_waker(),
             io: Mutex::new(Some(io)),
             monitors: (0..MAX_WORKER_COUNT).map(|_| WorkerMonitor::default()).collect(),
-            worker_count: AtomicUsize::new(0),
+            used_monitor_count: AtomicUsize::new(0),
             watchdog: OnceLock::new(),
             state: Mutex::new(state),
-            task_dispatched: Condvar::new(),
+            unpark_signals: (0..MAX_WORKER_COUNT).map(|_| Condvar::new()).collect(),
             is_stopping: AtomicBool::new(false),
             error: Mutex::new(None),
         }
@@ -95,8 +100,22 @@ impl Runtime {
         self.state.lock().ok().filter(|_| !self.is_stopping()).ok_or(Stopped)
     }
 
-    pub fn wait_for_task<'a>(&self, state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
-        self.task_dispatched.wait(state).ok().filter(|_| !self.is_stopping()).ok_or(Stopped)
+    /// Parks worker `index` until a task is dispatched. Fails after `IDLE_TIMEOUT` without one.
+    pub fn wait_for_task<'a>(
+        &self,
+        index: usize,
+        mut state: StateGuard<'a>,
+    ) -> Result<StateGuard<'a>, Stopped> {
+        state.pool.park_worker(index);
+        let is_parked = |state: &mut State| state.pool.is_parked(index) && !self.is_stopping();
+        let (mut state, _) = self.unpark_signals[index]
+            .wait_timeout_while(state, IDLE_TIMEOUT, is_parked)
+            .map_err(|_| Stopped)?;
+        if state.pool.is_parked(index) || self.is_stopping() {
+            state.pool.remove_worker(index);
+            return Err(Stopped);
+        }
+        Ok(state)
     }
 
     #[inline]
@@ -114,23 +133,22 @@ impl Runtime {
     }
 
     /// Gives each dispatched task a thread. Call it after anything that can dispatch one.
-    pub fn wake_workers(self: &Arc<Self>, state: &State) {
-        for _ in 0..state.scheduler.get_dispatched_count() {
-            self.task_dispatched.notify_one();
-        }
-        while self.worker_count.load(Ordering::Relaxed) < state.scheduler.get_busy_count() {
-            if let Err(error) = self.spawn_worker(state) {
+    pub fn wake_workers(self: &Arc<Self>, state: &mut State) {
+        while state.pool.get_awake_count() < state.scheduler.get_busy_count() {
+            if let Some(index) = state.pool.unpark_worker() {
+                self.unpark_signals[index].notify_one();
+            } else if let Err(error) = self.spawn_worker(state) {
                 tracing::warn!(%error, "cannot start a worker thread; its task waits for another");
                 return;
             }
         }
     }
 
-    /// The `State` argument proves that the caller holds the lock.
-    pub fn spawn_worker(self: &Arc<Self>, _: &State) -> io::Result<()> {
-        let index = self.worker_count.load(Ordering::Relaxed);
-        self.spawn_thread("seqmail-worker", move |runtime| run_worker(runtime, index))?;
-        self.worker_count.store(index + 1, Ordering::Relaxed);
+    pub fn spawn_worker(self: &Arc<Self>, state: &mut State) -> io::Result<()> {
+        let index = state.pool.add_worker();
+        self.spawn_thread("seqmail-worker", move |runtime| run_worker(runtime, index))
+            .inspect_err(|_| state.pool.remove_worker(index))?;
+        self.used_monitor_count.fetch_max(index + 1, Ordering::Relaxed);
         Ok(())
     }
 
@@ -167,9 +185,9 @@ impl Runtime {
     /// The others end when their handlers return, without touching the core.
     pub fn shut_down(&self) {
         self.is_stopping.store(true, Ordering::Release);
-        // Taking the lock orders the flag before any later wait on the condition variable.
+        // Taking the lock orders the flag before any later wait on a condition variable.
         drop(self.state.lock());
-        self.task_dispatched.notify_all();
+        self.unpark_signals.iter().for_each(Condvar::notify_one);
         self.monitors.iter().for_each(WorkerMonitor::request_yield);
         // If the wake-up fails, the poll still ends at the core's next deadline.
         let _ = self.poll_waker.wake();

@@ -102,10 +102,6 @@ impl Scheduler {
         self.role_counts.iter().sum()
     }
 
-    pub fn get_dispatched_count(&self) -> usize {
-        self.tasks.len()
-    }
-
     pub fn take_task(&mut self, worker: usize) -> Option<Task> {
         let task = self.tasks.pop_front()?;
         self.roles[worker] = Some(task.get_role());
@@ -354,11 +350,11 @@ mod tests {
         for _ in 0..10 {
             scheduler.defer_turn(Box::default(), Workload::Computing);
         }
-        assert_eq!(scheduler.get_dispatched_count(), 2);
+        assert_eq!(scheduler.tasks.len(), 2);
         assert!(scheduler.take_task(1).is_some() && scheduler.take_task(2).is_some());
         scheduler.end_task(1);
         scheduler.handle_overdue(2);
-        assert_eq!(scheduler.get_dispatched_count(), 2);
+        assert_eq!(scheduler.tasks.len(), 2);
     }
 
     #[test]

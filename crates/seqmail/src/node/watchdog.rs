@@ -6,7 +6,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
 
@@ -29,13 +29,16 @@ pub(super) struct WorkerMonitor {
     /// Odd during a slice or a slow turn. Changes only while the state is locked.
     slice_number: AtomicU64,
     should_yield: AtomicBool,
-    stat_path: OnceLock<PathBuf>,
+    /// Of the thread that has the index now.
+    stat_path: Mutex<PathBuf>,
 }
 
 impl WorkerMonitor {
     pub fn attach_current_thread(&self) {
-        if let Ok(directory) = fs::read_link("/proc/thread-self") {
-            self.stat_path.get_or_init(|| Path::new("/proc").join(directory).join("stat"));
+        if let Ok(directory) = fs::read_link("/proc/thread-self")
+            && let Ok(mut path) = self.stat_path.lock()
+        {
+            *path = Path::new("/proc").join(directory).join("stat");
         }
     }
 
@@ -75,7 +78,7 @@ impl WorkerMonitor {
     /// Asks the kernel whether the thread is runnable. Unlike its CPU time, that does not depend on
     /// how many threads share the core. Without `/proc`, every slow turn counts as blocking.
     fn sample_workload(&self) -> Workload {
-        let stat = self.stat_path.get().and_then(|path| fs::read_to_string(path).ok());
+        let stat = self.stat_path.lock().ok().and_then(|path| fs::read_to_string(&*path).ok());
         let fields = stat.as_deref().and_then(|stat| stat.rsplit_once(") "));
         let is_runnable = fields.is_some_and(|(_, fields)| fields.starts_with('R'));
         if is_runnable { Workload::Computing } else { Workload::Blocking }
@@ -93,7 +96,7 @@ pub(super) fn run_watchdog(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
 fn watch_workers(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
     let mut samples = Vec::new();
     while !runtime.is_stopping() {
-        samples.resize(runtime.worker_count.load(Relaxed), Sample::default());
+        samples.resize(runtime.used_monitor_count.load(Relaxed), Sample::default());
         let mut is_active = false;
         for (index, sample) in samples.iter_mut().enumerate() {
             is_active |= check_worker(runtime, index, sample)?;
@@ -142,7 +145,7 @@ fn check_worker(
             Some(workload) => state.scheduler.handle_stall(index, workload),
             None => state.scheduler.handle_overdue(index),
         }
-        runtime.wake_workers(&state);
+        runtime.wake_workers(&mut state);
         runtime.interrupt_poll(&mut state);
     }
     Ok(true)
@@ -151,7 +154,7 @@ fn check_worker(
 /// Asks the next slice to wake the watchdog, unless one has begun since `samples` were taken.
 fn try_fall_asleep(runtime: &Runtime, samples: &[Sample]) -> Result<bool, Stopped> {
     let mut state = runtime.lock_state()?;
-    state.is_watchdog_asleep = samples.len() == runtime.worker_count.load(Relaxed)
+    state.is_watchdog_asleep = samples.len() == runtime.used_monitor_count.load(Relaxed)
         && (samples.iter().zip(&runtime.monitors))
             .all(|(sample, monitor)| sample.slice_number == monitor.slice_number.load(Relaxed));
     Ok(state.is_watchdog_asleep)

@@ -19,10 +19,10 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
     let mut state = runtime.lock_state()?;
     loop {
         let Some(task) = state.scheduler.take_task(index) else {
-            state = runtime.wait_for_task(state)?;
+            state = runtime.wait_for_task(index, state)?;
             continue;
         };
-        runtime.wake_workers(&state);
+        runtime.wake_workers(&mut state);
         state = match task {
             Task::Loop => worker.run_loop(state)?,
             Task::SlowTurn(turn, _) => worker.run_slow_turn(state, turn)?,
@@ -121,7 +121,7 @@ impl<'a> Worker<'a> {
             let has_ready_turn = state.core.has_ready_turn();
             state.scheduler.handle_slice_end(self.index, actor, mean_duration, has_ready_turn)
         });
-        self.runtime.wake_workers(&state);
+        self.runtime.wake_workers(&mut state);
         Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
     }
 
