@@ -4,6 +4,7 @@
 //! of operations that applies atomically. Replicas never run handlers.
 
 mod operation;
+mod pending;
 mod record;
 mod snapshot;
 mod state;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;
 pub(crate) use state::SavedState;
@@ -166,7 +168,7 @@ impl ShardImage {
 
     /// Whether `position` is known to be in this history. One process writes each epoch, so equal
     /// positions imply equal histories.
-    fn has_ancestor(&self, position: Position) -> bool {
+    pub fn has_ancestor(&self, position: Position) -> bool {
         let mut known = self.ancestors.iter().chain([&self.position]);
         known.any(|last| last.epoch == position.epoch && last.index >= position.index)
     }

@@ -14,7 +14,7 @@ use super::operation::{
     write_remove_chunk, write_reset_actor, write_tag,
 };
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, ShardImage, Slot, Update};
+use super::{ActorImage, ChunkId, PendingTransfer, ShardImage, Slot, Update};
 use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryKind, DeliveryTag};
 use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
@@ -348,13 +348,18 @@ impl ShardLog {
 
     /// Returns the update that brings a replica at `replica_position` to the last sealed record.
     pub fn build_transfer(&self, replica_position: Position) -> Update {
+        self.start_transfer(replica_position).finish(&self.image)
+    }
+
+    /// Starts that update, and leaves the choice of its outbox chunks for later.
+    pub fn start_transfer(&self, replica_position: Position) -> PendingTransfer {
         assert!(!self.has_open_record(), "a transfer must not contain part of an open record");
-        let delta = self.image.build_transfer(replica_position);
+        let delta = self.image.start_transfer(replica_position);
         // A delta is applied and journaled in one piece. A full copy that is not much larger is
         // cheaper for the replica's other shards, since it is applied as it arrives.
-        if delta.base.is_some() && delta.get_length() > MAX_PREFERRED_DELTA_BYTES {
-            let copy = self.image.build_transfer(Position::default());
-            if copy.get_length() < 4 * delta.get_length() {
+        if delta.get_base().is_some() && delta.get_max_length() > MAX_PREFERRED_DELTA_BYTES {
+            let copy = self.image.start_transfer(Position::default());
+            if copy.get_max_length() < 4 * delta.get_max_length() {
                 return copy;
             }
         }

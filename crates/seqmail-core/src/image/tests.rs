@@ -167,7 +167,7 @@ proptest! {
             prop_assert!(backup.validate_chunks().is_ok());
             if is_standby_updated {
                 // From the backup, as after a takeover.
-                let delta = backup.build_transfer(standby.position);
+                let delta = backup.start_transfer(standby.position).finish(&backup);
                 apply_in_fragments(&mut standby, delta);
                 prop_assert_eq!(&describe_image(&standby), &expected);
             }

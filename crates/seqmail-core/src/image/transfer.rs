@@ -13,7 +13,7 @@ use super::operation::{
     write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
-use super::{ActorImage, ShardImage, Slot, Update};
+use super::{ActorImage, Chunk, ChunkId, PendingTransfer, ShardImage, Slot, Update};
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{PatchWriter, validate_patches};
@@ -43,7 +43,7 @@ impl AsRef<[u8]> for SharedState {
 
 impl ShardImage {
     /// Returns a delta if `replica_position` is in this history, and a full copy otherwise.
-    pub(super) fn build_transfer(&self, replica_position: Position) -> Update {
+    pub(super) fn start_transfer(&self, replica_position: Position) -> PendingTransfer {
         let base = Some(replica_position)
             .filter(|base| *base != Position::default() && self.has_ancestor(*base));
         let is_changed = |modified_index| base.is_none_or(|base| modified_index > base.index);
@@ -55,16 +55,30 @@ impl ShardImage {
             }
         }
         writer.write_group(None, |buffer| write_retain_chunks(buffer, self.chunks.keys().copied()));
-        for (id, chunk) in &self.chunks {
-            if is_changed(chunk.modified_index) {
-                writer.write_group(Some(chunk.bytes.clone()), |buffer| {
-                    write_put_chunk(buffer, *id, chunk.bytes.len())
-                });
+        let (mut outbox_ids, mut outbox_bytes) = (Vec::new(), 0);
+        for (&id, chunk) in self.chunks.iter().filter(|(_, chunk)| is_changed(chunk.modified_index))
+        {
+            if id.is_outbox() {
+                outbox_ids.push(id);
+                outbox_bytes += chunk.bytes.len();
+            } else {
+                writer.write_chunk(id, chunk);
             }
         }
         writer.parts.push(writer.buffer.into());
-        Update::new(base, self.position, writer.parts)
+        PendingTransfer::new(
+            Update::new(base, self.position, writer.parts),
+            outbox_ids,
+            outbox_bytes,
+        )
     }
+}
+
+/// Returns the parts of the group that adds the chunk.
+pub(super) fn encode_chunk(id: ChunkId, chunk: &Chunk) -> Vec<Bytes> {
+    let mut writer = TransferWriter::default();
+    writer.write_chunk(id, chunk);
+    writer.parts
 }
 
 impl TransferWriter {
@@ -94,6 +108,12 @@ impl TransferWriter {
                 buffer.extend_from_slice(&patches[start..reader.get_offset()]);
             });
         }
+    }
+
+    fn write_chunk(&mut self, id: ChunkId, chunk: &Chunk) {
+        self.write_group(Some(chunk.bytes.clone()), |buffer| {
+            write_put_chunk(buffer, id, chunk.bytes.len())
+        });
     }
 
     fn write_state(&mut self, slot: Slot, bytes: &Arc<Vec<u8>>) {

@@ -31,6 +31,12 @@ impl Update {
         self.length
     }
 
+    /// Adds operations to an update of which no fragment has been taken.
+    pub(super) fn append_parts(&mut self, parts: Vec<Bytes>) {
+        self.length += parts.iter().map(Bytes::len).sum::<usize>();
+        self.parts.extend(parts);
+    }
+
     /// Removes and returns the next fragment, of at most `max_bytes`.
     pub fn take_fragment(&mut self, max_bytes: usize) -> (FragmentHeader, Vec<Bytes>) {
         let mut room = max_bytes;

@@ -142,7 +142,11 @@ impl Journal {
     /// Returns the disk space, with padding and queued entries, from the start of the batch that
     /// holds the first unreleased entry. It reflects `release_before` at once.
     pub fn get_retained_bytes(&self) -> u64 {
-        let lsn = self.get_requested_release();
+        self.get_bytes_from(self.get_requested_release())
+    }
+
+    /// Returns the same from the batch that holds entry `lsn`, which is not released.
+    pub fn get_bytes_from(&self, lsn: Lsn) -> u64 {
         self.queue.get_bytes_from(lsn).unwrap_or_else(|| {
             self.end_position - self.batches[self.find_batch(lsn)].position + self.queue.get_bytes()
         })

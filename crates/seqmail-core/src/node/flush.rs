@@ -187,10 +187,21 @@ impl Node {
         if environment.storage.poll_estimate_due(environment.now) {
             self.shards.iter().for_each(|local| local.replica.report_live_bytes(environment));
         }
+        let replicas = self.shards.iter().map(|local| &local.replica);
+        let outbox_bytes = replicas.map(|replica| replica.copy.log.get_outbox_bytes()).sum();
+        if let Some(shard) = environment.storage.get_upcoming_shard(outbox_bytes)
+            && let Some(local) = self.shards.get_mut(shard)
+        {
+            local.replica.prepare_checkpoint(environment);
+            local.replica.flush(environment);
+        }
+        for local in self.shards.iter() {
+            local.replica.write_checkpoint_if_ready(&mut environment.storage);
+        }
         match environment.storage.get_overdue_owner() {
             Some(Owner::Shard(shard)) => {
                 if let Some(local) = self.shards.get_mut(shard) {
-                    local.replica.start_checkpoint(environment);
+                    local.replica.force_checkpoint(environment);
                     local.replica.flush(environment);
                 }
             }

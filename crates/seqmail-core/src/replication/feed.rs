@@ -6,7 +6,7 @@ use std::time::Duration;
 use super::{Environment, LocalCopy};
 use crate::format::peer::ReplicationMessage;
 use crate::id::{NodeId, Position};
-use crate::image::Update;
+use crate::image::{PendingTransfer, ShardImage, Update};
 use crate::time::Instant;
 
 /// A replica holds a probe until it can answer, so this covers only one that restarted meanwhile.
@@ -20,6 +20,11 @@ pub(super) struct Feed {
     pub queued: Option<Position>,
     pub durable: Position,
     pub queue: VecDeque<Update>,
+    /// A standby's next delta, while it waits for its outbox chunks to be released.
+    pub pending_transfer: Option<PendingTransfer>,
+    /// The primary's position when it queued a standby's update. A chunk that the update omits is
+    /// released only in histories that reach this record, so the update waits for its commit.
+    queued_at_index: u64,
     /// When the next background fragment, which is charged already, may be sent.
     reserved_at: Option<Instant>,
 }
@@ -32,6 +37,8 @@ impl Feed {
             queued: None,
             durable: Position::default(),
             queue: VecDeque::new(),
+            pending_transfer: None,
+            queued_at_index: 0,
             reserved_at: None,
         }
     }
@@ -47,6 +54,14 @@ impl Feed {
     pub fn push_update(&mut self, update: Update) {
         self.queued = Some(update.end);
         self.queue.push_back(update);
+    }
+
+    /// Queues `pending_transfer`. Every change to `image` must be in a sealed record.
+    pub fn push_pending_transfer(&mut self, image: &ShardImage) {
+        if let Some(pending_transfer) = self.pending_transfer.take() {
+            self.queued_at_index = image.position.index;
+            self.push_update(pending_transfer.finish(image));
+        }
     }
 
     pub fn probe_if_unknown(&mut self, copy: &LocalCopy, environment: &mut Environment) {
@@ -82,7 +97,7 @@ impl Feed {
     pub fn send_background_updates(&mut self, copy: &LocalCopy, environment: &mut Environment) {
         let part_bytes = environment.config.limits.part_bytes;
         while let Some(update) = self.queue.front()
-            && update.end.index <= copy.log.commit_index
+            && self.queued_at_index <= copy.log.commit_index
             && environment.links.get_backlog(self.peer) < part_bytes
         {
             let is_routine = update.base.is_some() && is_sent_whole(update, part_bytes);

@@ -242,10 +242,27 @@ impl Replica {
         }
     }
 
-    pub fn start_checkpoint(&mut self, environment: &mut Environment) {
+    pub fn prepare_checkpoint(&mut self, environment: &mut Environment) {
         self.seal_record(environment);
-        let update = self.copy.log.build_transfer(Position::default());
-        environment.storage.start_checkpoint(self.copy.shard, update);
+        let transfer = self.copy.log.start_transfer(Position::default());
+        environment.storage.prepare_checkpoint(self.copy.shard, transfer);
+    }
+
+    /// Writes a checkpoint now, with the outbox chunks that have not been released.
+    pub fn force_checkpoint(&mut self, environment: &mut Environment) {
+        self.seal_record(environment);
+        if !environment.storage.has_checkpoint_in_progress(self.copy.shard) {
+            self.prepare_checkpoint(environment);
+        }
+        environment.storage.write_checkpoint(self.copy.shard, &self.copy.log.image);
+    }
+
+    /// Writes the prepared checkpoint if appended records have released all its outbox chunks.
+    pub fn write_checkpoint_if_ready(&self, storage: &mut Storage) {
+        let LocalCopy { shard, log, .. } = &self.copy;
+        if !log.has_open_record() && storage.poll_checkpoint_ready(*shard, &log.image) {
+            storage.write_checkpoint(*shard, &log.image);
+        }
     }
 
     pub fn report_live_bytes(&self, environment: &mut Environment) {

@@ -125,7 +125,8 @@ impl Primary {
         }
         self.measure_standby_lag(copy, environment);
         self.reset_unresponsive_standby(environment);
-        self.queue_standby_delta(copy, environment);
+        self.start_standby_delta(copy, environment);
+        self.finish_standby_delta(copy, environment);
         if let Some(backup) = &mut self.backup {
             backup.probe_if_unknown(copy, environment);
             send_urgent_updates(&mut backup.queue, backup.peer, copy, environment);
@@ -192,10 +193,11 @@ impl Primary {
     }
 
     /// Coalesces everything since the standby's position, once it has stored the previous delta.
-    fn queue_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    fn start_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         let Some(standby) = &self.standby else { return };
         let position = standby.durable;
         if environment.now < self.next_delta_at
+            || standby.pending_transfer.is_some()
             || standby.queued != Some(position)
             || position == copy.log.image.position
             || !copy.get_assignment().is_active()
@@ -205,15 +207,34 @@ impl Primary {
         self.last_delta_at = environment.now;
         self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
         self.seal_open_record(copy, environment);
-        let update = copy.log.build_transfer(position);
+        let transfer = copy.log.start_transfer(position);
         // A transfer shares large states, so loading one meanwhile copies it twice. One that takes
         // a while anyway lets the actors of a new primary load first.
-        let is_long = update.get_length() > environment.config.limits.repair_bytes_per_second / 4;
+        let is_long =
+            transfer.get_max_length() > environment.config.limits.repair_bytes_per_second / 4;
         if !(mem::take(&mut self.is_new) && is_long)
             && let Some(standby) = &mut self.standby
         {
-            self.last_delta_end = update.end;
-            standby.push_update(update);
+            self.last_delta_end = transfer.get_end();
+            standby.pending_transfer = Some(transfer);
+        }
+    }
+
+    /// Queues the delta once its outbox chunks are released, or with them after one interval. A
+    /// standby that is not ready yet gets it at once.
+    fn finish_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+        let Some(transfer) = self.standby.as_mut().and_then(|feed| feed.pending_transfer.as_mut())
+        else {
+            return;
+        };
+        if environment.now >= self.next_delta_at
+            || !copy.get_assignment().is_standby_ready
+            || (!copy.log.has_open_record() && transfer.poll_released(&copy.log.image))
+        {
+            self.seal_open_record(copy, environment);
+            self.standby
+                .iter_mut()
+                .for_each(|standby| standby.push_pending_transfer(&copy.log.image));
         }
     }
 }

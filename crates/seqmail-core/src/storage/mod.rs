@@ -3,27 +3,25 @@
 //! Each owner (a replica, the table, the Raft member) pins the journal from its last checkpoint.
 //! Truncation asks the owner of the oldest pin for a new checkpoint.
 
+mod checkpoint;
 mod replay;
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub use replay::RecoveryError;
 
+use self::checkpoint::{Checkpoint, PreparedCheckpoint};
 use crate::config::Limits;
 use crate::format::encode_value;
 use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
-use crate::journal::{BLOCK_BYTES, Journal, JournalWrite, Lsn};
+use crate::journal::{Journal, JournalWrite, Lsn};
 use crate::placement::{Table, TableDelta};
 use crate::time::Instant;
-
-/// How often a journal over its target has the sizes of its shards estimated.
-const ESTIMATE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The start of a journal entry. The rest is its body.
 #[derive(Serialize, Deserialize)]
@@ -33,7 +31,8 @@ enum EntryHeader {
         base: Option<Position>,
         end: Position,
     },
-    /// Part of a full copy of the shard as it was when the first part was appended.
+    /// Part of a full copy of the shard as it was when the first part was appended. It may lack
+    /// chunks that an update before its last part removes or replaces.
     Checkpoint {
         shard: ShardId,
         fragment: FragmentHeader,
@@ -60,17 +59,13 @@ struct Pin {
     checkpoint_bytes: usize,
 }
 
-/// A shard's checkpoint, written a part at a time so that commits do not queue behind it.
-struct Checkpoint {
-    shard: ShardId,
-    pin: Pin,
-    update: Update,
-}
-
 pub(crate) struct Storage {
     journal: Journal,
     pins: BTreeMap<Owner, Pin>,
+    prepared_checkpoints: BTreeMap<ShardId, PreparedCheckpoint>,
     checkpoint: Option<Checkpoint>,
+    /// Appended since the last write began or the last part of a checkpoint was appended.
+    recent_bytes: usize,
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
@@ -88,7 +83,9 @@ impl Storage {
         Self {
             journal,
             pins: BTreeMap::new(),
+            prepared_checkpoints: BTreeMap::new(),
             checkpoint: None,
+            recent_bytes: 0,
             received_copies: BTreeMap::new(),
             last_table_lsn: None,
             idle_end: Lsn::default(),
@@ -202,49 +199,6 @@ impl Storage {
         self.release_unpinned();
     }
 
-    /// Returns whether to call [`Self::limit_live_bytes`] for each shard now.
-    pub fn poll_estimate_due(&mut self, now: Instant) -> bool {
-        let is_due =
-            now >= self.next_estimate_at && self.get_retained_bytes() > self.target_bytes as u64;
-        if is_due {
-            self.next_estimate_at = now + ESTIMATE_INTERVAL;
-        }
-        is_due
-    }
-
-    /// Without this, a backlog in a checkpoint would count as live long after it has drained.
-    pub fn limit_live_bytes(&mut self, shard: ShardId, byte_count: usize) {
-        if let Some(pin) = self.pins.get_mut(&Owner::Shard(shard)) {
-            pin.checkpoint_bytes = pin.checkpoint_bytes.min(byte_count);
-        }
-    }
-
-    /// Returns the owner that must write a checkpoint for the journal to shrink, if it is too long.
-    pub fn get_overdue_owner(&self) -> Option<Owner> {
-        let retained_bytes = self.journal.get_retained_bytes();
-        if self.checkpoint.is_some() || retained_bytes <= self.target_bytes as u64 {
-            return None;
-        }
-        // Padding counts as live, or a journal of small checkpoints could never get short enough.
-        let get_live_bytes = |pin: &Pin| {
-            pin.checkpoint_bytes + BLOCK_BYTES * (1 + pin.checkpoint_bytes / self.part_bytes)
-        };
-        let live_bytes: usize =
-            self.pins.values().chain(self.received_copies.values()).map(get_live_bytes).sum();
-        let (&owner, oldest) = self.pins.iter().min_by_key(|(_, pin)| pin.lsn)?;
-        // A checkpoint frees nothing behind an arriving copy, and must not interleave with it.
-        let is_blocked = (self.received_copies.iter())
-            .any(|(shard, pin)| owner == Owner::Shard(*shard) || pin.lsn < oldest.lsn);
-        (!is_blocked && retained_bytes > 3 * live_bytes as u64).then_some(owner)
-    }
-
-    /// `update` is a full copy that includes every update appended for `shard` so far.
-    pub fn start_checkpoint(&mut self, shard: ShardId, update: Update) {
-        let pin = Pin { lsn: self.journal.get_next_lsn(), checkpoint_bytes: update.get_length() };
-        self.checkpoint = Some(Checkpoint { shard, pin, update });
-        self.continue_checkpoint();
-    }
-
     pub fn poll_write(&mut self, now: Instant) -> Option<JournalWrite> {
         if self.write_started_at.is_some() {
             return None;
@@ -260,27 +214,6 @@ impl Storage {
         self.journal.handle_synced();
     }
 
-    /// Appends one part, or as much as the other traffic in the queue, so that a checkpoint keeps
-    /// up with the journal's growth at any load.
-    fn continue_checkpoint(&mut self) {
-        let Some(mut checkpoint) = self.checkpoint.take() else { return };
-        let max_bytes = self.journal.get_queued_bytes().clamp(self.part_bytes, 8 * self.part_bytes);
-        let (fragment, body) = checkpoint.update.take_fragment(max_bytes);
-        let owner = Owner::Shard(checkpoint.shard);
-        let header = EntryHeader::Checkpoint { shard: checkpoint.shard, fragment };
-        self.append_entry(owner, false, &header, body);
-        if fragment.is_last {
-            self.pins.insert(owner, checkpoint.pin);
-            self.release_unpinned();
-        } else {
-            self.checkpoint = Some(checkpoint);
-        }
-    }
-
-    fn cancel_checkpoint(&mut self, shard: ShardId) {
-        self.checkpoint.take_if(|checkpoint| checkpoint.shard == shard);
-    }
-
     fn append_entry(
         &mut self,
         owner: Owner,
@@ -289,6 +222,7 @@ impl Storage {
         body: Vec<Bytes>,
     ) -> Lsn {
         let checkpoint_bytes = body.iter().map(Bytes::len).sum();
+        self.recent_bytes += checkpoint_bytes;
         let lsn = self.journal.append([encode_value(header).into()].into_iter().chain(body));
         if is_checkpoint {
             self.pins.insert(owner, Pin { lsn, checkpoint_bytes });

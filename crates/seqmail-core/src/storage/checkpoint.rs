@@ -1,0 +1,171 @@
+//! Truncation: when an owner must write a checkpoint, and how a shard's is written.
+//!
+//! A shard's checkpoint is *prepared* some time before it is due: its first, empty fragment marks
+//! its position in the journal. The rest is written once the shard has released the outbox chunks
+//! that it had then, or when the journal is too long. Recovery replays the updates after the mark,
+//! which remove or replace every chunk that the checkpoint omits.
+
+use std::mem;
+use std::time::Duration;
+
+use super::{EntryHeader, Owner, Pin, Storage};
+use crate::format::peer::FragmentHeader;
+use crate::id::ShardId;
+use crate::image::{PendingTransfer, ShardImage, Update};
+use crate::journal::{BLOCK_BYTES, Lsn};
+use crate::time::Instant;
+
+/// How often a journal over its target has the sizes of its shards estimated.
+const ESTIMATE_INTERVAL: Duration = Duration::from_secs(1);
+/// A chunk is released after the journal has grown by about the node's outbox bytes, on average.
+/// A checkpoint is prepared this many times as long before it is due.
+const LEAD_FACTOR: usize = 3;
+
+pub(super) struct PreparedCheckpoint {
+    lsn: Lsn,
+    transfer: PendingTransfer,
+}
+
+/// A shard's checkpoint, written a part at a time so that commits do not queue behind it.
+pub(super) struct Checkpoint {
+    shard: ShardId,
+    pin: Pin,
+    update: Update,
+}
+
+impl Storage {
+    /// Returns whether to call [`Self::limit_live_bytes`] for each shard now.
+    pub fn poll_estimate_due(&mut self, now: Instant) -> bool {
+        let is_due =
+            now >= self.next_estimate_at && self.get_retained_bytes() > self.target_bytes as u64;
+        if is_due {
+            self.next_estimate_at = now + ESTIMATE_INTERVAL;
+        }
+        is_due
+    }
+
+    /// Without this, a backlog in a checkpoint would count as live long after it has drained.
+    pub fn limit_live_bytes(&mut self, shard: ShardId, byte_count: usize) {
+        if let Some(pin) = self.pins.get_mut(&Owner::Shard(shard)) {
+            pin.checkpoint_bytes = pin.checkpoint_bytes.min(byte_count);
+        }
+    }
+
+    /// Returns the owner that must write a checkpoint for the journal to shrink, if it is too long.
+    pub fn get_overdue_owner(&self) -> Option<Owner> {
+        let retained_bytes = self.journal.get_retained_bytes() as usize;
+        if self.checkpoint.is_some() || retained_bytes <= self.target_bytes {
+            return None;
+        }
+        let (&owner, oldest) = self.pins.iter().min_by_key(|(_, pin)| pin.lsn)?;
+        (!self.is_blocked(owner, oldest) && retained_bytes > self.get_min_interval_bytes())
+            .then_some(owner)
+    }
+
+    /// Returns the next shard whose checkpoint should be prepared. `outbox_bytes` is the sum over
+    /// the node's replicas.
+    pub fn get_upcoming_shard(&self, outbox_bytes: usize) -> Option<ShardId> {
+        let lead_bytes = LEAD_FACTOR * outbox_bytes;
+        if self.journal.get_retained_bytes() as usize + lead_bytes <= self.target_bytes {
+            return None;
+        }
+        // Preparing early shortens the interval between checkpoints, which must stay a multiple of
+        // their size.
+        let min_interval_bytes = self.get_min_interval_bytes().max(self.target_bytes / 2);
+        let interval_bytes = self.target_bytes.saturating_sub(lead_bytes).max(min_interval_bytes);
+        // Pending transfers are worth no more memory than the chunks that they avoid.
+        let transfers = self.prepared_checkpoints.values().map(|prepared| &prepared.transfer);
+        if interval_bytes >= self.target_bytes
+            || transfers.map(PendingTransfer::get_length).sum::<usize>() >= outbox_bytes
+        {
+            return None;
+        }
+        let candidates = self.pins.iter().filter_map(|(owner, pin)| match *owner {
+            Owner::Shard(shard) if !self.has_checkpoint_in_progress(shard) => Some((shard, pin)),
+            _ => None,
+        });
+        let (shard, pin) = candidates.min_by_key(|(_, pin)| pin.lsn)?;
+        let is_upcoming = self.journal.get_bytes_from(pin.lsn) as usize > interval_bytes;
+        (is_upcoming && !self.is_blocked(Owner::Shard(shard), pin)).then_some(shard)
+    }
+
+    pub fn has_checkpoint_in_progress(&self, shard: ShardId) -> bool {
+        self.prepared_checkpoints.contains_key(&shard)
+            || self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.shard == shard)
+    }
+
+    /// `transfer` is a full copy that includes every update appended for `shard` so far.
+    pub fn prepare_checkpoint(&mut self, shard: ShardId, transfer: PendingTransfer) {
+        let end = transfer.get_end();
+        let fragment = FragmentHeader { base: None, end, is_first: true, is_last: false };
+        let header = EntryHeader::Checkpoint { shard, fragment };
+        let lsn = self.append_entry(Owner::Shard(shard), false, &header, vec![]);
+        self.prepared_checkpoints.insert(shard, PreparedCheckpoint { lsn, transfer });
+    }
+
+    /// Returns whether the shard has a prepared checkpoint that can be written now, without any
+    /// outbox chunk.
+    pub fn poll_checkpoint_ready(&mut self, shard: ShardId, image: &ShardImage) -> bool {
+        self.checkpoint.is_none()
+            && (self.prepared_checkpoints.get_mut(&shard))
+                .is_some_and(|prepared| prepared.transfer.poll_released(image))
+    }
+
+    /// Starts to write the shard's prepared checkpoint. No other may be in the middle of its write,
+    /// and every change to `image` must be appended.
+    pub fn write_checkpoint(&mut self, shard: ShardId, image: &ShardImage) {
+        // A malformed update empties the image, and the journal does not contain that change.
+        let Some(PreparedCheckpoint { lsn, transfer }) = (self.prepared_checkpoints.remove(&shard))
+            .filter(|prepared| image.has_ancestor(prepared.transfer.get_end()))
+        else {
+            return;
+        };
+        let update = transfer.finish(image);
+        let pin = Pin { lsn, checkpoint_bytes: update.get_length() };
+        self.checkpoint = Some(Checkpoint { shard, pin, update });
+        self.continue_checkpoint();
+    }
+
+    /// Appends one part, or as much as the other traffic since the last one. A checkpoint so keeps
+    /// up with the journal's growth at any load, and takes half of a saturated disk.
+    pub(super) fn continue_checkpoint(&mut self) {
+        let other_bytes = mem::take(&mut self.recent_bytes);
+        let Some(mut checkpoint) = self.checkpoint.take() else { return };
+        let max_bytes = other_bytes.clamp(self.part_bytes, 8 * self.part_bytes);
+        let (fragment, body) = checkpoint.update.take_fragment(max_bytes);
+        let owner = Owner::Shard(checkpoint.shard);
+        let fragment = FragmentHeader { is_first: false, ..fragment };
+        let header = EntryHeader::Checkpoint { shard: checkpoint.shard, fragment };
+        self.append_entry(owner, false, &header, body);
+        self.recent_bytes = 0;
+        if fragment.is_last {
+            self.pins.insert(owner, checkpoint.pin);
+            self.release_unpinned();
+        } else {
+            self.checkpoint = Some(checkpoint);
+        }
+    }
+
+    pub(super) fn cancel_checkpoint(&mut self, shard: ShardId) {
+        self.checkpoint.take_if(|checkpoint| checkpoint.shard == shard);
+        self.prepared_checkpoints.remove(&shard);
+    }
+
+    /// Returns the least distance in the journal between an owner's checkpoints, so that all
+    /// checkpoints together are at most a third of its bytes.
+    fn get_min_interval_bytes(&self) -> usize {
+        // Padding counts as live, or a journal of small checkpoints could never get short enough.
+        let get_live_bytes = |pin: &Pin| {
+            pin.checkpoint_bytes + BLOCK_BYTES * (1 + pin.checkpoint_bytes / self.part_bytes)
+        };
+        let live_bytes: usize =
+            self.pins.values().chain(self.received_copies.values()).map(get_live_bytes).sum();
+        3 * live_bytes
+    }
+
+    /// A checkpoint frees nothing behind an arriving copy, and must not interleave with it.
+    fn is_blocked(&self, owner: Owner, pin: &Pin) -> bool {
+        (self.received_copies.iter())
+            .any(|(shard, copy)| owner == Owner::Shard(*shard) || copy.lsn < pin.lsn)
+    }
+}
