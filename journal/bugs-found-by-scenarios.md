@@ -29,9 +29,8 @@ compared, so each run now ends with one more message on every pair that it has e
 
 **The inbox bound** failed in 6 of 4,000 seeds once there were step actors. Their votes are parked
 beyond `shard_inbox_bytes` on purpose, since a returned vote could be the one that the step waits for.
-Shards with step actors now have their own, much looser term: the backlog that causes a pause, plus each
-voter's outbox for each fault or table change. Other shards keep the old bound.
-`mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor` checks that the mailbox levels off.
+Shards with step actors got a term that grew with each fault or table change. That fitted the check to a
+bug, and both are gone (`step-actors.md`).
 
 **A false alarm** in 2 of 19,000 seeds: the administrator sat idle while every node that it knew was
 destroyed. It was given the address of each added node. That was a wrong guess: the client was at
@@ -61,11 +60,6 @@ and now has a scenario. No seed has a delta above 16 MiB or malformed patches.
 
 ## Limits that remain
 
-- A link reset or a takeover lifts a step actor's pauses for a moment, so repeated resets can grow its
-  parked votes without a fixed limit. A hold for one pair would bound them.
-- Held messages count against their sender's `shard_outbox_bytes`. Enough of them refuse all sends of
-  that shard, so the random isolation check asks for a new send to be accepted only with the default outbox.
+- Held messages beyond `shard_outbox_bytes` refuse all sends of their shard (`flow-control.md`). One turn can
+  exceed a tiny outbox, so the random isolation check asks for a new send to be accepted only with the default.
 - Past its parking quota, a recipient is held for all senders of a node, light ones included.
-- A dead node plus a bad link between two survivors can stall shards until one of the faults ends. Each
-  end is the last complete replica of a shard whose new backup is the other end, so neither is evicted,
-  and no other backup is chosen. Seen for 90 s on six machines with a 20 s failure timeout.

@@ -18,7 +18,7 @@ lingering packet loss got the other complete replica evicted. The old copy was n
 so it was promoted, and a client lost 43 accepted sends. A timeout had cost data. A copy that comes from
 disk, and has not been recorded as complete since, now waits `cold_start` for its partner before it
 continues alone. The price is 4 s more for the affected shards when a machine never returns from a total
-power loss. An old disk whose partner stays away for longer is still beyond the guarantee. Letting an
+power loss. An old disk whose partner stays away for longer is covered in `stale-disks.md`. Letting an
 evicted complete replica rejoin early was tried with this fix and dropped: over a bad link, each rejoin
 would restart the wait.
 Test: `old_disk_is_not_promoted_while_the_current_replica_is_wrongly_evicted`.
@@ -100,12 +100,14 @@ Test: `delayed_open_of_a_crashed_client_does_not_fence_its_successor`.
 
 ## Checks that were relaxed
 
-Four checks were relaxed while the simulator was written. A reviewer that wrote none of the code judged each.
+Four checks were relaxed while the simulator was written. A reviewer that wrote none of the code judged each,
+and found a fifth.
 
 | Check | Verdict |
 |-|-|
 | The standby is on a third machine in the final table, no longer in every table | Sound. A move between two nodes of one machine needs the standby there. Durability rests on the two complete replicas, which are still checked in every table. |
-| Parking may overshoot by a mailbox, not by one message | Sound. The bound follows from the receive windows and not from the length of the run, and those bytes are already in memory. The later allowance for step actors' votes is weaker: it grows with the number of faults. |
+| Parking may overshoot by a mailbox, not by one message | Sound. The bound follows from the receive windows and not from the length of the run, and those bytes are already in memory. |
+| A step actor may park each voter's outbox once for each fault or table change (added later) | **Hid a fault**: the bound was fitted to a backlog that grew with each link reset. The system now bounds it (`step-actors.md`), and the check allows two votes of each voter. In exchange the outbox bound has a fixed term for held messages. |
 | An idle journal may hold three times all bytes ever sent, not three times its live data | **Hid a fault**, see below. Restored. |
 | The voters need not match the table's seats when a seat's disk is lost | Sound. A lost disk cannot be promoted. Another check requires that seat to move whenever a machine is free, and the match is then exact. |
 

@@ -36,6 +36,22 @@ in any run.
 A slow actor can take a fifth of what it is offered. The worst sender had 17 to 23% accepted, so the shares are
 close to equal. The 209 ms run was not repeated on a quiet machine.
 
+## Many stalled actors
+
+`tests/scenarios/isolation.rs` in the simulator divides the default buffers by 1,024, and floods suspended actors
+with about one outbox each. At full size that is a dispatcher that sends large jobs to stuck workers.
+
+| Weakness | Before | Verdict |
+|-|-|-|
+| Held messages count against the sender's outbox | One flood got a send to a healthy actor refused. After 24, all 50 sends of a burst were. | Fixed: held messages leave an eighth of the outbox free. |
+| Stalled actors fill their shard's inbox | With eight, a neighbor in a 5 s turn was held, and its sender had 3 refusals in 8 sends. | Fixed: large backlogs stop at three quarters, and a mailbox is parked in part if it would pass that. |
+| Past the parking quota, a light sender is refused too | Reproduced | Kept. It concerns only sends to the slow actor, and the retry is delivered. An allowance for every sender would make the inbox grow with their number. |
+
+Exempting held messages altogether was rejected: each stalled actor could then take another whole outbox. The
+reserve is smaller than a parking quota, so a flood that passes through it is parked by its recipient instead,
+while that inbox has room. Held bytes are counted by whole chunks, since the outbox is, and one held delivery
+keeps a chunk until it is compacted.
+
 ## Hot actors
 
 Each run kills the machine with the most CPU time during a burst.

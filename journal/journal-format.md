@@ -86,4 +86,4 @@ Reading nine segments (288 MiB) at start takes 330-640 ms. Reassembling a 200 Mi
 - A 200 MiB entry delays the entries behind it for as long as it takes to write.
 - Files are never deleted, so a burst sets the disk usage, and recovery reads all of them into
   memory, released ones included.
-- Corruption of the last batch looks like a torn write. Only the other replica can tell.
+- Corruption of the last batch looks like a torn write. `stale-disks.md` says what can tell them apart.

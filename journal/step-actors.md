@@ -29,8 +29,22 @@ type. The benchmark's start tree did not fit that rule, so the client starts eac
 **Empty votes.** An empty vote has no bytes and any other has a one-byte prefix, since `()` and an empty
 slice are valid votes. The prefix is written straight into the turn's buffer, with no copy of the payload.
 
-**Steps are paced.** A refused vote would stall its recipient for good, so a step waits for room first. For
-the same reason a step actor's messages are always parked and never returned to their senders.
+**Steps are paced.** A refused vote would stall its recipient for good, so a step waits for room first.
+
+**Early votes were first never returned,** because a returned vote could be the one that the step waits for.
+Only pauses bounded the mailbox, and a link reset or a failover ends them. With a 2 KiB inbox, 40 resets and four
+restarts grew the parked votes from 16,968 to 509,454 bytes.
+
+| Option | Outcome |
+|-|-|
+| Keep pauses across a link reset | Not built. A voter's new primary knows of none, so each failover would still add an outbox. |
+| Commit pauses with the sender | Not built. Each pause would be a record, and a resume would have to find the sender's new primary. |
+| Hold single pairs beyond two votes | Chosen. The receiver enforces it, so it needs no memory at the sender. |
+
+Holding alone deadlocks: the held votes fill their shard's outbox, and a slow voter in that shard then has no
+room for the vote that would release them. So held votes never take the outbox's reserve (`flow-control.md`).
+They stay bounded, because a pair is admitted only while it is not held, and then all of its votes count.
+Test: `link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes`.
 
 ## Verification
 
