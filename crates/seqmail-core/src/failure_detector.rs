@@ -15,7 +15,31 @@ use crate::time::Instant;
 
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
 /// This longer timeout matters when only the link to it has failed.
-const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+/// The share of the longest echo delay that is forgotten in each tick: half in about 5 s.
+const ECHO_DELAY_DECAY_DIVISOR: u32 = 144;
+
+/// The longest recent wait for a partner's echo.
+///
+/// An overloaded machine answers late before it seems silent, whichever end of the link it is. The
+/// link's timeout grows with this delay, because an eviction would only add load.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct EchoDelay(Duration);
+
+impl EchoDelay {
+    pub fn record(&mut self, delay: Duration) {
+        self.0 = self.0.max(delay);
+    }
+
+    /// Call once for each tick of the node.
+    pub fn decay(&mut self) {
+        self.0 -= self.0 / ECHO_DELAY_DECAY_DIVISOR;
+    }
+
+    fn extend_timeout(self, timeout: Duration) -> Duration {
+        (self.0 * 2).clamp(timeout, timeout * NON_PARTNER_TIMEOUT_FACTOR)
+    }
+}
 
 /// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
 fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
@@ -71,8 +95,12 @@ pub(crate) fn find_suspects(
 ) -> Vec<(NodeId, u64)> {
     let suspects = links.iter_links().filter_map(|(peer, link)| {
         let member = table.members.get(&peer).filter(|member| member.is_up)?;
-        let factor = if links.is_partner(peer) { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
-        let is_silent = link.unanswered_since.is_some_and(|since| now - since > timeout * factor);
+        let timeout = if links.is_partner(peer) {
+            link.echo_delay.extend_timeout(timeout)
+        } else {
+            timeout * NON_PARTNER_TIMEOUT_FACTOR
+        };
+        let is_silent = link.unanswered_since.is_some_and(|since| now - since > timeout);
         let has_restarted =
             link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation);
         (is_silent || link.has_exited || has_restarted).then_some((peer, member.join_version))

@@ -9,10 +9,14 @@ use crate::id::NodeId;
 use crate::placement::Table;
 use crate::time::Instant;
 
+/// A minority's report must last this many failure timeouts. Its reporter has then redialed the
+/// link, which has time to answer if it was only congested.
+const BAD_LINK_TIMEOUT_FACTOR: u32 = 4;
+
 #[derive(Default)]
 pub(super) struct Evictions {
-    /// Since when each suspect has been reported without a break.
-    suspected_since: BTreeMap<NodeId, Instant>,
+    /// Since when each (suspect, accuser) has been reported without a break.
+    suspected_since: BTreeMap<(NodeId, NodeId), Instant>,
     /// Limits evictions of nodes that may still be running.
     next_doubtful_eviction_at: Instant,
 }
@@ -36,19 +40,20 @@ impl Evictions {
         table: &Table,
         reports: &[&ControlReport],
     ) -> Verdict {
-        let accusers = count_accusers(table, reports);
-        self.suspected_since.retain(|suspect, _| accusers.contains_key(suspect));
+        let accusers = collect_accusers(table, reports);
+        self.suspected_since.retain(|(suspect, accuser), _| {
+            accusers.get(suspect).is_some_and(|accusers| accusers.contains(accuser))
+        });
         let partners = find_partners(table, accusers.keys().copied());
         let admitted = reports.iter().filter(|report| is_admitted(table, report));
         let reporting: BTreeSet<_> = admitted.map(|report| report.node_id).collect();
         let Verdict { mut evicted, mut bad_links } = Verdict::default();
         let mut doubtful = Vec::new();
-        for (&suspect, &accuser_count) in &accusers {
-            let since = *self.suspected_since.entry(suspect).or_insert(now);
-            let partners = &partners[&suspect];
-            let machines: BTreeSet<_> =
-                partners.iter().map(|partner| &table.members[partner].machine).collect();
-            let is_confirmed = accuser_count * 2 > machines.len();
+        for (&suspect, accusers) in &accusers {
+            let since = accusers.iter().fold(now, |since, accuser| {
+                since.min(*self.suspected_since.entry((suspect, *accuser)).or_insert(now))
+            });
+            let is_confirmed = is_majority(table, accusers, &partners[&suspect]);
             let is_reporting = reporting.contains(&suspect);
             // A suspect that cannot reach the leader needs some time to be heard through another member.
             let may_be_running = is_reporting || now - since < config.timeouts.failure * 5;
@@ -57,13 +62,16 @@ impl Evictions {
             } else if !is_confirmed && now - since < config.timeouts.failure {
                 continue;
             } else if !is_confirmed && may_be_running && is_last_replica(table, suspect) {
-                let is_accuser =
-                    |report: &&&ControlReport| report.suspects.iter().any(|(id, _)| *id == suspect);
-                bad_links.extend(
-                    reports.iter().filter(is_accuser).map(|report| (report.node_id, suspect)),
-                );
-            } else {
-                doubtful.push((accuser_count, !is_reporting, suspect != config.node_id, suspect));
+                bad_links.extend(accusers.iter().map(|accuser| (*accuser, suspect)));
+            } else if is_confirmed
+                || now - since >= config.timeouts.failure * BAD_LINK_TIMEOUT_FACTOR
+            {
+                doubtful.push((
+                    count_machines(table, accusers),
+                    !is_reporting,
+                    suspect != config.node_id,
+                    suspect,
+                ));
             }
         }
         if evicted.is_empty()
@@ -72,6 +80,12 @@ impl Evictions {
         {
             self.next_doubtful_eviction_at = now + config.timeouts.failure;
             evicted.insert(suspect);
+        }
+        for suspect in &evicted {
+            let (address, accuser_count) =
+                (&table.members[suspect].address, accusers[suspect].len());
+            let is_reporting = reporting.contains(suspect);
+            tracing::info!(address, accuser_count, is_reporting, "evicting a node");
         }
         Verdict { evicted, bad_links }
     }
@@ -85,9 +99,12 @@ pub(super) fn is_admitted(table: &Table, report: &ControlReport) -> bool {
         .is_some_and(|member| member.is_up && member.incarnation == report.incarnation)
 }
 
-/// Returns the number of machines that report each member.
-fn count_accusers(table: &Table, reports: &[&ControlReport]) -> BTreeMap<NodeId, usize> {
-    let mut machines = BTreeMap::<NodeId, BTreeSet<&str>>::new();
+/// Returns the nodes that report each member.
+fn collect_accusers(
+    table: &Table,
+    reports: &[&ControlReport],
+) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
+    let mut accusers = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
         for (suspect, join_version) in &report.suspects {
             if table
@@ -95,14 +112,26 @@ fn count_accusers(table: &Table, reports: &[&ControlReport]) -> BTreeMap<NodeId,
                 .get(suspect)
                 .is_some_and(|member| member.is_up && member.join_version == *join_version)
             {
-                machines
-                    .entry(*suspect)
-                    .or_default()
-                    .insert(&table.members[&report.node_id].machine);
+                accusers.entry(*suspect).or_default().insert(report.node_id);
             }
         }
     }
-    machines.into_iter().map(|(suspect, machines)| (suspect, machines.len())).collect()
+    accusers
+}
+
+/// Whether most machines of `partners`, or of the whole cluster, are among `accusers`. In a large
+/// cluster, a few slow machines that are not partners would otherwise outnumber those that are.
+fn is_majority(table: &Table, accusers: &BTreeSet<NodeId>, partners: &BTreeSet<NodeId>) -> bool {
+    let up = table.members.iter().filter(|(_, member)| member.is_up).map(|(node_id, _)| node_id);
+    let partner_count = count_machines(table, partners);
+    let accuser_count = count_machines(table, accusers);
+    count_machines(table, accusers.intersection(partners)) * 2 > partner_count
+        || (accuser_count * 2 > partner_count && accuser_count * 2 >= count_machines(table, up))
+}
+
+fn count_machines<'a>(table: &Table, node_ids: impl IntoIterator<Item = &'a NodeId>) -> usize {
+    let machines = node_ids.into_iter().map(|node_id| &table.members[node_id].machine);
+    machines.collect::<BTreeSet<_>>().len()
 }
 
 /// Whether evicting `node_id` would leave a shard without a complete replica that is up.

@@ -12,6 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::connection::Connection;
+use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::id::{ConnectionId, NodeId};
@@ -48,6 +49,7 @@ pub(crate) struct Link {
     last_sent_at: Instant,
     /// Since when the peer has owed an echo. It survives reconnects.
     pub unanswered_since: Option<Instant>,
+    pub echo_delay: EchoDelay,
     /// The last dial found the peer's process gone.
     pub has_exited: bool,
     pub table_version: u64,
@@ -78,6 +80,8 @@ pub(crate) struct Links {
     next_connection: u64,
     /// Links with a frame to send or a connection to open.
     due: BTreeSet<NodeId>,
+    /// Links with a frame that waits for the node's frame budget.
+    paced: BTreeSet<NodeId>,
     /// Peers that get heartbeats even when there is no traffic.
     partners: BTreeSet<NodeId>,
     next_dial_at: Instant,
@@ -112,6 +116,7 @@ impl Links {
             connections: BTreeMap::new(),
             next_connection: 0,
             due: BTreeSet::new(),
+            paced: BTreeSet::new(),
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
             traffic: LinkTraffic::default(),
@@ -171,6 +176,25 @@ impl Links {
         self.send_with_next_frame(peer, message, body);
     }
 
+    /// Queues a message whose frame waits for [`Links::release_paced`], unless another leaves first.
+    pub fn send_paced(&mut self, peer: NodeId, message: PeerMessage) {
+        if peer != self.node_id {
+            self.paced.insert(peer);
+        }
+        self.send_with_next_frame(peer, message, vec![]);
+    }
+
+    pub fn has_paced_frames(&self) -> bool {
+        !self.paced.is_empty()
+    }
+
+    /// Returns the number of frames that this adds to the next flush.
+    pub fn release_paced(&mut self) -> usize {
+        let due_count = self.due.len();
+        self.due.append(&mut self.paced);
+        self.due.len() - due_count
+    }
+
     /// Queues a message that causes no socket write of its own before the next heartbeat.
     pub fn send_with_next_frame(
         &mut self,
@@ -199,7 +223,12 @@ impl Links {
         established.received_probe = header.probe;
         established.is_echo_owed |= header.is_echo_requested;
         if header.echo > established.received_echo {
-            established.received_echo = header.echo;
+            // The first echo also waited for the dial, and for the peer to start.
+            if mem::replace(&mut established.received_echo, header.echo) > 0
+                && let Some(since) = link.unanswered_since
+            {
+                link.echo_delay.record(now - since);
+            }
             established.last_echo_at = now;
             link.dial_count = 0;
             // A node whose disk hangs is as useless as a silent one.
@@ -228,6 +257,7 @@ impl Links {
         if let Some(link) = self.links.get_mut(&peer) {
             (link.unanswered_since, link.has_exited) = (None, false);
             (link.next_dial_at, link.dial_count) = (Instant(0), 0);
+            link.echo_delay = EchoDelay::default();
             self.due.insert(peer);
         }
     }
@@ -240,7 +270,9 @@ impl Links {
             .collect();
         self.links.retain(|&peer, link| {
             let is_up = table.is_some_and(|table| table.is_up(peer));
-            let is_monitored = self.partners.contains(&peer) || link.unanswered_since.is_some();
+            let is_partner = self.partners.contains(&peer);
+            let is_monitored = is_partner || link.unanswered_since.is_some();
+            link.echo_delay.decay();
             let has_messages = link.builder.get_length() > 0;
             let Some(established) = &link.established else {
                 let is_needed = has_messages || (is_monitored && is_up);
@@ -253,9 +285,10 @@ impl Links {
             let is_silent = link.unanswered_since.is_some_and(|since| {
                 now - since.max(established.last_echo_at) > self.silence_timeout
             });
+            let factor = if is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
             if is_silent || idle_time > IDLE_TIMEOUT {
                 expired.push(established.connection);
-            } else if idle_time >= self.heartbeat_interval
+            } else if idle_time >= self.heartbeat_interval * factor
                 && (is_monitored || has_messages || established.is_echo_owed)
             {
                 self.due.insert(peer);
@@ -271,6 +304,7 @@ impl Links {
     pub fn flush(&mut self, now: Instant, table: Option<&Table>, is_disk_stalled: bool) {
         self.next_dial_at = Instant::NEVER;
         for peer in mem::take(&mut self.due) {
+            self.paced.remove(&peer);
             let is_partner = self.is_partner(peer);
             let link = self.links.entry(peer).or_default();
             if is_partner || link.builder.get_length() > 0 {

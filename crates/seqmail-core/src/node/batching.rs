@@ -46,6 +46,11 @@ impl Batching {
         self.delay
     }
 
+    /// Returns the number of peers that have sent data recently.
+    pub fn get_peer_count(&self) -> usize {
+        self.peers.len()
+    }
+
     /// A second frame on every link costs more the more links there are, and so is worth a longer
     /// wait.
     pub fn get_transmit_delay(&self) -> Duration {
@@ -74,10 +79,12 @@ impl Batching {
     }
 
     /// Returns when the waiting arrivals should go to their actors: as soon as every recent peer
-    /// has contributed, so that an actor gets a round's messages in one turn.
-    pub fn get_arrival_deadline(&self) -> Instant {
+    /// has contributed, so that an actor gets a round's messages in one turn. On a saturated
+    /// machine, whose `commit_latency` is long, the frames of many peers take longer to arrive.
+    pub fn get_arrival_deadline(&self, commit_latency: Duration) -> Instant {
+        let delay = commit_latency.clamp(self.delay, self.get_transmit_delay().max(self.delay));
         match self.gathering_since {
-            Some(since) if self.gathered_count < self.peers.len() => since + self.delay,
+            Some(since) if self.gathered_count < self.peers.len() => since + delay,
             Some(since) => since,
             None => Instant::NEVER,
         }

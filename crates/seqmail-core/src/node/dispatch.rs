@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use super::shards::LocalShard;
+use crate::replication::Environment;
 use crate::shard::Room;
 use crate::time::{Instant, WallTime};
 
@@ -18,11 +19,13 @@ impl Node {
         let now = self.get_now();
         let is_congested = (self.shards.iter())
             .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
-        let should_deliver = is_congested || self.batching.get_arrival_deadline() <= now.monotonic;
+        let deliver_at = self.batching.get_arrival_deadline(self.frame_budget.get_commit_latency());
+        let should_deliver = is_congested || deliver_at <= now.monotonic;
         if should_deliver {
             self.batching.finish_gathering();
+        } else {
+            self.deadline = self.deadline.min(deliver_at);
         }
-        self.deadline = self.deadline.min(self.batching.get_arrival_deadline());
         let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
         let mut next_timer = WallTime::MAX;
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
@@ -61,9 +64,11 @@ impl Node {
         let committing = self.shards.iter().filter(|local| local.is_committing);
         let uncommitted_bytes: usize =
             committing.map(|local| local.replica.get_uncommitted_bytes()).sum();
+        // With many peers, the frame budget merges several rounds into one frame for each.
+        let max_unsent_bytes = part_bytes * (self.batching.get_peer_count() / 4).max(16);
         let is_drained = !self.has_ready_turn()
             && uncommitted_bytes < 4 * part_bytes
-            && self.outbox.get_unsent_bytes(now) < 16 * part_bytes;
+            && self.outbox.get_unsent_bytes(now) < max_unsent_bytes;
         if is_drained || now >= latest {
             self.batching.late_since = None;
             self.shards
@@ -96,7 +101,7 @@ impl Node {
         } else {
             Instant(0)
         };
-        let transmit_at = round_end.max(self.frame_limit.get_ready_at());
+        let transmit_at = round_end.max(self.frame_budget.get_ready_at());
         if now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);
             return;
@@ -107,9 +112,23 @@ impl Node {
             self.environment.config.node_id,
             self.tables.get_version(),
         );
-        self.frame_limit.charge(now, frame_count);
+        self.frame_budget.charge(now, frame_count);
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;
+        }
+    }
+
+    /// Sends the acknowledgements that a sender is waiting for, where no data has carried them.
+    pub(super) fn transmit_urgent_acks(&mut self) {
+        let Environment { now, links, .. } = &mut self.environment;
+        if !links.has_paced_frames() {
+            return;
+        }
+        let ready_at = self.frame_budget.get_ready_at();
+        if *now < ready_at {
+            self.deadline = self.deadline.min(ready_at);
+        } else {
+            self.frame_budget.charge(*now, links.release_paced());
         }
     }
 }

@@ -44,6 +44,7 @@ impl Node {
                 break;
             }
         }
+        self.transmit_urgent_acks();
         if self.outbox.is_admission_changed {
             self.update_admission();
         }
@@ -147,7 +148,13 @@ impl Node {
                     self.deadline = self.deadline.min(open_since + delay);
                 }
             }
+            let oldest_sealed_at = local.replica.get_uncommitted_since();
             local.replica.flush(environment);
+            if let Some(sealed_at) = oldest_sealed_at
+                && local.replica.get_uncommitted_since() != oldest_sealed_at
+            {
+                self.frame_budget.record_commit(now - sealed_at);
+            }
             local.is_committing = local.replica.is_committing(environment);
             self.is_report_due |= local.replica.get_report().is_some();
             let Some(primary_epoch) = local.replica.get_primary_epoch() else { continue };

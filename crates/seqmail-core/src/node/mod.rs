@@ -7,6 +7,7 @@ mod batching;
 mod clients;
 mod dispatch;
 mod flush;
+mod frame_budget;
 mod imports;
 mod load;
 mod metrics;
@@ -26,6 +27,7 @@ pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
+use self::frame_budget::FrameBudget;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::shards::Shards;
@@ -51,9 +53,6 @@ use crate::status::NodeStatus;
 use crate::storage::Storage;
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{Admission, Application, Turn, TurnContext};
-
-/// Data frames cost far more per write than per byte, so a node with many links batches them.
-const DATA_FRAMES_PER_SECOND: usize = 8000;
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -90,7 +89,7 @@ pub struct Node {
     outbox: Outbox,
     batching: Batching,
     received_count: u64,
-    frame_limit: RateLimit,
+    frame_budget: FrameBudget,
     /// Since when the outbox has had something to transmit.
     transmit_pending_since: Option<Instant>,
     controller: Controller,
@@ -161,7 +160,7 @@ impl Node {
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
             received_count: 0,
-            frame_limit: RateLimit::new(DATA_FRAMES_PER_SECOND, Duration::from_millis(10)),
+            frame_budget: FrameBudget::default(),
             transmit_pending_since: None,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),

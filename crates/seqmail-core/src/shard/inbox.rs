@@ -151,7 +151,7 @@ impl Inbox {
             });
             if is_urgent {
                 lane.unflushed_bytes = 0;
-                links.send(peer, ack, vec![]);
+                links.send_paced(peer, ack);
             } else {
                 links.send_with_next_frame(peer, ack, vec![]);
             }

@@ -7,6 +7,7 @@ mod interleavings;
 mod isolation;
 mod metrics;
 mod moves;
+mod overload;
 mod ownership;
 mod reclamation;
 mod regressions;
