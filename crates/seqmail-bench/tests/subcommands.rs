@@ -5,7 +5,8 @@ mod test_cluster;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::TcpListener;
+use std::io::{BufRead, BufReader, Write};
+use std::net::{TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -152,8 +153,13 @@ fn bad_arguments_change_nothing() {
         ("node --data-dir data --listen 7640", "--listen"),
         ("node --data-dir data --machine=", "invalid machine"),
         ("create --timeout 0", "positive number of seconds"),
-        ("resume", "GROUP/KEY"),
-        ("resume 42", "expected GROUP/KEY"),
+        ("status --interval 2", "--watch"),
+        ("status --watch --interval 0", "positive number of seconds"),
+        ("inspect 42", "expected NAME/KEY or GROUP/KEY"),
+        ("inspect 1/42", "no node of a created cluster is reachable"),
+        ("dashboard --listen 7600", "--listen"),
+        ("resume", "ADDRESS"),
+        ("resume 42", "expected NAME/KEY or GROUP/KEY"),
         ("journal verify --data-dir data", "cannot open data"),
         ("journal verify --data-dir .", "not a data directory"),
     ] {
@@ -248,10 +254,47 @@ fn status_names_a_suspended_actor_and_resume_runs_it() {
     let text = String::from_utf8(shell.run_command("status").stdout).unwrap();
     assert!(text.contains("suspended actor 7/42: the handler panicked: planted failure"), "{text}");
 
+    let text = shell.expect_success("inspect 7/42");
+    assert!(text.ends_with("error:\n  the handler panicked: planted failure\n"), "{text}");
+
     IS_BROKEN.store(false, Ordering::SeqCst);
     shell.expect_error("resume 7/41 7/43", "7/43");
     for (arguments, key) in [("resume 7/42", 42), ("resume --all", 41)] {
         assert_eq!(shell.expect_success(arguments), format!("Resumed actor 7/{key}.\n"));
         assert_eq!(client.receive().unwrap().decode::<u64>(), Ok(key));
     }
+}
+
+#[test]
+fn watch_and_dashboard_keep_reporting_after_a_node_stops() {
+    let mut cluster = TestCluster::start(App::new("idle", 1));
+    let mut shell = Shell::new();
+    cluster.file.save_new(&shell.get_path("cluster.toml")).unwrap();
+    let mut start_command = |arguments: &str| {
+        let mut child = shell.build_command(arguments).stdout(Stdio::piped()).spawn().unwrap();
+        let lines = BufReader::new(child.stdout.take().unwrap()).lines().map(Result::unwrap);
+        shell.nodes.insert(arguments.to_owned(), child);
+        lines
+    };
+    let watch_arguments = "status --watch --json --interval 0.1";
+    let mut updates = start_command(watch_arguments);
+    let line = start_command("dashboard --listen 127.0.0.1:0 --interval 0.1").next().unwrap();
+    let address = line.trim_start_matches("Dashboard: http://").trim_end_matches('/');
+    shell.expect_error(&format!("dashboard --listen {address}"), "choose another port");
+
+    cluster.stop_node(0);
+    let stopped = &cluster.file.get_addresses()[0];
+    wait_until("the watch shows the failovers and rates", || {
+        let status: Value = serde_json::from_str(&updates.next().unwrap()).unwrap();
+        let has_failovers = status["totals"]["failover_count"].as_u64() >= Some(8);
+        (has_failovers && status["rates"]["handled_per_second"] == 0.0).then_some(())
+    });
+    wait_until("the metrics show the stopped node", || {
+        let mut stream = TcpStream::connect(address).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        let text = std::io::read_to_string(stream).unwrap();
+        text.contains(&format!("seqmail_node_up{{node=\"{stopped}\"}} 0")).then_some(())
+    });
+    drop(updates);
+    shell.stop_node(watch_arguments);
 }

@@ -3,10 +3,11 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{ActorFault, ActorId, ClusterStatus, NodeId};
+use seqmail::{ActorFault, ActorId, App, ClusterStatus, NodeId};
 
 use crate::address_list::add_default_port;
-use crate::arguments::{ClusterPath, parse_timeout};
+use crate::arguments::{ClusterPath, NO_TABLE_ERROR, parse_timeout, resolve_address};
+use crate::status::select_app;
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -27,9 +28,9 @@ pub struct DrainArguments {
 pub struct ResumeArguments {
     #[command(flatten)]
     cluster: ClusterPath,
-    /// The actors, as `status` shows them
-    #[arg(value_name = "GROUP/KEY", value_parser = parse_actor, required_unless_present = "all")]
-    actors: Vec<ActorId>,
+    /// The actors, as NAME/KEY or GROUP/KEY
+    #[arg(value_name = "ADDRESS", required_unless_present = "all")]
+    actors: Vec<String>,
     /// Resume every suspended actor
     #[arg(long, conflicts_with = "actors")]
     all: bool,
@@ -53,27 +54,30 @@ impl DrainArguments {
 }
 
 impl ResumeArguments {
-    pub(crate) fn run(self) -> Result<()> {
+    pub(crate) fn run(self, app: &App) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
         let status = client.get_status()?;
+        let listed = self.actors.iter().map(|text| resolve_address(app, &status, text));
+        let listed = listed.collect::<Result<Vec<_>>>()?;
         ensure!(status.table.is_some(), NO_TABLE_ERROR);
+        let app = select_app(app, &status);
         let suspended = list_suspended_actors(&status);
-        if let Some(actor) = self.actors.iter().find(|actor| !suspended.contains(actor)) {
+        if let Some(actor) = listed.iter().find(|actor| !suspended.contains(actor)) {
+            let actor = app.format_address(*actor);
             anyhow::bail!("no reachable node reports actor {actor} as suspended");
         }
-        let actors = if self.all { suspended } else { self.actors };
+        let actors = if self.all { suspended } else { listed };
         if actors.is_empty() {
             return write_output("No reachable node has a suspended actor.\n");
         }
         for actor in actors {
-            client.resume(actor).with_context(|| format!("cannot resume actor {actor}"))?;
-            write_output(format_args!("Resumed actor {actor}.\n"))?;
+            let name = app.format_address(actor);
+            client.resume(actor).with_context(|| format!("cannot resume actor {name}"))?;
+            write_output(format_args!("Resumed actor {name}.\n"))?;
         }
         Ok(())
     }
 }
-
-const NO_TABLE_ERROR: &str = "no node of a created cluster is reachable; see `status`";
 
 fn find_node(status: &ClusterStatus, name: &str) -> Result<NodeId> {
     let table = status.table.as_ref().context(NO_TABLE_ERROR)?;
@@ -98,11 +102,4 @@ fn list_suspended_actors(status: &ClusterStatus) -> Vec<ActorId> {
             ActorFault::SequenceGap { .. } => None,
         })
         .collect()
-}
-
-fn parse_actor(text: &str) -> Result<ActorId, &'static str> {
-    let parse = |(group, key): (&str, &str)| {
-        Some(ActorId { group: group.trim().parse().ok()?, key: key.trim().parse().ok()? })
-    };
-    text.split_once('/').and_then(parse).ok_or("expected GROUP/KEY in decimal, such as 1/42")
 }

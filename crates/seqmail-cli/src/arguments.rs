@@ -3,10 +3,13 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
-use seqmail::{Client, ClusterFile};
+use anyhow::{Context, Result};
+use seqmail::{ActorId, App, Client, ClusterFile, ClusterStatus};
 
 use crate::Config;
+use crate::status::select_app;
+
+pub(crate) const NO_TABLE_ERROR: &str = "no node of a created cluster is reachable; see `status`";
 
 #[derive(Debug, clap::Args)]
 pub(crate) struct ClusterPath {
@@ -39,6 +42,14 @@ impl ConfigPath {
     pub fn load(&self) -> Result<Config> {
         self.config_path.as_deref().map_or_else(|| Ok(Config::default()), Config::load)
     }
+}
+
+/// Parses `NAME/KEY` or `GROUP/KEY`. A name counts only if the nodes run `app`.
+pub(crate) fn resolve_address(app: &App, cluster: &ClusterStatus, text: &str) -> Result<ActorId> {
+    app.parse_address(text)?;
+    select_app(app, cluster).parse_address(text).ok().with_context(|| {
+        format!("the nodes do not run {}, so {text:?} needs a group number", app.get_identity())
+    })
 }
 
 /// Parses a positive number of seconds, with or without the unit.

@@ -7,6 +7,9 @@ mod administration;
 mod arguments;
 mod command_line;
 mod config;
+mod dashboard;
+mod format;
+mod inspect;
 mod journal;
 mod launch;
 pub mod local_cluster;
@@ -14,6 +17,8 @@ mod node;
 mod program;
 mod setup;
 mod status;
+#[cfg(test)]
+mod test_support;
 
 use std::fmt::Display;
 use std::io::{self, ErrorKind, IsTerminal, Write};
@@ -57,6 +62,10 @@ pub enum Command {
     Create(setup::CreateArguments),
     /// Show the nodes, shards and faults. Fails if a shard, an actor or a pair is stopped
     Status(status::StatusArguments),
+    /// Show one actor: its nodes, state, mailbox, timers, step, pairs and error
+    Inspect(inspect::InspectArguments),
+    /// Serve a live web page and Prometheus metrics, on loopback by default
+    Dashboard(dashboard::DashboardArguments),
     /// Move all data off a node, so that it can stop without a failover
     Drain(administration::DrainArguments),
     /// Let suspended actors run again
@@ -79,9 +88,11 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(app),
             Self::Create(arguments) => arguments.run(),
-            Self::Status(arguments) => arguments.run(),
+            Self::Status(arguments) => arguments.run(app),
+            Self::Inspect(arguments) => arguments.run(app),
+            Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),
-            Self::Resume(arguments) => arguments.run(),
+            Self::Resume(arguments) => arguments.run(app),
             Self::Journal(command) => command.run(),
         };
         result.map(|()| 0)

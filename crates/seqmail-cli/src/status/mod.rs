@@ -1,29 +1,54 @@
-//! The `status` subcommand.
+//! The `status` subcommand, and the report that the dashboard shares with it.
 
+mod actors;
+mod monitor;
 mod report;
 #[cfg(test)]
 mod tests;
 mod text;
 
-use anyhow::Result;
-use seqmail::Client;
+use std::io::{self, ErrorKind, Write};
+use std::thread;
+use std::time::{Duration, Instant};
 
-use self::report::Report;
-use crate::arguments::ClusterPath;
+use anyhow::{Context, Result};
+use seqmail::{App, Client};
+use terminal_size::{Height, terminal_size_of};
+
+pub(crate) use self::actors::{BlockingVoter, SlowActor, select_app};
+pub(crate) use self::monitor::{Monitor, Rates, Totals};
+pub(crate) use self::report::{
+    NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, list_shard_states,
+};
+use crate::arguments::{ClusterPath, parse_timeout};
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
     #[command(flatten)]
     cluster: ClusterPath,
-    /// Print one JSON object
+    /// Print one JSON object; with --watch, one line for each update
     #[arg(long)]
     json: bool,
+    /// Update until interrupted, and add rates and latencies
+    #[arg(long)]
+    watch: bool,
+    /// The time between updates
+    #[arg(
+        long, value_name = "SECONDS", default_value = "1", value_parser = parse_timeout,
+        requires = "watch"
+    )]
+    interval: Duration,
 }
 
 impl StatusArguments {
-    pub(crate) fn run(self) -> Result<()> {
-        let report = Report::build(&self.cluster.connect(Client::DEFAULT_TIMEOUT)?.get_status()?);
+    pub(crate) fn run(self, app: &App) -> Result<()> {
+        let client = self.cluster.connect(Client::DEFAULT_TIMEOUT)?;
+        let mut monitor = Monitor::new(app);
+        if self.watch {
+            return self.watch_cluster(&client, &mut monitor);
+        }
+        let report = monitor.build_report(&client.get_status()?);
         if self.json {
             write_output(serde_json::to_string_pretty(&report)? + "\n")?;
         } else {
@@ -31,9 +56,35 @@ impl StatusArguments {
         }
         report.check_health()
     }
+
+    /// Returns when the reader closes the pipe.
+    fn watch_cluster(&self, client: &Client, monitor: &mut Monitor) -> Result<()> {
+        let mut stdout = io::stdout();
+        loop {
+            let start_time = Instant::now();
+            let report = monitor.build_report(&client.get_status()?);
+            let text = match terminal_size_of(&stdout) {
+                _ if self.json => serde_json::to_string(&report)? + "\n",
+                Some((_, Height(height))) => draw_screen(&report.format_screen(height.into())),
+                None => format!("{report}\n"),
+            };
+            match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
+                Err(error) if error.kind() == ErrorKind::BrokenPipe => return Ok(()),
+                result => result.context("cannot write to standard output")?,
+            }
+            thread::sleep(self.interval.saturating_sub(start_time.elapsed()));
+        }
+    }
+}
+
+/// Overwrites the screen without flicker, and cuts long lines. Line wrapping is on again at the
+/// end, so an interrupt leaves nothing to restore.
+fn draw_screen(lines: &[String]) -> String {
+    let body: String = lines.iter().map(|line| format!("\x1b[2K{line}\n")).collect();
+    format!("\x1b[H\x1b[?7l{body}\x1b[?7h\x1b[J")
 }
 
 /// Fails unless every shard commits.
 pub(crate) fn check_serving(status: &seqmail::ClusterStatus) -> Result<()> {
-    Report::build(status).check_serving()
+    Report::build(status, &App::new("", "")).check_serving()
 }

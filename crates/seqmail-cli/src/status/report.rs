@@ -1,17 +1,27 @@
 //! Combines the placement table with what the nodes say about themselves.
 
 use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use seqmail::{
-    ActorFault, Assignment, ClusterStatus, NodeId, NodeReport, NodeStatus, ShardHealth, ShardId,
-    ShardStatus, Table,
+    ActorFault, App, Assignment, ClusterStatus, DiskSpace, NodeId, NodeReport, NodeStatus,
+    ShardHealth, ShardId, ShardStatus, Table,
 };
 use serde::Serialize;
 
+use super::actors::{BlockingVoter, SlowActor, list_blocking_voters, list_slow_actors};
+use super::monitor::{Rates, Totals};
+
+/// With a longer standby lag, a shard is not shown as redundant.
+const MAX_STANDBY_LAG: Duration = Duration::from_secs(2);
+
 /// The output of `status`. Its field names are the `--json` keys.
 #[derive(Debug, Serialize)]
-pub(super) struct Report {
+pub(crate) struct Report {
+    /// The name and version that the first reachable node runs.
+    pub application: Option<String>,
     /// Whether every shard commits.
     pub is_serving: bool,
     /// `None` if no reachable node belongs to a created cluster.
@@ -21,15 +31,23 @@ pub(super) struct Report {
     /// False while a controller member is unreachable or its seat is moving.
     pub is_controller_settled: bool,
     pub nodes: Vec<NodeRow>,
-    pub shard_counts: BTreeMap<ShardState, usize>,
+    pub shard_counts: ShardCounts,
     /// The shards that do not commit.
     pub unavailable_shards: Vec<UnavailableShard>,
     pub suspended_actors: Vec<SuspendedActor>,
     pub sequence_gaps: Vec<SequenceGap>,
+    pub slow_actors: Vec<SlowActor>,
+    /// The likeliest origin of a stall is first.
+    pub blocking_voters: Vec<BlockingVoter>,
+    /// This and `rates` are set by the `Monitor`.
+    pub totals: Totals,
+    pub rates: Option<Rates>,
 }
 
+pub(crate) type ShardCounts = BTreeMap<ShardState, usize>;
+
 #[derive(Debug, Serialize)]
-pub(super) struct NodeRow {
+pub(crate) struct NodeRow {
     pub address: String,
     pub node_id: Option<String>,
     pub machine: Option<String>,
@@ -38,20 +56,26 @@ pub(super) struct NodeRow {
     pub failure: Option<String>,
     /// The totals of the shards of which the node is the primary. `None` if it is unreachable.
     pub load: Option<NodeLoad>,
+    pub rates: Option<Rates>,
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct NodeLoad {
+pub(crate) struct NodeLoad {
     pub shard_count: usize,
     pub actor_count: u64,
+    pub step_actor_count: u64,
     pub mailbox_count: u64,
     pub outbox_bytes: u64,
     pub journal_bytes: u64,
+    pub disk_free_bytes: Option<u64>,
+    pub disk_total_bytes: Option<u64>,
+    /// The longest of any shard.
+    pub standby_lag_seconds: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum NodeState {
+pub(crate) enum NodeState {
     Up,
     /// Running, and not admitted by the controller.
     Joining,
@@ -63,10 +87,13 @@ pub(super) enum NodeState {
     Down,
 }
 
+/// From best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
-pub(super) enum ShardState {
+pub(crate) enum ShardState {
     Redundant,
+    /// Commits on two machines, and its standby is far behind, so a failover would take longer.
+    Lagging,
     Repairing,
     Recovering,
     /// The table says that it commits, and its replicas do not confirm that. Without a controller
@@ -76,7 +103,7 @@ pub(super) enum ShardState {
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct UnavailableShard {
+pub(crate) struct UnavailableShard {
     pub shard: ShardId,
     pub state: ShardState,
     /// The two disks that hold everything that it has committed.
@@ -84,20 +111,19 @@ pub(super) struct UnavailableShard {
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct Replica {
+pub(crate) struct Replica {
     pub node_id: String,
     pub address: Option<String>,
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct SuspendedActor {
-    /// `GROUP/KEY`.
+pub(crate) struct SuspendedActor {
     pub actor: String,
     pub error: String,
 }
 
 #[derive(Debug, Serialize)]
-pub(super) struct SequenceGap {
+pub(crate) struct SequenceGap {
     pub sender: String,
     pub recipient: String,
     pub expected: u64,
@@ -105,15 +131,16 @@ pub(super) struct SequenceGap {
 }
 
 impl Report {
-    pub fn build(cluster: &ClusterStatus) -> Self {
+    /// `app` names the actors.
+    pub(super) fn build(cluster: &ClusterStatus, app: &App) -> Self {
         let (table, nodes) = (cluster.table.as_ref(), &cluster.nodes);
-        let statuses: BTreeMap<NodeId, &NodeStatus> =
-            nodes.iter().flat_map(|node| &node.status).map(|node| (node.node_id, node)).collect();
+        let statuses = nodes.iter().flat_map(|node| &node.status);
         // A deposed leader may not know it yet, and has the older table.
         let leader = (nodes.iter().filter_map(|node| Some((&node.address, node.status.as_ref()?))))
             .filter(|(_, status)| status.is_controller_leader)
             .max_by_key(|(_, status)| status.table_version);
         let mut report = Self {
+            application: statuses.clone().next().map(|status| status.application.clone()),
             is_serving: false,
             table_version: table.map(|table| table.version),
             controller_leader: leader.map(|(address, _)| address.to_string()),
@@ -123,13 +150,17 @@ impl Report {
             unavailable_shards: Vec::new(),
             suspended_actors: Vec::new(),
             sequence_gaps: Vec::new(),
+            slow_actors: list_slow_actors(cluster, app),
+            blocking_voters: list_blocking_voters(cluster, app),
+            totals: Totals::default(),
+            rates: None,
         };
         if let Some(table) = table {
-            report.add_shards(table, &statuses);
+            report.add_shards(table, list_shard_states(cluster));
             report.is_serving = report.unavailable_shards.is_empty();
         }
-        let shards = statuses.values().flat_map(|status| &status.shards);
-        shards.flat_map(|shard| &shard.faults).for_each(|fault| report.add_fault(fault));
+        let shards = statuses.flat_map(|status| &status.shards);
+        shards.flat_map(|shard| &shard.faults).for_each(|fault| report.add_fault(fault, app));
         report
     }
 
@@ -154,11 +185,10 @@ impl Report {
         Ok(())
     }
 
-    fn add_shards(&mut self, table: &Table, statuses: &BTreeMap<NodeId, &NodeStatus>) {
-        for (shard, assignment) in table.iter_assignments() {
-            let state = get_shard_state(shard, assignment, statuses);
+    fn add_shards(&mut self, table: &Table, states: Vec<ShardState>) {
+        for ((shard, assignment), state) in table.iter_assignments().zip(states) {
             *self.shard_counts.entry(state).or_default() += 1;
-            if !matches!(state, ShardState::Redundant | ShardState::Repairing) {
+            if state > ShardState::Repairing {
                 let replicas = assignment.complete.map(|node_id| Replica {
                     node_id: node_id.to_string(),
                     address: table.members.get(&node_id).map(|member| member.address.clone()),
@@ -168,17 +198,53 @@ impl Report {
         }
     }
 
-    fn add_fault(&mut self, fault: &ActorFault) {
-        match fault.clone() {
-            ActorFault::Suspended { actor, error } => {
-                self.suspended_actors.push(SuspendedActor { actor: actor.to_string(), error });
-            }
-            ActorFault::SequenceGap { sender, recipient, expected, received } => {
-                let (sender, recipient) = (sender.to_string(), recipient.to_string());
-                self.sequence_gaps.push(SequenceGap { sender, recipient, expected, received });
-            }
+    fn add_fault(&mut self, fault: &ActorFault, app: &App) {
+        self.sequence_gaps.extend(SequenceGap::from_fault(fault, app));
+        if let ActorFault::Suspended { actor, error } = fault {
+            let (actor, error) = (app.format_address(*actor), error.clone());
+            self.suspended_actors.push(SuspendedActor { actor, error });
         }
     }
+}
+
+impl ShardState {
+    pub const ALL: [Self; 6] = [
+        Self::Redundant,
+        Self::Lagging,
+        Self::Repairing,
+        Self::Recovering,
+        Self::Unreachable,
+        Self::Stopped,
+    ];
+}
+
+impl SequenceGap {
+    pub fn from_fault(fault: &ActorFault, app: &App) -> Option<Self> {
+        let &ActorFault::SequenceGap { sender, recipient, expected, received } = fault else {
+            return None;
+        };
+        let [sender, recipient] = [sender, recipient].map(|actor| app.format_address(actor));
+        Some(Self { sender, recipient, expected, received })
+    }
+}
+
+impl Display for SequenceGap {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        let Self { sender, recipient, expected, received } = self;
+        write!(
+            formatter,
+            "sequence gap from {sender} to {recipient}: message {expected} is lost, and message \
+             {received} waits for it"
+        )
+    }
+}
+
+/// Indexed by shard. Empty without a table.
+pub(crate) fn list_shard_states(cluster: &ClusterStatus) -> Vec<ShardState> {
+    let statuses = cluster.nodes.iter().flat_map(|node| &node.status);
+    let statuses = statuses.map(|status| (status.node_id, status)).collect();
+    let assignments = cluster.table.iter().flat_map(Table::iter_assignments);
+    assignments.map(|(shard, assignment)| get_shard_state(shard, assignment, &statuses)).collect()
 }
 
 fn get_shard_state(
@@ -187,14 +253,15 @@ fn get_shard_state(
     statuses: &BTreeMap<NodeId, &NodeStatus>,
 ) -> ShardState {
     let [primary, backup] = [assignment.primary, assignment.backup].map(|id| statuses.get(&id?));
-    let is_confirmed = backup.is_some()
-        && primary.is_some_and(|status| status.shards.iter().any(|entry| entry.shard == shard));
-    match assignment.get_health() {
-        ShardHealth::Stopped => ShardState::Stopped,
-        ShardHealth::Recovering => ShardState::Recovering,
-        _ if !is_confirmed => ShardState::Unreachable,
-        ShardHealth::Repairing => ShardState::Repairing,
-        ShardHealth::Redundant => ShardState::Redundant,
+    let confirmed =
+        backup.and(primary).and_then(|node| node.shards.iter().find(|entry| entry.shard == shard));
+    match (assignment.get_health(), confirmed.map(|entry| entry.standby_lag)) {
+        (ShardHealth::Stopped, _) => ShardState::Stopped,
+        (ShardHealth::Recovering, _) => ShardState::Recovering,
+        (_, None) => ShardState::Unreachable,
+        (ShardHealth::Repairing, _) => ShardState::Repairing,
+        (ShardHealth::Redundant, Some(lag)) if lag > MAX_STANDBY_LAG => ShardState::Lagging,
+        (ShardHealth::Redundant, _) => ShardState::Redundant,
     }
 }
 
@@ -228,17 +295,23 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
         machine: member.map(|member| member.machine.clone()),
         state,
         failure: node.failure.as_ref().map(ToString::to_string),
-        load: status.map(sum_load),
+        load: status.map(|status| sum_load(status, node.usage.and_then(|usage| usage.disk_space))),
+        rates: None,
     }
 }
 
-fn sum_load(status: &NodeStatus) -> NodeLoad {
+fn sum_load(status: &NodeStatus, disk_space: Option<DiskSpace>) -> NodeLoad {
+    let standby_lag = status.shards.iter().map(|shard| shard.standby_lag).max();
     let sum = |get_value: fn(&ShardStatus) -> u64| status.shards.iter().map(get_value).sum();
     NodeLoad {
         shard_count: status.shards.len(),
         actor_count: sum(|shard| shard.actor_count),
+        step_actor_count: sum(|shard| shard.step_actor_count),
         mailbox_count: sum(|shard| shard.mailbox_count),
         outbox_bytes: sum(|shard| shard.outbox_bytes),
         journal_bytes: status.journal_bytes,
+        disk_free_bytes: disk_space.map(|space| space.free_bytes),
+        disk_total_bytes: disk_space.map(|space| space.total_bytes),
+        standby_lag_seconds: standby_lag.unwrap_or_default().as_secs_f64(),
     }
 }

@@ -1,78 +1,22 @@
-use seqmail::{
-    ActorFault, ActorId, ClusterStatus, NodeId, NodeReport, NodeStatus, ShardStatus, Table,
-};
-use seqmail_core::format::handshake::NodeHello;
+use std::time::Duration;
+
+use seqmail::metrics::MissingVote;
+use seqmail::{ActorFault, ActorId, App, NodeId};
 use seqmail_core::id::Incarnation;
-use seqmail_core::placement::build_genesis_table;
 
+use super::Monitor;
 use super::report::{NodeState, Report, ShardState};
-
-const ADDRESSES: [&str; 3] = ["a:1", "b:1", "c:1"];
-
-/// A healthy cluster, in which node `index + 1` is at `ADDRESSES[index]`.
-struct Fixture {
-    table: Table,
-    statuses: Vec<Option<NodeStatus>>,
-}
+use crate::test_support::assert_contains;
+use crate::test_support::fixture::Fixture;
 
 impl Fixture {
-    fn new() -> Self {
-        let hellos: Vec<_> = (1..).zip(ADDRESSES).map(build_hello).collect();
-        let mut table = build_genesis_table(&hellos).unwrap();
-        for assignment in &mut table.assignments {
-            assignment.complete_epoch = assignment.epoch;
-            assignment.is_standby_ready = true;
-        }
-        let statuses = hellos.iter().map(|node| Some(build_status(&table, node.node_id))).collect();
-        Self { table, statuses }
-    }
-
     fn build_report(&self) -> Report {
-        let nodes = ADDRESSES.iter().zip(self.statuses.clone()).map(|(address, status)| {
-            NodeReport { address: address.to_string(), status, usage: None, failure: None }
-        });
-        Report::build(&ClusterStatus { table: Some(self.table.clone()), nodes: nodes.collect() })
+        build_monitor().build_report(&self.build_cluster())
     }
 }
 
-fn build_hello((id, address): (u64, &str)) -> NodeHello {
-    NodeHello {
-        node_id: NodeId(id),
-        incarnation: Incarnation(id),
-        address: address.to_owned(),
-        machine: format!("host{id}"),
-        table_version: 0,
-    }
-}
-
-fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
-    let shards = table.iter_assignments().filter(|(_, entry)| entry.primary == Some(node_id));
-    let shards = shards.map(|(shard, _)| ShardStatus {
-        shard,
-        actor_count: 100,
-        step_actor_count: 0,
-        pair_count: 0,
-        mailbox_count: 2,
-        outbox_bytes: 1 << 16,
-        parked_bytes: 0,
-        standby_lag: std::time::Duration::ZERO,
-        uncommitted_records: 0,
-        faults: Vec::new(),
-    });
-    NodeStatus {
-        node_id,
-        incarnation: Incarnation(node_id.0),
-        application: String::new(),
-        metrics: Box::default(),
-        is_joined: true,
-        is_controller_leader: node_id == NodeId(2),
-        controller_voters: table.controllers.clone(),
-        table_version: 1,
-        journal_bytes: 3 << 20,
-        link_traffic: seqmail::LinkTraffic::default(),
-        retransmitted_count: 0,
-        shards: shards.collect(),
-    }
+fn build_monitor() -> Monitor {
+    Monitor::new(&App::new("fixture", 1))
 }
 
 #[test]
@@ -80,28 +24,28 @@ fn a_healthy_cluster_is_serving() {
     let expected = "\
 cluster:            serving
 shards:             24 redundant
-controller leader:  b:1
+controller leader:  host2:1
 table version:      1
 
-ADDRESS  NODE              MACHINE  STATE  SHARDS  ACTORS  MAILBOX   OUTBOX  JOURNAL
-a:1      0000000000000001  host1    up          8     800       16  0.5 MiB  3.0 MiB
-b:1      0000000000000002  host2    up          8     800       16  0.5 MiB  3.0 MiB
-c:1      0000000000000003  host3    up          8     800       16  0.5 MiB  3.0 MiB
+ADDRESS  NODE              MACHINE  STATE  SHARDS  ACTORS  MAILBOX   OUTBOX  JOURNAL      FREE    LAG
+host1:1  0000000000000001  host1    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
+host2:1  0000000000000002  host2    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
+host3:1  0000000000000003  host3    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
 ";
-    assert_eq!(Fixture::new().build_report().to_string(), expected);
+    assert_eq!(Fixture::new(3).build_report().to_string(), expected);
 }
 
 #[test]
 fn a_controller_seat_that_is_moving_is_shown() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(3);
     fixture.statuses[0].as_mut().unwrap().controller_voters[2] = NodeId(9);
     let text = fixture.build_report().to_string();
-    assert!(text.contains("controller leader:  b:1 (seats not settled)\n"), "{text}");
+    assert!(text.contains("controller leader:  host2:1 (seats not settled)\n"), "{text}");
 }
 
 #[test]
 fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(3);
     fixture.statuses[1] = None;
     fixture.statuses[2] = None;
     let report = fixture.build_report();
@@ -113,11 +57,11 @@ fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
 
 #[test]
 fn every_problem_is_named() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(3);
     fixture.table.assignments[5].is_halted = true;
     let [sender, actor] = [8, 9].map(|key| ActorId { group: 1, key });
     fixture.statuses[0].as_mut().unwrap().shards[0].faults = vec![
-        ActorFault::Suspended { actor, error: "first\nsecond".to_owned() },
+        ActorFault::Suspended { actor, error: "first\nsecond\u{1b}".to_owned() },
         ActorFault::SequenceGap { sender, recipient: actor, expected: 3, received: 5 },
     ];
     let report = fixture.build_report();
@@ -126,7 +70,7 @@ fn every_problem_is_named() {
         "NOT SERVING",
         "23 redundant, 1 stopped",
         "stopped shards 5: committed data is on ",
-        r"suspended actor 1/9: first\nsecond",
+        r"suspended actor 1/9: first ... second\u{1b}",
         "sequence gap from 1/8 to 1/9: message 3 is lost",
     ] {
         assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
@@ -139,7 +83,7 @@ fn every_problem_is_named() {
 
 #[test]
 fn a_suspended_actor_or_a_sequence_gap_fails_the_command() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(3);
     fixture.build_report().check_health().unwrap();
     let [sender, actor] = [8, 9].map(|key| ActorId { group: 1, key });
     for (fault, expected) in [
@@ -154,7 +98,7 @@ fn a_suspended_actor_or_a_sequence_gap_fails_the_command() {
 
 #[test]
 fn a_node_is_draining_until_every_controller_member_has_dropped_its_vote() {
-    let mut fixture = Fixture::new();
+    let mut fixture = Fixture::new(3);
     let [drained, remaining @ ..] = [1, 2, 3].map(NodeId);
     fixture.table.members.get_mut(&drained).unwrap().is_draining = true;
     fixture.table.controllers = remaining.to_vec();
@@ -170,4 +114,64 @@ fn a_node_is_draining_until_every_controller_member_has_dropped_its_vote() {
         fixture.statuses[index].as_mut().unwrap().controller_voters = remaining.to_vec();
         assert_eq!(fixture.build_report().nodes[0].state, expected);
     }
+}
+
+#[test]
+fn a_shard_whose_standby_is_far_behind_is_not_redundant() {
+    let mut fixture = Fixture::new(3);
+    fixture.get_node(0).shards[0].standby_lag = Duration::from_secs(30);
+    fixture.get_node(0).shards[1].standby_lag = Duration::from_millis(500);
+    let report = fixture.build_report();
+    assert_contains(&report.to_string(), &["23 redundant, 1 lagging", "30.0 s"]);
+    report.check_health().unwrap();
+}
+
+#[test]
+fn rates_use_each_nodes_own_interval_and_totals_outlive_a_restart() {
+    let (mut fixture, mut monitor) = (Fixture::new(3), build_monitor());
+    fixture.advance_time(100);
+    assert!(monitor.build_report(&fixture.build_cluster()).rates.is_none());
+    fixture.advance_time(2);
+    fixture.get_node(1).metrics.uptime += Duration::from_secs(2);
+    let report = monitor.build_report(&fixture.build_cluster());
+    assert_eq!(report.rates.unwrap().handled_per_second, 1000.0 + 2000.0 / 2.0 + 3000.0);
+    assert_eq!(report.nodes[0].rates.unwrap().steps_per_actor_second, Some(10.0));
+    assert_contains(&report.to_string(), &["5000/s handled", "p50 12.5 ms", "HANDLED/S"]);
+
+    fixture.statuses[2] = None;
+    let restarted = fixture.get_node(1);
+    (restarted.incarnation, restarted.metrics) = (Incarnation(99), Box::default());
+    fixture.advance_time(1);
+    let report = monitor.build_report(&fixture.build_cluster());
+    assert_eq!(report.rates.unwrap().handled_per_second, 1000.0);
+    assert_eq!(report.totals.handled_count, 102 * 6000 + 1000 + 2000);
+}
+
+#[test]
+fn the_first_stage_of_a_stalled_pipeline_is_the_blocking_voter() {
+    let mut fixture = Fixture::new(3);
+    // Each stage owes the same vote number, and the later ones have waited longer.
+    for (index, (voter, waiter)) in [(2, 3), (1, 2), (1, 4)].into_iter().enumerate() {
+        let [voter, waiter] = [voter, waiter].map(|key| ActorId { group: 1, key });
+        let wait_time = Duration::from_secs(9 - index as u64);
+        let vote = MissingVote { voter, sequence: 5, waiter_count: 1, waiter, wait_time };
+        fixture.get_node(index).metrics.missing_votes = vec![vote];
+    }
+    let text = fixture.build_report().to_string();
+    assert_contains(&text, &["waiting for:        vote 5 of 1/1 on host", "(8.0 s, waiters: 2)"]);
+}
+
+#[test]
+fn a_screen_shows_the_troubled_nodes_of_a_large_cluster() {
+    let mut fixture = Fixture::new(200);
+    fixture.statuses[150] = None;
+    fixture.get_node(170).shards[0].mailbox_count = 1 << 20;
+    let report = fixture.build_report();
+    for height in 0..250 {
+        assert!(report.format_screen(height).len() < height.max(1));
+    }
+    let lines = report.format_screen(24);
+    let rows: Vec<_> = lines.iter().skip_while(|line| !line.starts_with("ADDRESS")).collect();
+    assert!(rows[1].starts_with("host151:1") && rows[2].starts_with("host171:1"), "{rows:#?}");
+    assert_eq!(*rows[rows.len() - 1], format!("and {} more nodes", 200 - (rows.len() - 2)));
 }

@@ -1,0 +1,62 @@
+//! The `dashboard` subcommand: a web page and Prometheus metrics for the whole cluster.
+//!
+//! One thread polls the nodes. Requests read its last snapshot, so they cost the cluster nothing.
+
+mod exposition;
+mod server;
+mod snapshot;
+#[cfg(test)]
+mod tests;
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use seqmail::{App, Client};
+
+use self::server::Server;
+use self::snapshot::Recorder;
+use crate::arguments::{ClusterPath, parse_timeout};
+use crate::write_output;
+
+#[derive(Debug, clap::Args)]
+pub struct DashboardArguments {
+    #[command(flatten)]
+    cluster: ClusterPath,
+    /// The socket to serve on. Whoever can connect to it can read the page and the metrics
+    #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7600")]
+    listen: SocketAddr,
+    /// A host name under which to answer, besides localhost and IP addresses. Repeatable
+    #[arg(long = "allow-host", value_name = "NAME", value_parser = server::parse_host_name)]
+    allowed_hosts: Vec<String>,
+    /// The time between updates
+    #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = parse_timeout)]
+    interval: Duration,
+}
+
+impl DashboardArguments {
+    pub(crate) fn run(self, app: &App) -> Result<()> {
+        let client = self.cluster.connect(Client::DEFAULT_TIMEOUT)?;
+        let listener = TcpListener::bind(self.listen).with_context(|| {
+            format!("cannot listen on {}; choose another port with --listen", self.listen)
+        })?;
+        let address = listener.local_addr()?;
+        let mut recorder = Recorder::new(app, self.interval);
+        // A wrong key is an error here. Later ones only appear on the page.
+        let snapshot = recorder.build_snapshot(client.get_status()?);
+        let server = Server::start(listener, self.allowed_hosts, snapshot)
+            .context("cannot start the HTTP server")?;
+        write_output(format_args!(
+            "Dashboard: http://{address}/\nMetrics:   http://{address}/metrics\n"
+        ))?;
+        let mut start_time = Instant::now();
+        loop {
+            thread::sleep(self.interval.saturating_sub(start_time.elapsed()));
+            start_time = Instant::now();
+            let snapshot = client.get_status().map(|cluster| recorder.build_snapshot(cluster));
+            server.publish(snapshot.map(Arc::new).map_err(|error| error.to_string()));
+        }
+    }
+}

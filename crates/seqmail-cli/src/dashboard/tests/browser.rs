@@ -1,0 +1,104 @@
+//! Headless Chromium, driven through ChromeDriver's WebDriver endpoint.
+
+use std::io::{BufRead, BufReader};
+use std::process::{Child, Command, Stdio};
+
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use ureq::Agent;
+
+use super::{INSTALL_HINT, build_agent};
+
+/// The browser resolves this name to loopback, as it would after DNS rebinding.
+pub const REBOUND_HOST: &str = "rebound.test";
+
+pub struct Browser {
+    agent: Agent,
+    session_url: String,
+    driver: Child,
+    /// The browser's profile and temporary files.
+    _directory: TempDir,
+}
+
+impl Browser {
+    pub fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let mut command = Command::new("chromedriver");
+        command.arg("--port=0").env("TMPDIR", directory.path()).stdout(Stdio::piped());
+        let mut driver = command.spawn().expect(INSTALL_HINT);
+        let port = (BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap))
+            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")));
+        let session_url = format!("http://127.0.0.1:{}/session", port.unwrap());
+        let mut browser = Self { agent: build_agent(), session_url, driver, _directory: directory };
+
+        // No other name resolves, so the page cannot depend on an external asset.
+        let resolver_rules = format!(
+            "--host-resolver-rules=MAP {REBOUND_HOST} 127.0.0.1, MAP * ~NOTFOUND, \
+             EXCLUDE localhost, EXCLUDE 127.0.0.1"
+        );
+        let flags = "--headless --disable-gpu --disable-quic --disable-dev-shm-usage \
+                     --disable-background-networking --disable-component-update --no-proxy-server \
+                     --window-size=1360,1200";
+        let mut arguments: Vec<_> = flags.split_whitespace().chain([&*resolver_rules]).collect();
+        // Chromium does not start its sandbox as root.
+        arguments.extend(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
+        let capabilities = json!({
+            "goog:chromeOptions": { "args": arguments },
+            "goog:loggingPrefs": { "browser": "SEVERE" },
+        });
+        let session = browser.post("", json!({ "capabilities": { "alwaysMatch": capabilities } }));
+        browser.session_url += &format!("/{}", session["sessionId"].as_str().unwrap());
+        browser
+    }
+
+    pub fn open(&self, url: &str) {
+        self.post("/url", json!({ "url": url }));
+    }
+
+    /// Returns the text of each visible element that matches `selector`.
+    pub fn list_texts(&self, selector: &str) -> Vec<String> {
+        let script = "return [...document.querySelectorAll(arguments[0])]
+            .filter((element) => element.checkVisibility()).map((element) => element.innerText)";
+        let texts = self.post("/execute/sync", json!({ "script": script, "args": [selector] }));
+        serde_json::from_value(texts).unwrap()
+    }
+
+    pub fn get_text(&self, selector: &str) -> String {
+        self.list_texts(selector).join("\n")
+    }
+
+    pub fn click(&self, selector: &str) {
+        self.post(&format!("{}/click", self.find_element(selector)), json!({}));
+    }
+
+    pub fn type_text(&self, selector: &str, text: &str) {
+        self.post(&format!("{}/value", self.find_element(selector)), json!({ "text": text }));
+    }
+
+    /// Returns the exceptions, policy violations and failed requests since the last call.
+    pub fn take_errors(&self) -> Value {
+        self.post("/se/log", json!({ "type": "browser" }))
+    }
+
+    fn find_element(&self, selector: &str) -> String {
+        let element = self.post("/element", json!({ "using": "css selector", "value": selector }));
+        let id = element.as_object().unwrap().values().next().unwrap();
+        format!("/element/{}", id.as_str().unwrap())
+    }
+
+    fn post(&self, path: &str, body: Value) -> Value {
+        let request = self.agent.post(format!("{}{path}", self.session_url));
+        let mut response = request.send_json(body).unwrap();
+        let mut result: Value = response.body_mut().read_json().unwrap();
+        assert!(response.status().is_success(), "WebDriver command {path:?} failed: {result}");
+        result["value"].take()
+    }
+}
+
+impl Drop for Browser {
+    fn drop(&mut self) {
+        // Ending the session ends Chromium.
+        let _ = self.agent.delete(&self.session_url).call();
+        let _ = self.driver.kill().and_then(|()| self.driver.wait());
+    }
+}

@@ -1,0 +1,59 @@
+mod browser;
+mod http;
+mod page;
+
+use std::net::{SocketAddr, TcpListener};
+use std::time::Duration;
+
+use seqmail::{ActorFault, ActorId, App, ClusterStatus};
+use ureq::Agent;
+
+use super::server::Server;
+use super::snapshot::Recorder;
+use crate::test_support::MARKUP;
+use crate::test_support::fixture::Fixture;
+
+const INSTALL_HINT: &str = "a test program is missing; scripts/test installs it";
+
+/// A server whose polls the test makes.
+struct TestDashboard {
+    address: SocketAddr,
+    recorder: Recorder,
+    server: Server,
+}
+
+impl TestDashboard {
+    fn start(app: &App, cluster: ClusterStatus) -> Self {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        let mut recorder = Recorder::new(app, Duration::from_millis(250));
+        let allowed_hosts = vec!["monitor.test".to_owned()];
+        let server = Server::start(listener, allowed_hosts, recorder.build_snapshot(cluster));
+        Self { address, recorder, server: server.unwrap() }
+    }
+
+    /// Starts on two polls of a cluster in which node 7 is silent, every actor of node 1's first
+    /// shard is suspended, and node 3 has markup in its machine name.
+    fn start_with_faults(node_count: u64) -> Self {
+        let mut fixture = Fixture::new(node_count);
+        fixture.table.members.values_mut().nth(2).unwrap().machine = format!("{MARKUP}\n");
+        let suspend = |key: u64| ActorFault::Suspended {
+            actor: ActorId { group: 1, key: 987_000 + key },
+            error: MARKUP.to_owned(),
+        };
+        fixture.get_node(0).shards[0].faults = (0..100).map(suspend).collect();
+        fixture.statuses[6] = None;
+        let mut dashboard = Self::start(&App::new("fixture", 1), fixture.build_cluster());
+        fixture.advance_time(2);
+        dashboard.publish(fixture.build_cluster());
+        dashboard
+    }
+
+    fn publish(&mut self, cluster: ClusterStatus) {
+        self.server.publish(Ok(self.recorder.build_snapshot(cluster).into()));
+    }
+}
+
+fn build_agent() -> Agent {
+    Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
+}

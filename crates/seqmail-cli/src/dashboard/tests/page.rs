@@ -1,0 +1,112 @@
+use std::io;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::thread;
+use std::time::Duration;
+
+use serde_json::json;
+
+use super::TestDashboard;
+use super::browser::{Browser, REBOUND_HOST};
+use crate::test_support::ring::{Command, SLOW_KEY, send_command, start_ring};
+use crate::test_support::test_cluster::wait_until;
+use crate::test_support::{MARKUP, assert_contains};
+
+/// Forwards a new port to `target`, as `ssh -L` does, and returns that port.
+fn open_tunnel(target: SocketAddr) -> u16 {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let port = listener.local_addr().unwrap().port();
+    thread::spawn(move || {
+        for near in listener.incoming().flatten() {
+            let Ok(far) = TcpStream::connect(target) else { continue };
+            let clones = (far.try_clone().unwrap(), near.try_clone().unwrap());
+            for (mut reader, mut writer) in [(near, far), clones] {
+                thread::spawn(move || {
+                    let _ = io::copy(&mut reader, &mut writer);
+                    writer.shutdown(Shutdown::Both)
+                });
+            }
+        }
+    });
+    port
+}
+
+fn is_positive(text: &str) -> bool {
+    text.contains(|character| matches!(character, '1'..='9'))
+}
+
+#[test]
+fn the_page_follows_a_run_through_a_crash_a_fault_and_an_outage() {
+    let (mut cluster, client) = start_ring();
+    let mut dashboard = TestDashboard::start(&cluster.app, client.get_status().unwrap());
+    let browser = Browser::start();
+    browser.open(&format!("http://localhost:{}/", open_tunnel(dashboard.address)));
+    let mut wait_for_text = |selector: &str, check: &dyn Fn(&str) -> bool| {
+        wait_until(&format!("{selector} is as expected"), || {
+            thread::sleep(Duration::from_millis(200));
+            dashboard.publish(client.get_status().unwrap());
+            check(&browser.get_text(selector)).then_some(())
+        });
+    };
+    wait_for_text("#health", &|text| text == "Serving");
+    for chart in ["step_rate", "messages", "mailbox_latency", "commit_latency", "disk"] {
+        wait_for_text(&format!("#{chart} .value"), &is_positive);
+    }
+    wait_for_text("#slow-actors", &|text| text.contains(&format!("Module/{SLOW_KEY}")));
+    send_command(&client, 0, Command::SendToUnknownGroup);
+    wait_for_text("#refusals", &|text| text.contains("invalid recipient\t1"));
+
+    cluster.stop_node(0);
+    wait_for_text("#failovers .value", &is_positive);
+    wait_for_text("#nodes tbody tr:first-child .state", &|text| text == "down");
+    wait_for_text("#health", &|text| text == "Serving, degraded");
+    wait_for_text("#step_rate .value", &is_positive);
+
+    send_command(&client, 2, Command::Break);
+    wait_for_text("#problems", &|text| text.contains("suspended actor Module/2"));
+    wait_for_text("#blocking-voters tr:first-child td:first-child", &|text| text == "Module/2");
+    wait_for_text("#step_rate .value", &|text| text == "0 Hz");
+    assert_contains(&browser.get_text("#problems"), &["ValueError: <img src=x"]);
+
+    (1..3).for_each(|index| cluster.stop_node(index));
+    wait_for_text("#health", &|text| text == "Not serving");
+    cluster.start_all();
+    wait_for_text("#summary", &|text| text.contains("3 of 3 nodes answer"));
+    assert_eq!(browser.take_errors(), json!([]));
+
+    drop(dashboard);
+    wait_until("the page says that it is stale", || {
+        browser.get_text("#connection-error").contains("stale").then_some(())
+    });
+    assert_eq!(browser.get_text("#health"), "Disconnected");
+}
+
+#[test]
+fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
+    let dashboard = TestDashboard::start_with_faults(2000);
+    let browser = Browser::start();
+    browser.open(&format!("http://{}/", dashboard.address));
+    let list_addresses = || browser.list_texts("#nodes td:first-child");
+    wait_until("the nodes are shown", || list_addresses().pop());
+    assert_eq!(browser.list_texts("#node-map span").len(), 2000);
+    assert_eq!((list_addresses().len(), &*list_addresses()[0]), (25, "host7:1"));
+    assert_eq!(browser.get_text("#step_rate .value"), "10 Hz");
+    assert_eq!(browser.get_text("#messages .value"), "2 G/s");
+    assert_contains(
+        &browser.get_text("#problems"),
+        &["<img src=x", "and 95 more suspended actors"],
+    );
+
+    browser.click("#nodes th:nth-child(6) button");
+    assert_eq!(list_addresses()[0], "host2000:1");
+    browser.type_text("#node-filter", " <IMG");
+    assert_eq!(list_addresses(), ["host3:1"]);
+    assert_contains(&browser.get_text("#nodes"), &[MARKUP]);
+    assert!(browser.list_texts("img").is_empty());
+    browser.click("#node-map .bad");
+    assert_eq!(list_addresses(), ["host7:1"]);
+    assert_eq!(browser.take_errors(), json!([]));
+
+    browser.open(&format!("http://{REBOUND_HOST}:{}/data", dashboard.address.port()));
+    let text = browser.get_text("body");
+    assert!(text.contains("is not allowed") && !text.contains("host7"), "{text}");
+}

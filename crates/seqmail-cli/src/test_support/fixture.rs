@@ -1,0 +1,93 @@
+//! The answers of a healthy cluster of any size, for a test to edit.
+
+use std::time::Duration;
+
+use seqmail::{
+    ClusterStatus, DiskSpace, NodeFailure, NodeId, NodeReport, NodeStatus, ShardStatus, Table,
+    Usage,
+};
+use seqmail_core::format::handshake::NodeHello;
+use seqmail_core::id::Incarnation;
+use seqmail_core::placement::build_genesis_table;
+
+/// Node `id` is at `host{id}:1` and has index `id - 1`.
+pub struct Fixture {
+    pub table: Table,
+    pub statuses: Vec<Option<NodeStatus>>,
+}
+
+impl Fixture {
+    pub fn new(node_count: u64) -> Self {
+        let hellos: Vec<_> = (1..=node_count).map(build_hello).collect();
+        let mut table = build_genesis_table(&hellos).unwrap();
+        for assignment in &mut table.assignments {
+            assignment.complete_epoch = assignment.epoch;
+            assignment.is_standby_ready = true;
+        }
+        let statuses = hellos.iter().map(|node| Some(build_status(&table, node.node_id))).collect();
+        Self { table, statuses }
+    }
+
+    pub fn get_node(&mut self, index: usize) -> &mut NodeStatus {
+        self.statuses[index].as_mut().unwrap()
+    }
+
+    /// In each second, node `id` handles `1000 * id` messages and runs 8,000 steps.
+    pub fn advance_time(&mut self, seconds: u64) {
+        for status in self.statuses.iter_mut().flatten() {
+            status.metrics.uptime += Duration::from_secs(seconds);
+            let counters = &mut status.metrics.counters;
+            counters.handled_count += seconds * 1000 * status.node_id.0;
+            counters.step_count += seconds * 8000;
+            counters.mailbox_latency.record(Duration::from_millis(12), seconds);
+        }
+    }
+
+    pub fn build_cluster(&self) -> ClusterStatus {
+        let disk_space = Some(DiskSpace { total_bytes: 100 << 30, free_bytes: 40 << 30 });
+        let build_node = |(id, status): (u64, &Option<NodeStatus>)| NodeReport {
+            address: build_hello(id).address,
+            status: status.clone(),
+            usage: status.as_ref().map(|_| Usage { disk_space, ..Usage::default() }),
+            failure: status.is_none().then_some(NodeFailure::Silent),
+        };
+        let nodes = (1..).zip(&self.statuses).map(build_node).collect();
+        ClusterStatus { table: Some(self.table.clone()), nodes }
+    }
+}
+
+fn build_hello(id: u64) -> NodeHello {
+    NodeHello {
+        node_id: NodeId(id),
+        incarnation: Incarnation(id),
+        address: format!("host{id}:1"),
+        machine: format!("host{id}"),
+        table_version: 0,
+    }
+}
+
+fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
+    let shards = table.iter_assignments().filter(|(_, entry)| entry.primary == Some(node_id));
+    let shards = shards.map(|(shard, _)| ShardStatus {
+        shard,
+        actor_count: 100,
+        step_actor_count: 100,
+        mailbox_count: 2,
+        outbox_bytes: 1 << 16,
+        ..ShardStatus::default()
+    });
+    NodeStatus {
+        node_id,
+        incarnation: Incarnation(node_id.0),
+        application: "fixture 1".to_owned(),
+        is_joined: true,
+        is_controller_leader: node_id == NodeId(2),
+        controller_voters: table.controllers.clone(),
+        table_version: 1,
+        journal_bytes: 3 << 20,
+        link_traffic: seqmail::LinkTraffic::default(),
+        retransmitted_count: 0,
+        metrics: Box::default(),
+        shards: shards.collect(),
+    }
+}
