@@ -1,8 +1,5 @@
 //! The subcommands of `seqmail-cli`, run through the `seqmail` binary as an operator would.
 
-#[path = "../../seqmail/tests/test_cluster/mod.rs"]
-mod test_cluster;
-
 use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
@@ -11,11 +8,11 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use seqmail::testing::{TestCluster, allocate_address, wait_until};
 use seqmail::{Actor, ActorId, Address, App, ClusterFile, Context};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::TempDir;
-use test_cluster::{TestCluster, allocate_address, wait_until};
 
 /// A working directory in which the cluster file is `cluster.toml`, and the nodes started there.
 struct Shell {

@@ -1,16 +1,13 @@
 //! Measures one client thread against three nodes in this process, and checks every answer.
 
-#[path = "../tests/test_cluster/mod.rs"]
-mod test_cluster;
-
 use std::collections::VecDeque;
 use std::time::Instant;
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, Context, Payload, PendingSend, ReplyTo, SendFailure,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 const PAYLOAD: [u8; 200] = [7; 200];
 const SEND_COUNT: u64 = 3_000_000;

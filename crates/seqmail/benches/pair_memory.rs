@@ -1,15 +1,12 @@
 //! Measures the heap that 7.5 million live pairs take, on three nodes in this process.
 
-#[path = "../tests/test_cluster/mod.rs"]
-mod test_cluster;
-
 use std::alloc::System;
 use std::ops::Range;
 use std::time::Duration;
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, Node};
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 #[global_allocator]
 static ALLOCATOR: cap::Cap<System> = cap::Cap::new(System, usize::MAX);
@@ -96,7 +93,7 @@ fn main() {
         options.timeouts.idle_pair = Duration::from_secs(86_400);
         cluster.nodes[index] = Some(Node::start(&cluster.app, &cluster.file, options).unwrap());
     }
-    Client::create_cluster(&cluster.file, test_cluster::TIMEOUT).unwrap();
+    Client::create_cluster(&cluster.file, seqmail::testing::TIMEOUT).unwrap();
     let client = cluster.connect("driver");
     client.wait_until_redundant().unwrap();
 

@@ -1,17 +1,14 @@
 //! Measures three nodes in this process that have little to do: the time from a send to the
 //! recipient's handler on another node, idle CPU time, and a start and restart with many actors.
 
-#[path = "../tests/test_cluster/mod.rs"]
-mod test_cluster;
-
 use std::sync::Mutex;
 use std::sync::mpsc::{self, Sender};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
+use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context};
 use serde::{Deserialize, Serialize};
-use test_cluster::{TIMEOUT, TestCluster, wait_until};
 
 const SAMPLE_COUNT: usize = 300;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(10);

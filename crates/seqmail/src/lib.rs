@@ -22,6 +22,7 @@ mod render;
 mod reply;
 mod state;
 mod step;
+pub mod testing;
 mod topology;
 mod transport;
 

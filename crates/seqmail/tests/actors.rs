@@ -1,17 +1,15 @@
 //! The actor API, on in-process nodes.
 
-mod test_cluster;
-
 use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Batch, Client, CodecError, Context, Limits, Payload,
     SendError, State, Timer,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 /// Records its raw messages, and replies with their count to the client's empty message.
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]

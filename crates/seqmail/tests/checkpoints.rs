@@ -1,20 +1,18 @@
 //! Checkpoints, restores and audits on in-process nodes.
 
-mod test_cluster;
-
 use std::fs;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
     RunPhase, SendFailure, Timer, TrackedBuffer,
 };
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use test_cluster::{TIMEOUT, TestCluster, wait_until};
 
 const RELAY_COUNT: u64 = 40;
 const SINK: &str = "sink";

@@ -1,19 +1,17 @@
 //! The client, against in-process nodes.
 
-mod test_cluster;
-
 use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::thread;
 use std::time::Duration;
 
+use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, ClientError, ClusterFile, Context, CreationError,
     GraphError, Limits, Node, NodeFailure, NodeOptions, PendingSend, Placement, ReplyTo, SendError,
     SendFailure, SessionError, ShardHealth, Table,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TIMEOUT, TestCluster, allocate_address, wait_until};
 
 const NAME: &str = "test";
 const LOG: Address<Log> = Address::new(1);

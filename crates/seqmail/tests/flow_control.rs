@@ -1,15 +1,13 @@
 //! Refusals, paced timers and wake-ups, on in-process nodes.
 
-mod test_cluster;
-
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, Context, Limits, NodeOptions, SendError, Timer,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 /// Far more than the buffers of `start_cluster` hold.
 const MESSAGE_COUNT: u32 = 3000;

@@ -1,10 +1,8 @@
 //! The largest states and messages, on in-process nodes.
 
-mod test_cluster;
-
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, SendError, TrackedBuffer};
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 const MAX_MESSAGE_BYTES: usize = 16 << 20;
 

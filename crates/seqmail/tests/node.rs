@@ -1,19 +1,17 @@
 //! Starting and stopping a node, and the faults that its driver handles.
 
-mod test_cluster;
-
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
 use std::sync::Mutex;
 use std::time::Duration;
 
+use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, ClientError, Context, Limits, Node, NodeError,
     NodeOptions, Placement, ReplyTo,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TIMEOUT, TestCluster, wait_until};
 
 /// Replies with the number of messages that it has handled.
 #[derive(Serialize, Deserialize)]

@@ -1,14 +1,12 @@
 //! Each request gets its own reply, whatever else the actor sends and whenever it replies.
 
-mod test_cluster;
-
 use std::time::Duration;
 
+use seqmail::testing::{TIMEOUT, TestCluster};
 use seqmail::{
     Actor, ActorId, Address, App, Client, ClientError, Context, ReplyTo, RequestError, SendFailure,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TIMEOUT, TestCluster};
 
 const NAME: &str = "test";
 const SERVER: Address<Server> = Address::new(1);

@@ -1,15 +1,13 @@
 //! Signal handlers belong to the whole process, so this test has a program of its own.
 
-mod test_cluster;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread;
 
+use seqmail::testing::TestCluster;
 use seqmail::{Actor, ActorId, App, Context, Placement};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::SIGTERM;
-use test_cluster::TestCluster;
 
 #[derive(Serialize, Deserialize)]
 struct Vertex;

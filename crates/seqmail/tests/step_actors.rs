@@ -1,14 +1,12 @@
 //! Step actors on in-process nodes.
 
-mod test_cluster;
-
 use std::time::Duration;
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Client, Context, SendError, StepActor, Timer, Votes,
 };
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 const CELL_COUNT: u64 = 30;
 const OFFSETS: [u64; 3] = [1, 7, 18];

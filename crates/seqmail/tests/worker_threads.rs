@@ -1,12 +1,10 @@
 //! The threads that slow turns start do not outlive their use.
 
-mod test_cluster;
-
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Context};
 use serde::{Deserialize, Serialize};
-use test_cluster::{TestCluster, wait_until};
 
 const ACTOR_COUNT: usize = 12;
 

@@ -1,22 +1,30 @@
-//! A cluster of nodes inside the test's process, with real sockets and files.
-
-#![allow(dead_code, reason = "each test program uses a part of this module")]
+//! A cluster inside a test's process, with real sockets and files, and with injected crashes.
+//!
+//! Its functions panic on an error, which fails the test.
 
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU16, Ordering};
+use std::thread;
 use std::time::{Duration, Instant};
 
-use seqmail::{ActorId, App, Client, ClusterFile, Limits, Node, NodeOptions};
 use tempfile::TempDir;
+
+use crate::{ActorId, App, Client, ClusterFile, Limits, Node, NodeOptions};
 
 /// Only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 
-/// Three nodes, each labelled as its own machine.
+/// A failover takes about half of it, so some nodes return before theirs and some after.
+const MAX_DOWNTIME_MILLIS: u64 = 500;
+
+/// Nodes on loopback, three by default, each labelled as its own machine. Dropping it stops them
+/// and removes their files.
 pub struct TestCluster {
+    /// The application of the nodes that start from now on.
     pub app: App,
     pub file: ClusterFile,
+    /// `None` while a node is stopped.
     pub nodes: Vec<Option<Node>>,
     limits: Limits,
     directory: TempDir,
@@ -39,6 +47,7 @@ impl TestCluster {
         }
     }
 
+    /// Starts the nodes, creates the cluster, and waits until it tolerates the loss of a node.
     pub fn start(app: App) -> Self {
         Self::start_with_limits(app, Limits::default())
     }
@@ -82,9 +91,39 @@ impl TestCluster {
         self.nodes[index] = Some(node.unwrap());
     }
 
-    /// Fails if an error had stopped the node.
+    /// Stops the node as a crash would. Fails if an error had stopped it.
     pub fn stop_node(&mut self, index: usize) {
         self.nodes[index].take().expect("the node is running").stop().unwrap();
+    }
+
+    /// Deletes a stopped node's data, as if its disk had been replaced.
+    pub fn wipe_node(&self, index: usize) {
+        assert!(self.nodes[index].is_none(), "node {index} is running");
+        std::fs::remove_dir_all(self.get_data_directory(index)).unwrap();
+    }
+
+    /// Calls `test`, and meanwhile crashes and restarts one node after another, at least once.
+    /// `seed` chooses the nodes and the delays. All nodes must be running, and they are afterwards.
+    pub fn run_with_crashes<T: Send>(&mut self, seed: u64, test: impl FnOnce() -> T + Send) -> T {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let client = Client::connect_anonymous(&self.file).unwrap();
+        client.set_timeout(TIMEOUT);
+        thread::scope(|scope| {
+            let test = scope.spawn(test);
+            // A short test gets its crash early, and a long one has time to progress.
+            for max_millis in (1..).map(|crash_count: u64| (10 * crash_count.pow(2)).min(500)) {
+                thread::sleep(Duration::from_millis(random.u64(..max_millis)));
+                let index = random.usize(..self.nodes.len());
+                self.stop_node(index);
+                thread::sleep(Duration::from_millis(random.u64(..MAX_DOWNTIME_MILLIS)));
+                self.start_node(index);
+                client.wait_until_redundant().unwrap();
+                if test.is_finished() {
+                    break;
+                }
+            }
+            test.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload))
+        })
     }
 
     pub fn start_all(&mut self) {
@@ -105,7 +144,7 @@ pub fn wait_until<T>(description: &str, mut check: impl FnMut() -> Option<T>) ->
             return value;
         }
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
-        std::thread::sleep(Duration::from_millis(10));
+        thread::sleep(Duration::from_millis(10));
     }
 }
 
