@@ -2,13 +2,15 @@
 //!
 //! Every step can be repeated by the next driver, from any point at which this one dies.
 
+use std::any::Any;
 use std::os::unix::fs::symlink;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, bail};
-use seqmail::{Client, ClientError, ClusterFile, CreationError};
+use anyhow::{Context, Result, anyhow, bail};
+use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
 
 use super::Launch;
 use super::lease::Terms;
@@ -39,43 +41,73 @@ impl DriveArguments {
         let launch =
             Launch { config: Config::load(&directory.get_config_path())?, directory, plan };
         let cluster = ClusterFile::load(&launch.get_cluster_launch().get_cluster_path())?;
-        let driver = Arc::new(Driver { launch, cluster, terms, term: self.term });
-        driver.drive(program).inspect_err(|error| driver.record_failure(error))
+        let client = Client::connect_anonymous(&cluster)?;
+        client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
+        let driver = Arc::new(Driver {
+            launch,
+            cluster,
+            client,
+            terms,
+            term: self.term,
+            ending: Mutex::default(),
+        });
+        // The panic hook has printed the message, which the other hosts should report too.
+        let result = catch_unwind(AssertUnwindSafe(|| driver.drive(program)));
+        let result = result.unwrap_or_else(|payload| Err(describe_panic(&*payload)));
+        result.or_else(|error| driver.record_failure(error))
     }
 }
 
 pub struct Driver {
     pub launch: Launch,
     pub cluster: ClusterFile,
+    pub client: Client,
     terms: Terms,
     term: u32,
+    /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
+    ending: Mutex<()>,
 }
 
 impl Driver {
-    pub fn record_failure(&self, error: &anyhow::Error) {
+    /// Returns `error`, unless the launch has ended: a hook fails once the cluster has stopped.
+    pub fn record_failure(&self, error: anyhow::Error) -> Result<()> {
+        let _guard = self.lock_ending();
+        if let Ok(Some(Outcome { .. })) = self.launch.directory.read() {
+            return Ok(());
+        }
         // Otherwise the launcher records the exit status.
         let _ = self.terms.record_failure(self.term, &format!("{error:#}"));
+        Err(error)
     }
 
-    /// Ends the launch.
-    pub fn stop(&self, request: StopRequest) -> Result<()> {
-        self.launch.directory.abort(&self.launch.plan, request.status, request.reason).map(drop)
+    pub fn stop(&self, StopRequest { status, reason }: StopRequest) -> Result<()> {
+        self.end_launch(|checkpoint| {
+            let path = checkpoint.get_path().display();
+            let message =
+                format!("{reason}\nThe same command resumes the run from {path}, on any hosts.");
+            Ok(Outcome { status, message, is_cluster_needed: false })
+        })
     }
 
     fn drive(self: &Arc<Self>, program: &Program) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         if !directory.is_cluster_created(plan)? {
-            if let Err(error) = self.create_cluster() {
+            if let Err(error) = self.create_cluster(&program.app) {
                 let message = format!("cannot create the cluster: {error:#}");
                 return directory.abort(plan, Status::Failed, message).map(drop);
             }
             directory.publish(&Created {})?;
         }
         self.link_cluster_file()?;
+        Monitor::start(self.clone())?;
+        // An earlier driver may have stopped the cluster, and died before it published the outcome.
+        let guard = self.lock_ending();
         if let Some(request) = directory.read()? {
+            drop(guard);
             return self.stop(request);
         }
-        Monitor::start(self.clone())?;
+        self.client.continue_run()?;
+        drop(guard);
 
         let results_directory = directory.run_directory.join(RESULTS_DIRECTORY_NAME);
         create_directory(&results_directory)?;
@@ -99,14 +131,25 @@ impl Driver {
         self.finish(&run)
     }
 
-    fn create_cluster(&self) -> Result<()> {
-        let timeout = self.launch.config.get_launch_settings().start_timeout.0;
-        match Client::create_cluster(&self.cluster, timeout) {
-            // The cluster's key is new, so an earlier driver of this launch has created it.
-            Err(ClientError::Creation(CreationError::AlreadyExists { .. })) => {}
-            result => result?,
+    fn create_cluster(&self, app: &App) -> Result<()> {
+        let Launch { directory, plan, config } = &self.launch;
+        let timeout = config.get_launch_settings().start_timeout.0;
+        let node_count = self.cluster.get_addresses().len();
+        // The cluster's key is new, so only an earlier driver of this launch can have created it.
+        if let Some(name) = &plan.checkpoint {
+            let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
+            match Client::restore_cluster(&self.cluster, app, &checkpoint, timeout) {
+                Err(CheckpointError::ClusterExists(_)) => {}
+                result => result?,
+            }
+            tracing::info!("restored {} on {node_count} nodes", checkpoint.get_path().display());
+        } else {
+            match Client::create_cluster(&self.cluster, timeout) {
+                Err(ClientError::Creation(CreationError::AlreadyExists { .. })) => {}
+                result => result?,
+            }
+            tracing::info!("created a cluster of {node_count} nodes");
         }
-        tracing::info!("created a cluster of {} nodes", self.cluster.get_addresses().len());
         Ok(())
     }
 
@@ -143,9 +186,44 @@ impl Driver {
         replace_text(&path, config.get_text())
     }
 
+    /// The audit and the export read the final checkpoint, so they describe the same cut.
     fn finish(&self, run: &Run) -> Result<()> {
-        let message = format!("Its results are in {}", run.get_results_directory().display());
-        let outcome = Outcome { status: Status::Finished, message, is_cluster_needed: true };
-        self.launch.directory.publish(&outcome).map(drop)
+        self.end_launch(|checkpoint| {
+            let report = checkpoint.audit()?;
+            let counts = format!(
+                "{} messages were accepted, {} handled and {} queued",
+                report.accepted_count, report.handled_count, report.queued_count
+            );
+            if let Some(mismatch) = report.mismatches.first() {
+                let count = report.mismatch_count;
+                let message = format!("the audit found {count} mismatches. The first: {mismatch}");
+                return Ok(Outcome { status: Status::Failed, message, is_cluster_needed: true });
+            }
+            let message = format!(
+                "The audit passed: {counts}.\nThe results are in {}",
+                run.get_results_directory().display()
+            );
+            Ok(Outcome { status: Status::Finished, message, is_cluster_needed: false })
+        })
     }
+
+    /// Stops the cluster at a checkpoint, and publishes the outcome.
+    fn end_launch(&self, build_outcome: impl FnOnce(Checkpoint) -> Result<Outcome>) -> Result<()> {
+        let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
+        if directory.read::<Outcome>()?.is_none() {
+            let checkpoint =
+                self.client.write_checkpoint_and_stop(directory.get_checkpoint_directory());
+            directory.publish(&build_outcome(checkpoint.context("cannot write a checkpoint")?)?)?;
+        }
+        Ok(())
+    }
+
+    pub fn lock_ending(&self) -> MutexGuard<'_, ()> {
+        self.ending.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn describe_panic(payload: &(dyn Any + Send)) -> anyhow::Error {
+    let text = payload.downcast_ref::<String>().map(String::as_str);
+    anyhow!("a hook panicked: {}", text.or(payload.downcast_ref().copied()).unwrap_or_default())
 }

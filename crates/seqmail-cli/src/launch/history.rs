@@ -1,8 +1,9 @@
 //! Decides from the run directory whether a launcher joins the latest launch or starts the next.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use seqmail::Checkpoint;
 
 use super::records::{
     CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Status,
@@ -15,8 +16,6 @@ pub struct Request<'a> {
     pub hosts: &'a [String],
     /// The launch whose disks the user has given up.
     pub abandoned_launch: Option<u32>,
-    /// Where a new run starts.
-    pub initial_checkpoint: Option<&'a Path>,
 }
 
 /// Machines that make the same request get the same launch, in any interleaving.
@@ -25,8 +24,7 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
     loop {
         let Some((launch, plan)) = find_latest_launch(request.run_directory)? else {
             check_unused(request.run_directory)?;
-            let checkpoint = request.initial_checkpoint.map(Path::to_owned);
-            publish_plan(request, 1, 1, checkpoint)?;
+            publish_plan(request, 1, 1)?;
             continue;
         };
         let is_abandoned = request.abandoned_launch == Some(launch.number);
@@ -52,9 +50,9 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
         let number = launch.number + 1;
         if outcome.is_cluster_needed && !is_abandoned {
             check_hosts(request, &launch, &plan)?;
-            publish_plan(request, number, plan.cluster_launch, plan.checkpoint)?;
+            publish_plan(request, number, plan.cluster_launch)?;
         } else {
-            publish_plan(request, number, number, plan.checkpoint)?;
+            publish_plan(request, number, number)?;
         }
     }
 }
@@ -79,13 +77,10 @@ pub fn describe_abandoning(launch: &LaunchDirectory) -> String {
     )
 }
 
-fn publish_plan(
-    request: &Request,
-    number: u32,
-    cluster_launch: u32,
-    checkpoint: Option<PathBuf>,
-) -> Result<Plan> {
+fn publish_plan(request: &Request, number: u32, cluster_launch: u32) -> Result<Plan> {
     let launch = LaunchDirectory::new(request.run_directory, number);
+    let checkpoint = Checkpoint::find_newest(launch.get_checkpoint_directory())?;
+    let checkpoint = checkpoint.and_then(|file| Some(file.get_path().file_name()?.into()));
     create_directory(&launch.get_path())?;
     launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint })
 }

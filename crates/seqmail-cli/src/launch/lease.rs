@@ -37,9 +37,13 @@ impl Terms {
         Ok(list_numbers(&self.0, "", ".host")?.pop_last().unwrap_or_default())
     }
 
-    /// Ends the term. The first message counts.
+    /// Ends the term. The first message counts. A driver that was replaced fails because it is
+    /// fenced, which does not count.
     pub fn record_failure(&self, term: u32, message: &str) -> Result<()> {
-        publish_text(&self.get_path(term, "error"), message).map(drop)
+        if self.read_latest()? == term {
+            publish_text(&self.get_path(term, "error"), message)?;
+        }
+        Ok(())
     }
 
     /// Returns the messages, oldest first.

@@ -74,7 +74,6 @@ impl LaunchArguments {
             run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,
             hosts: &hosts.names,
             abandoned_launch: self.abandoned_launch,
-            initial_checkpoint: None,
         })?;
         let launch = Launch::join(directory, plan, &config)?;
         tracing::info!(host = hosts.own_name, "joining {}", launch.directory.get_path().display());

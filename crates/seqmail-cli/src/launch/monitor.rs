@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{process, thread};
+use std::{fs, process, thread};
 
 use anyhow::{Result, ensure};
-use seqmail::{ActorFault, ActorId, Client, ClusterStatus, NodeReport};
+use seqmail::{ActorFault, ActorId, Checkpoint, Client, ClusterStatus, NodeReport};
 
+use super::Launch;
 use super::driver::Driver;
 use super::history::describe_abandoning;
-use super::records::{Status, StopRequest};
+use super::records::{Outcome, Status, StopRequest};
 use crate::status::check_serving;
 
 /// Turns a run that cannot finish into a failure, so that it does not use up its allocation.
@@ -31,7 +32,7 @@ impl Monitor {
         let (fault_times, serving_time) = (BTreeMap::new(), Instant::now());
         let monitor = Self { driver: driver.clone(), client, fault_times, serving_time };
         spawn_final_task("seqmail-monitor", driver.clone(), move |_| monitor.watch_cluster())?;
-        spawn_final_task("seqmail-stop", driver, wait_for_stop_request)
+        spawn_final_task("seqmail-checkpoints", driver, write_checkpoints)
     }
 
     fn watch_cluster(mut self) -> Result<()> {
@@ -92,14 +93,35 @@ impl Monitor {
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
-fn wait_for_stop_request(driver: &Driver) -> Result<()> {
+/// Writes the periodic checkpoints until the last one is requested.
+fn write_checkpoints(driver: &Driver) -> Result<()> {
+    let Launch { directory, config, .. } = &driver.launch;
+    let (mut checkpoint_time, mut latest) = (Instant::now(), None);
     loop {
         // The launcher reports an outage of the shared storage.
-        if let Ok(Some(request)) = driver.launch.directory.read() {
+        if let Ok(Some(request)) = directory.read() {
             return driver.stop(request);
+        }
+        if checkpoint_time.elapsed() >= config.get_launch_settings().checkpoint_interval.0 {
+            if let Err(error) = replace_checkpoint(driver, &mut latest) {
+                tracing::warn!("a periodic checkpoint failed: {error:#}");
+            }
+            checkpoint_time = Instant::now();
         }
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+fn replace_checkpoint(driver: &Driver, latest: &mut Option<Checkpoint>) -> Result<()> {
+    // A cut that started during the final one would take a higher number.
+    let _guard = driver.lock_ending();
+    if driver.launch.directory.read::<Outcome>()?.is_some() {
+        return Ok(());
+    }
+    let checkpoint =
+        driver.client.write_checkpoint(driver.launch.directory.get_checkpoint_directory())?;
+    tracing::info!("wrote {}", checkpoint.get_path().display());
+    latest.replace(checkpoint).map_or(Ok(()), |older| Ok(fs::remove_file(older.get_path())?))
 }
 
 /// Exits the process when `task` returns.
@@ -109,8 +131,8 @@ fn spawn_final_task(
     task: impl FnOnce(&Driver) -> Result<()> + Send + 'static,
 ) -> Result<()> {
     thread::Builder::new().name(name.to_owned()).spawn(move || {
-        let Err(error) = task(&driver) else { process::exit(0) };
-        driver.record_failure(&error);
+        let result = task(&driver).or_else(|error| driver.record_failure(error));
+        let Err(error) = result else { process::exit(0) };
         let _ = writeln!(io::stderr(), "error: {error:#}");
         process::exit(1)
     })?;

@@ -37,8 +37,6 @@ pub fn report_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> u8 {
     };
     if outcome.is_cluster_needed {
         text += "The run's data is on the hosts' disks. The same command on the same hosts continues it.\n";
-    } else if outcome.status == Status::Interrupted {
-        text += "The same command continues the run, on any hosts.\n";
     }
     // The status must not depend on a pipe to `srun`, which dies with its host.
     let _ = io::stderr().write_all(text.as_bytes());

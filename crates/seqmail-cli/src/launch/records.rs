@@ -27,7 +27,7 @@ pub struct Plan {
     pub hosts: Vec<String>,
     /// The launch that holds the cluster's files: this one, unless it continues on the same disks.
     pub cluster_launch: u32,
-    /// The checkpoint from which the cluster is created, absolute or within the run directory.
+    /// The name of the newest checkpoint, from which a new cluster is created.
     pub checkpoint: Option<PathBuf>,
 }
 
@@ -76,6 +76,10 @@ impl LaunchDirectory {
 
     pub fn get_cluster_path(&self) -> PathBuf {
         self.get_path().join(CLUSTER_FILE_NAME)
+    }
+
+    pub fn get_checkpoint_directory(&self) -> PathBuf {
+        self.run_directory.join("checkpoints")
     }
 
     pub fn get_cluster_launch(&self, plan: &Plan) -> Self {

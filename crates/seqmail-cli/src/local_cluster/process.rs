@@ -42,6 +42,10 @@ impl ChildProcess {
         Ok(Self { child, is_paused: false })
     }
 
+    pub fn get_id(&self) -> u32 {
+        self.child.id()
+    }
+
     pub fn is_paused(&self) -> bool {
         self.is_paused
     }

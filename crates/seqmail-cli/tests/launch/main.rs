@@ -1,0 +1,40 @@
+//! `launch` on real processes. This program is also the application, so it has its own `main`.
+
+mod application;
+mod failures;
+mod harness;
+mod refusals;
+
+use std::process::ExitCode;
+
+use libtest_mimic::{Arguments, Trial};
+
+macro_rules! list_tests {
+    ($($module:ident::$name:ident),* $(,)?) => {
+        vec![$(Trial::test(stringify!($name), || {
+            $module::$name();
+            Ok(())
+        })),*]
+    };
+}
+
+fn main() -> ExitCode {
+    if std::env::var_os(harness::APPLICATION_VARIABLE).is_some() {
+        return seqmail_cli::run(application::build_program());
+    }
+    let tests = list_tests![
+        failures::input_is_exactly_once_when_the_driver_host_dies,
+        failures::paused_driver_is_replaced_and_does_no_harm,
+        failures::killed_node_and_killed_launcher_return,
+        failures::signal_writes_a_checkpoint_that_resumes_on_other_hosts,
+        failures::killed_run_continues_only_on_its_own_disks,
+        failures::failing_handler_ends_the_launch_and_resumes_after_a_fix,
+        failures::failing_hook_ends_every_launcher_with_its_message,
+        refusals::local_run_finishes_and_is_never_repeated,
+        refusals::error_of_one_host_reaches_hosts_that_start_later,
+        refusals::missing_host_is_named,
+        refusals::changed_input_is_refused,
+        refusals::bad_arguments_are_named,
+    ];
+    libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
+}
