@@ -6,8 +6,8 @@ use serde_json::Value;
 use super::inspect_actor;
 use crate::status::Monitor;
 use crate::test_support::ring::{Command, Module, send_command, start_ring};
-use crate::test_support::test_cluster::wait_until;
 use crate::test_support::{MARKUP, assert_contains};
+use seqmail::testing::wait_until;
 
 /// Returns the text and the JSON, once the JSON passes `check`.
 #[track_caller]

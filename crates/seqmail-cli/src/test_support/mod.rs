@@ -2,8 +2,6 @@
 
 pub mod fixture;
 pub mod ring;
-#[path = "../../../seqmail/tests/test_cluster/mod.rs"]
-pub mod test_cluster;
 
 /// An application's text that must stay text in a page, a label and a terminal.
 pub const MARKUP: &str = "<img src=x onerror=\"document.title='run'\">\\\u{1b}[31m";

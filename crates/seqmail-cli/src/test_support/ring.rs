@@ -6,7 +6,7 @@ use seqmail::{Actor, ActorId, Address, App, Client, Context, StepActor, Votes};
 use serde::{Deserialize, Serialize};
 
 use super::MARKUP;
-use super::test_cluster::TestCluster;
+use seqmail::testing::TestCluster;
 
 const MODULE_COUNT: u64 = 6;
 pub const SLOW_KEY: u64 = 4;

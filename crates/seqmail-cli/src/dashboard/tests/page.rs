@@ -8,8 +8,8 @@ use serde_json::json;
 use super::TestDashboard;
 use super::browser::{Browser, REBOUND_HOST};
 use crate::test_support::ring::{Command, SLOW_KEY, send_command, start_ring};
-use crate::test_support::test_cluster::wait_until;
 use crate::test_support::{MARKUP, assert_contains};
+use seqmail::testing::wait_until;
 
 /// Forwards a new port to `target`, as `ssh -L` does, and returns that port.
 fn open_tunnel(target: SocketAddr) -> u16 {
