@@ -1,0 +1,249 @@
+//! Runs the handlers of a Python object as the turns of an actor.
+
+use std::sync::Arc;
+
+use pyo3::call::PyCallArgs;
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::PyString;
+use seqmail::{ActorId, ActorLoader, CodecError, DynamicActor, SaveFormat, Votes};
+
+use crate::address::Address;
+use crate::application::{ActorType, Registry};
+use crate::batch::BatchBuilder;
+use crate::context::{Context, Timer};
+use crate::format::Format;
+use crate::interpreter::{attach_worker, import_cached};
+use crate::message::{Header, ReplyTo};
+use crate::state::ActorState;
+
+#[derive(Clone)]
+pub struct Loader {
+    registry: Arc<Registry>,
+    type_index: usize,
+}
+
+impl Loader {
+    pub fn new(registry: Arc<Registry>, type_index: usize) -> Self {
+        Self { registry, type_index }
+    }
+
+    #[inline]
+    fn get_type(&self) -> &ActorType {
+        &self.registry.types[self.type_index]
+    }
+
+    /// Returns the text that `status` shows for a suspended actor.
+    #[cold]
+    fn describe_failure(&self, py: Python<'_>, key: u64, step: u64, failure: Failure) -> String {
+        let Failure { activity, sender, input, error } = failure;
+        let names = self.registry.types.iter().map(|other| (other.info.id, &other.info.name));
+        let arguments = (
+            names.collect::<Vec<_>>(),
+            Address(ActorId { group: self.get_type().info.id, key }),
+            activity,
+            (!self.get_type().info.voter_groups.is_empty()).then_some(step),
+            sender.map(Address),
+            input,
+            error.clone_ref(py).into_value(py),
+        );
+        import_cached!(py, "seqmail._failures", "describe_failure")
+            .and_then(|describe| describe.call1(arguments)?.extract())
+            .unwrap_or_else(|other| format!("{error}; describing that failed too: {other}"))
+    }
+}
+
+impl ActorLoader for Loader {
+    fn load_actor(&self, key: u64, saved: Option<&[u8]>) -> Result<Box<dyn DynamicActor>, String> {
+        attach_worker(|py| {
+            let actor_type = self.get_type();
+            let (activity, result) = match saved {
+                Some(bytes) => ("loading the state", ActorState::load(py, actor_type, bytes)),
+                None => ("__init__", ActorState::create(py, actor_type, key)),
+            };
+            match result {
+                Ok(state) => Ok(Box::new(PythonActor { loader: self.clone(), key, state }) as _),
+                Err(error) => Err(self.describe_failure(py, key, 0, Failure::new(activity, error))),
+            }
+        })
+    }
+
+    fn render_state(&self, _: u64, saved_state: &[u8]) -> Result<serde_json::Value, CodecError> {
+        let text: PyResult<String> = Python::attach(|py| {
+            let state = ActorState::load(py, self.get_type(), saved_state)?;
+            import_cached!(py, "seqmail._render", "render_actor")?.call1((state.object,))?.extract()
+        });
+        let text = text.map_err(|error| CodecError::new(error.to_string()))?;
+        serde_json::from_str(&text).map_err(|error| CodecError::new(error.to_string()))
+    }
+}
+
+struct PythonActor {
+    loader: Loader,
+    key: u64,
+    state: ActorState,
+}
+
+impl DynamicActor for PythonActor {
+    fn handle_batch(
+        &mut self,
+        context: &mut seqmail::Context,
+        messages: &mut seqmail::Batch<'_, [u8]>,
+    ) -> Result<(), String> {
+        self.run_turn(context, |turn| {
+            let mut batch = BatchBuilder::default();
+            for (sender, payload) in messages {
+                match Header::split_message(payload).map_err(Failure::of_decoding(sender))? {
+                    (Header::Message, body) if turn.actor_type.has_batch_handler => {
+                        batch.push(sender, Some(body));
+                    }
+                    (Header::Message, body) => turn.handle_message(sender, body)?,
+                    (Header::Request(reply_to), body) => {
+                        turn.handle_collected_messages(&mut batch)?;
+                        turn.handle_request(ReplyTo(reply_to), body)?;
+                    }
+                }
+            }
+            turn.handle_collected_messages(&mut batch)
+        })
+    }
+
+    fn handle_timer(
+        &mut self,
+        context: &mut seqmail::Context,
+        timer: seqmail::Timer,
+    ) -> Result<(), String> {
+        self.run_turn(context, |turn| {
+            let py = turn.object.py();
+            let timer = Bound::new(py, Timer::from(timer))?;
+            turn.call_handler(intern!(py, "handle_timer"), (turn.context, &timer), None, &timer)
+        })
+    }
+
+    fn handle_step(
+        &mut self,
+        context: &mut seqmail::Context,
+        votes: &mut Votes<'_, [u8]>,
+    ) -> Result<(), String> {
+        let mut batch = BatchBuilder::with_capacity(votes.size_hint().1.unwrap_or_default());
+        votes.for_each(|(voter, vote)| batch.push(voter, vote));
+        self.run_turn(context, |turn| {
+            let name = intern!(turn.object.py(), "handle_step");
+            turn.call_batch_handler(name, &turn.actor_type.vote_format, &mut batch)
+        })?;
+        self.state.count_step();
+        Ok(())
+    }
+
+    fn save_state(&mut self, output: &mut Vec<u8>) -> Result<SaveFormat, String> {
+        attach_worker(|py| {
+            self.state.capture(py, self.loader.get_type()).map_err(|error| {
+                let failure = Failure::new("saving the state", error);
+                self.loader.describe_failure(py, self.key, self.state.get_step_count(), failure)
+            })
+        })?;
+        self.state.write_captured(output)
+    }
+}
+
+impl PythonActor {
+    #[inline]
+    fn run_turn(
+        &mut self,
+        context: &mut seqmail::Context,
+        handle: impl FnOnce(&Turn<'_, '_>) -> Result<(), Failure>,
+    ) -> Result<(), String> {
+        attach_worker(|py| {
+            let (actor_type, step) = (self.loader.get_type(), self.state.get_step_count());
+            let actor = ActorId { group: actor_type.info.id, key: self.key };
+            let (object, generator) = (self.state.object.bind(py), &mut self.state.generator);
+            Context::lend(py, (&self.loader.registry, actor, step), context, generator, |context| {
+                handle(&Turn { actor_type, object, context })
+            })
+            .unwrap_or_else(|error| Err(error.into()))
+            .map_err(|failure| self.loader.describe_failure(py, self.key, step, failure))
+        })
+    }
+}
+
+struct Turn<'a, 'py> {
+    actor_type: &'a ActorType,
+    object: &'a Bound<'py, PyAny>,
+    context: &'a Bound<'py, Context>,
+}
+
+impl<'py> Turn<'_, 'py> {
+    fn handle_message(&self, sender: ActorId, body: &[u8]) -> Result<(), Failure> {
+        let (py, format) = (self.object.py(), &self.actor_type.message_format);
+        let message = format.decode(py, body).map_err(Failure::of_decoding(sender))?;
+        let arguments = (self.context, Address(sender), &message);
+        self.call_handler(intern!(py, "handle"), arguments, Some(sender), &message)
+    }
+
+    fn handle_request(&self, reply_to: ReplyTo, body: &[u8]) -> Result<(), Failure> {
+        let (py, sender) = (self.object.py(), reply_to.0.get_client());
+        let message = Format::Pickle.decode(py, body).map_err(Failure::of_decoding(sender))?;
+        let arguments = (self.context, reply_to, &message);
+        self.call_handler(intern!(py, "handle_request"), arguments, Some(sender), &message)
+    }
+
+    fn handle_collected_messages(&self, batch: &mut BatchBuilder<'_>) -> Result<(), Failure> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        let name = intern!(self.object.py(), "handle_batch");
+        self.call_batch_handler(name, &self.actor_type.message_format, batch)
+    }
+
+    #[inline]
+    fn call_batch_handler(
+        &self,
+        name: &Bound<'py, PyString>,
+        format: &Format,
+        batch: &mut BatchBuilder<'_>,
+    ) -> Result<(), Failure> {
+        let batch = (batch.take_batch(self.object.py(), format))
+            .map_err(|(sender, error)| Failure { sender, ..Failure::new(DECODING, error) })?;
+        self.call_handler(name, (self.context, &batch), None, &batch)
+    }
+
+    #[inline]
+    fn call_handler(
+        &self,
+        name: &Bound<'py, PyString>,
+        arguments: impl PyCallArgs<'py>,
+        sender: Option<ActorId>,
+        input: &Bound<'py, PyAny>,
+    ) -> Result<(), Failure> {
+        self.object.call_method1(name, arguments).map(drop).map_err(|error| {
+            let input = Some((input.clone().unbind(),));
+            Failure { sender, input, ..Failure::new(&name.to_string(), error) }
+        })
+    }
+}
+
+const DECODING: &str = "decoding its input";
+
+struct Failure {
+    activity: String,
+    sender: Option<ActorId>,
+    /// In a tuple, because the input itself can be `None`.
+    input: Option<(Py<PyAny>,)>,
+    error: PyErr,
+}
+
+impl Failure {
+    fn new(activity: &str, error: PyErr) -> Self {
+        Self { activity: activity.to_owned(), sender: None, input: None, error }
+    }
+
+    fn of_decoding(sender: ActorId) -> impl FnOnce(PyErr) -> Self {
+        move |error| Self { sender: Some(sender), ..Self::new(DECODING, error) }
+    }
+}
+
+impl From<PyErr> for Failure {
+    fn from(error: PyErr) -> Self {
+        Self::new("starting a turn", error)
+    }
+}

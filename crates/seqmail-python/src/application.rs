@@ -1,0 +1,133 @@
+//! An application whose actor types are Python classes, and its command line.
+
+use std::ffi::OsString;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::prelude::*;
+use pyo3::types::PyType;
+use seqmail::{App, GroupInfo, Placement};
+use seqmail_cli::{CommandLine, Program};
+use seqmail_core::id::{CLIENT_GROUP, GroupId};
+
+use crate::actor::Loader;
+use crate::errors::convert_error;
+use crate::format::Format;
+use crate::message::add_message_header;
+
+/// The frozen form of a `seqmail.App`.
+#[pyclass(module = "seqmail._native", frozen)]
+pub struct Application {
+    pub app: App,
+    pub registry: Arc<Registry>,
+}
+
+pub struct Registry {
+    pub seed: u64,
+    pub types: Vec<ActorType>,
+}
+
+pub struct ActorType {
+    pub info: GroupInfo,
+    pub class: Py<PyType>,
+    pub message_format: Format,
+    pub vote_format: Format,
+    pub should_verify_every_save: bool,
+    pub has_batch_handler: bool,
+    has_message_handler: bool,
+    has_request_handler: bool,
+}
+
+#[pymethods]
+impl Application {
+    #[new]
+    fn new(name: &str, version: &str, seed: u64, types: Vec<Bound<'_, PyAny>>) -> PyResult<Self> {
+        let types = types.iter().map(ActorType::new).collect::<PyResult<_>>()?;
+        let registry = Arc::new(Registry { seed, types });
+        let mut app = App::new(name, version).declare_global_lock();
+        for (index, actor_type) in registry.types.iter().enumerate() {
+            let loader = Arc::new(Loader::new(registry.clone(), index));
+            app = app.register_dynamic(actor_type.info.clone(), loader).map_err(convert_error)?;
+        }
+        Ok(Self { app, registry })
+    }
+
+    /// Runs the subcommand in `arguments`, and returns the exit status.
+    fn run(&self, py: Python<'_>, command: Command, arguments: Vec<OsString>) -> u8 {
+        let program = Program::new(self.app.clone()).set_command_line(command.into());
+        py.detach(|| program.run_with_arguments(arguments))
+    }
+}
+
+/// Runs the `seqmail` command, and returns the exit status.
+#[pyfunction]
+pub fn run_vote_mesh(py: Python<'_>, command: Command, arguments: Vec<OsString>) -> u8 {
+    py.detach(|| seqmail_bench::run_with_arguments(command.into(), arguments))
+}
+
+/// The executable and the arguments that start a program, up to its subcommand.
+#[derive(FromPyObject)]
+pub struct Command(PathBuf, Vec<OsString>);
+
+impl From<Command> for CommandLine {
+    fn from(Command(executable, arguments): Command) -> Self {
+        Self { executable, arguments }
+    }
+}
+
+impl Registry {
+    #[inline]
+    pub fn get_type(&self, group: GroupId) -> PyResult<&ActorType> {
+        (self.types.iter().find(|actor_type| actor_type.info.id == group))
+            .ok_or_else(|| PyValueError::new_err(format!("the application has no group {group}")))
+    }
+
+    /// Fails for a recipient without a handler, which the message would suspend.
+    pub fn encode_message(&self, group: GroupId, message: &Bound<'_, PyAny>) -> PyResult<Vec<u8>> {
+        if group == CLIENT_GROUP {
+            return Ok(Format::Pickle.encode(message)?.read(<[u8]>::to_vec));
+        }
+        let actor_type = self.get_type(group)?;
+        if !actor_type.has_message_handler {
+            return Err(actor_type.build_handler_error("handle or handle_batch"));
+        }
+        Ok(add_message_header(&actor_type.message_format.encode(message)?))
+    }
+
+    pub fn check_request_handler(&self, group: GroupId) -> PyResult<()> {
+        let actor_type = self.get_type(group)?;
+        match actor_type.has_request_handler {
+            true => Ok(()),
+            false => Err(actor_type.build_handler_error("handle_request")),
+        }
+    }
+}
+
+impl ActorType {
+    /// `declaration` is an `ActorType` of `seqmail/_app.py`.
+    fn new(declaration: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let class = declaration.getattr("actor_class")?.cast_into::<PyType>()?;
+        let is_graph_placed = declaration.getattr("placement")?.eq("graph")?;
+        let has_batch_handler = class.hasattr("handle_batch")?;
+        Ok(Self {
+            info: GroupInfo {
+                id: declaration.getattr("group")?.extract()?,
+                name: class.name()?.to_string(),
+                placement: if is_graph_placed { Placement::Graph } else { Placement::Hash },
+                voter_groups: declaration.getattr("voter_groups")?.extract()?,
+            },
+            message_format: Format::new(&declaration.getattr("message")?)?,
+            vote_format: Format::new(&declaration.getattr("vote")?)?,
+            should_verify_every_save: declaration.getattr("verify_every_save")?.is_truthy()?,
+            has_batch_handler,
+            has_message_handler: has_batch_handler || class.hasattr("handle")?,
+            has_request_handler: class.hasattr("handle_request")?,
+            class: class.unbind(),
+        })
+    }
+
+    fn build_handler_error(&self, method: &str) -> PyErr {
+        PyTypeError::new_err(format!("{} has no {method} method", self.info.name))
+    }
+}

@@ -1,0 +1,283 @@
+//! The client. Every call that can block releases the interpreter's lock and ends on Ctrl-C.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use numpy::PyReadonlyArray2;
+use pyo3::prelude::*;
+use pyo3::types::PyType;
+use seqmail::{ActorFault, ActorId, ClientError, ClusterFile};
+
+use crate::address::{Address, extract_group, extract_keys};
+use crate::application::{Application, Registry};
+use crate::errors::{SeqmailError, convert_client_error, convert_error};
+use crate::format::Format;
+use crate::interpreter::{convert_seconds, import_cached, run_blocking};
+use crate::message::Header;
+use crate::pending::{PendingRequest, PendingSend, Received};
+use crate::state::ActorState;
+
+/// A connection to a cluster that follows failovers by itself. Threads can share it.
+///
+/// `name` is durable, and connecting fences any earlier client of that name. Without one, the
+/// client can only read and administer. `timeout` limits each blocking call, in seconds.
+#[pyclass(module = "seqmail", frozen)]
+pub struct Client {
+    /// `None` once it is closed.
+    client: Mutex<Option<Arc<seqmail::Client>>>,
+    registry: Arc<Registry>,
+}
+
+#[pymethods]
+impl Client {
+    #[new]
+    #[pyo3(signature = (cluster_file, app, name = None, *, timeout = 30.0))]
+    fn connect(
+        cluster_file: PathBuf,
+        app: &Bound<'_, PyAny>,
+        name: Option<&str>,
+        timeout: f64,
+    ) -> PyResult<Self> {
+        let application = app.call_method0("_freeze")?.cast_into::<Application>()?;
+        let Application { app: rust_app, registry } = application.get();
+        let timeout = convert_seconds("timeout", timeout)?;
+        let cluster = ClusterFile::load(&cluster_file).map_err(convert_error)?;
+        let client = run_blocking(app.py(), || match name {
+            Some(name) => seqmail::Client::connect_with_timeout(&cluster, rust_app, name, timeout),
+            None => seqmail::Client::connect_anonymous(&cluster),
+        })?;
+        let client = client.map_err(convert_client_error)?;
+        client.set_timeout(timeout);
+        Ok(Self::new(Arc::new(client), registry.clone()))
+    }
+
+    /// The address that handlers see as the sender, or `None` without a name.
+    #[getter]
+    fn address(&self) -> PyResult<Option<Address>> {
+        Ok(self.get_client()?.get_id().map(Address))
+    }
+
+    /// Sets the timeout of each blocking call that starts from now on.
+    fn set_timeout(&self, timeout: f64) -> PyResult<()> {
+        self.get_client()?.set_timeout(convert_seconds("timeout", timeout)?);
+        Ok(())
+    }
+
+    /// Sets how long a send waits for room in the cluster before it is refused.
+    fn set_backpressure_timeout(&self, timeout: f64) -> PyResult<()> {
+        self.get_client()?.set_backpressure_timeout(convert_seconds("timeout", timeout)?);
+        Ok(())
+    }
+
+    /// Returns once `message` is accepted: durable on two machines, and certain to be handled
+    /// exactly once, after this client's earlier messages to `recipient`.
+    fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.start_send(recipient, message)?.wait(message.py(), None)
+    }
+
+    /// Queues `message` without waiting for its outcome. Blocks while 8 MiB are unresolved.
+    fn start_send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<PendingSend> {
+        let (Address(recipient), py) = (recipient, message.py());
+        let payload = self.registry.encode_message(recipient.group, message)?;
+        let send = self.call(py, |client| Ok(client.start_send_to(recipient, &payload[..])))?;
+        Ok(PendingSend { send, recipient })
+    }
+
+    /// Sends `message` to the recipient's `handle_request`, and returns the reply.
+    fn request<'py>(
+        &self,
+        recipient: Address,
+        message: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        self.start_request(recipient, message)?.wait(message.py())
+    }
+
+    /// Like `request`, without waiting.
+    fn start_request(
+        &self,
+        recipient: Address,
+        message: &Bound<'_, PyAny>,
+    ) -> PyResult<PendingRequest> {
+        let Address(recipient) = recipient;
+        self.registry.check_request_handler(recipient.group)?;
+        let body = Format::Pickle.encode(message)?.read(<[u8]>::to_vec);
+        let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
+        let request = self.call(message.py(), |client| {
+            Ok(client.start_request_to::<[u8], _, _>(recipient, build_message))
+        })?;
+        Ok(PendingRequest { request, recipient })
+    }
+
+    /// Returns the next message to this client's name, such as an output of `Context.emit`. The
+    /// name's next client gets it again unless it was acknowledged.
+    fn receive(&self, py: Python<'_>) -> PyResult<Received> {
+        self.call(py, seqmail::Client::receive).map(Received)
+    }
+
+    /// Like `receive`, but returns `None` after `timeout` seconds.
+    #[pyo3(signature = (timeout = 0.0))]
+    fn poll(&self, py: Python<'_>, timeout: f64) -> PyResult<Option<Received>> {
+        let timeout = convert_seconds("timeout", timeout)?;
+        Ok(self.call(py, |client| client.receive_timeout(timeout))?.map(Received))
+    }
+
+    /// Removes the received messages up to `number` from the durable inbox. Without `wait`, they
+    /// may come again after a crash.
+    #[pyo3(signature = (number, *, wait = true))]
+    fn acknowledge(&self, py: Python<'_>, number: u64, wait: bool) -> PyResult<()> {
+        self.call(py, |client| match wait {
+            true => client.acknowledge(number),
+            false => client.start_acknowledge(number),
+        })
+    }
+
+    /// Returns a copy of the actor as it last committed, or `None` if it has committed nothing.
+    fn read(&self, py: Python<'_>, address: Address) -> PyResult<Option<Py<PyAny>>> {
+        Ok(self.read_actors(py, address.0.group, &[address.0.key])?.pop().flatten())
+    }
+
+    /// Like `read`, for all `keys` in parallel. Together they are not one snapshot.
+    fn read_many(
+        &self,
+        actor_type: &Bound<'_, PyType>,
+        keys: &Bound<'_, PyAny>,
+    ) -> PyResult<Vec<Option<Py<PyAny>>>> {
+        self.read_actors(keys.py(), extract_group(actor_type)?, &extract_keys(keys)?)
+    }
+
+    /// Returns how many messages to `recipient` this name has ever had accepted.
+    fn get_accepted_count(&self, py: Python<'_>, recipient: Address) -> PyResult<u64> {
+        self.call(py, |client| client.get_accepted_count(recipient.0))
+    }
+
+    /// Places the actors of `actor_type` so that neighbors share a node. `edges` are pairs of keys.
+    fn place_graph(
+        &self,
+        actor_type: &Bound<'_, PyType>,
+        edges: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let py = edges.py();
+        let info = &self.registry.get_type(extract_group(actor_type)?)?.info;
+        let edges = import_cached!(py, "seqmail._topology", "convert_edges")?.call1((edges,))?;
+        let edges = edges.extract::<PyReadonlyArray2<'_, u64>>()?;
+        let edges: Vec<_> =
+            edges.as_array().rows().into_iter().map(|row| (row[0], row[1])).collect();
+        self.call(py, |client| client.place_group_graph(info, edges))
+    }
+
+    /// Asks all nodes for their status, and waits about a second for silent ones. Returns one
+    /// dictionary for each node, whose `status` and `usage` are `None` if it is unreachable.
+    fn get_node_reports<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
+        let convert_report = |node: seqmail::NodeReport| serde_json::json!({"address": node.address, "status": node.status, "usage": node.usage});
+        let nodes = self.call(py, seqmail::Client::get_status)?.nodes.into_iter();
+        let text = nodes.map(convert_report).collect::<serde_json::Value>().to_string();
+        import_cached!(py, "json", "loads")?.call1((text,))
+    }
+
+    /// Returns the `host:port` of the node that runs `address`, or `None` while none does.
+    fn find_node(&self, py: Python<'_>, address: Address) -> PyResult<Option<String>> {
+        let table = self.call(py, seqmail::Client::get_status)?.table;
+        Ok(table.and_then(|table| {
+            let primary = table.get_assignment(table.shard_map.get_shard(address.0))?.primary?;
+            Some(table.members.get(&primary)?.address.clone())
+        }))
+    }
+
+    /// Returns the error of each suspended actor on a reachable node.
+    fn get_failures(&self, py: Python<'_>) -> PyResult<BTreeMap<Address, String>> {
+        let nodes = self.call(py, seqmail::Client::get_status)?.nodes.into_iter();
+        let shards = nodes.flat_map(|node| node.status).flat_map(|status| status.shards);
+        let get_failure = |fault| match fault {
+            ActorFault::Suspended { actor, error } => Some((Address(actor), error)),
+            _ => None,
+        };
+        Ok(shards.flat_map(|shard| shard.faults).filter_map(get_failure).collect())
+    }
+
+    /// Lets a suspended actor run again, starting with the input on which it failed.
+    fn resume(&self, py: Python<'_>, address: Address) -> PyResult<()> {
+        self.call(py, |client| client.resume(address.0))
+    }
+
+    /// Waits until every shard has all of its replicas, so that another machine may fail.
+    fn wait_until_redundant(&self, py: Python<'_>) -> PyResult<()> {
+        self.call(py, seqmail::Client::wait_until_redundant)
+    }
+
+    /// Reconciles accepted and handled messages in a consistent cut, and returns their counts.
+    /// Raises `SeqmailError` on any mismatch.
+    fn audit(&self, py: Python<'_>) -> PyResult<BTreeMap<&'static str, u64>> {
+        let client = self.get_client()?;
+        let report = run_blocking(py, move || client.audit())?.map_err(convert_error)?;
+        if let Some(mismatch) = report.mismatches.first() {
+            let count = report.mismatch_count;
+            return Err(SeqmailError::new_err(format!(
+                "{count} mismatches, the first: {mismatch}"
+            )));
+        }
+        Ok(BTreeMap::from([
+            ("actors", report.actor_count),
+            ("accepted", report.accepted_count),
+            ("handled", report.handled_count),
+            ("queued", report.queued_count),
+        ]))
+    }
+
+    /// Adds a consistent checkpoint to `directory` while the cluster runs, and returns its path.
+    fn write_checkpoint(&self, py: Python<'_>, directory: PathBuf) -> PyResult<PathBuf> {
+        let client = self.get_client()?;
+        let checkpoint = run_blocking(py, move || client.write_checkpoint(directory))?;
+        Ok(checkpoint.map_err(convert_error)?.get_path().to_owned())
+    }
+
+    /// Waits up to a second for unresolved sends and acknowledgements, and disconnects.
+    fn close(&self, py: Python<'_>) {
+        let client = self.client.lock().unwrap_or_else(PoisonError::into_inner).take();
+        py.detach(|| drop(client));
+    }
+
+    fn __enter__(this: Py<Self>) -> Py<Self> {
+        this
+    }
+
+    #[pyo3(signature = (*_exception))]
+    fn __exit__(&self, py: Python<'_>, _exception: &Bound<'_, PyAny>) {
+        self.close(py);
+    }
+}
+
+impl Client {
+    pub fn new(client: Arc<seqmail::Client>, registry: Arc<Registry>) -> Self {
+        Self { client: Mutex::new(Some(client)), registry }
+    }
+
+    fn get_client(&self) -> PyResult<Arc<seqmail::Client>> {
+        let client = self.client.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        client.ok_or(ClientError::Closed).map_err(convert_client_error)
+    }
+
+    fn call<R: Send>(
+        &self,
+        py: Python<'_>,
+        call: impl FnOnce(&seqmail::Client) -> Result<R, ClientError> + Send,
+    ) -> PyResult<R> {
+        let client = self.get_client()?;
+        run_blocking(py, move || call(&client))?.map_err(convert_client_error)
+    }
+
+    fn read_actors(
+        &self,
+        py: Python<'_>,
+        group: u16,
+        keys: &[u64],
+    ) -> PyResult<Vec<Option<Py<PyAny>>>> {
+        let actor_type = self.registry.get_type(group)?;
+        let states = self.call(py, |client| {
+            client.check_placed(&actor_type.info)?;
+            client.read_saved_states(keys.iter().map(|key| ActorId { group, key: *key }))
+        })?;
+        let load = |bytes: &[u8]| Ok(ActorState::load(py, actor_type, bytes)?.object);
+        states.into_iter().map(|bytes| bytes.as_deref().map(load).transpose()).collect()
+    }
+}

@@ -1,0 +1,251 @@
+//! A handler's effects: sends and timers.
+
+use std::ptr::NonNull;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::SystemTime;
+
+use pyo3::exceptions::{PyRuntimeError, PyTypeError};
+use pyo3::prelude::*;
+use pyo3::types::PyDict;
+use seqmail::{ActorId, Refusals, SendError, TimerId};
+use seqmail_core::id::GroupId;
+
+use crate::address::{Address, extract_group, extract_keys};
+use crate::application::Registry;
+use crate::errors::convert_refusals;
+use crate::format::Format;
+use crate::interpreter::{convert_seconds, import_cached};
+use crate::message::ReplyTo;
+
+/// Collects a turn's sends and timer changes. They commit together with the actor's state and the
+/// receipts of its messages, or not at all. Sends never block: a refusal raises `RefusedError`.
+#[pyclass(module = "seqmail", frozen)]
+pub struct Context {
+    registry: Arc<Registry>,
+    actor: ActorId,
+    /// The number of steps that the actor has completed, which is the index of a running step.
+    #[pyo3(get)]
+    step: u64,
+    /// `None` after the turn. No Python code runs while it is locked.
+    turn: Mutex<Option<Turn>>,
+}
+
+/// A timer that is due.
+#[pyclass(module = "seqmail", frozen, get_all)]
+pub struct Timer {
+    id: TimerId,
+    /// The Unix time that it was set for. Add a period to it for a schedule that does not drift.
+    due: f64,
+}
+
+#[pymethods]
+impl Context {
+    /// The address of the running actor.
+    #[getter]
+    fn address(&self) -> Address {
+        Address(self.actor)
+    }
+
+    /// The key of the running actor.
+    #[getter]
+    fn key(&self) -> u64 {
+        self.actor.key
+    }
+
+    /// The actor's own `numpy.random.Generator`. It is saved with the state, so its stream depends
+    /// only on the application's seed and the address.
+    #[getter]
+    fn random(&self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        if let Some(generator) = &get_turn(&mut self.lock_turn())?.generator {
+            return Ok(generator.clone_ref(py));
+        }
+        let create_generator = import_cached!(py, "seqmail._random", "create_generator")?;
+        let generator =
+            create_generator.call1((self.registry.seed, self.actor.group, self.actor.key))?;
+        let mut turn = self.lock_turn();
+        Ok(get_turn(&mut turn)?.generator.get_or_insert(generator.unbind()).clone_ref(py))
+    }
+
+    /// Sends to one actor or named client.
+    fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
+        let payload = self.registry.encode_message(recipient.0.group, message)?;
+        let result = self.use_context(|context| context.send_to(recipient.0, &payload[..]))?;
+        check_send(message.py(), recipient.0, result)
+    }
+
+    /// Sends one message to the actors `keys` of `actor_type`. It is encoded and journaled once.
+    fn multicast(
+        &self,
+        actor_type: &Bound<'_, PyAny>,
+        keys: &Bound<'_, PyAny>,
+        message: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
+        let payload = self.registry.encode_message(group, message)?;
+        let result = self.use_context(|context| context.multicast_to(group, keys, &payload))?;
+        check_multicast(message.py(), result)
+    }
+
+    /// Sends the running actor's next vote to the step actors `keys` of `actor_type`.
+    fn send_vote(
+        &self,
+        actor_type: &Bound<'_, PyAny>,
+        keys: &Bound<'_, PyAny>,
+        vote: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        if vote.is_none() {
+            return Err(PyTypeError::new_err("vote is None; call send_empty_vote to abstain"));
+        }
+        let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
+        let encoded = self.registry.get_type(group)?.vote_format.encode(vote)?;
+        let result = self.use_context(|context| {
+            encoded.read(|vote| context.send_vote_to(group, keys.iter().copied(), Some(vote)))
+        })?;
+        check_multicast(vote.py(), result)
+    }
+
+    /// Like `send_vote`, for a step in which the running actor has nothing to say.
+    fn send_empty_vote(
+        &self,
+        actor_type: &Bound<'_, PyAny>,
+        keys: &Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
+        let result = self.use_context(|context| context.send_vote_to(group, keys, None))?;
+        check_multicast(actor_type.py(), result)
+    }
+
+    /// Replaces the actors whose votes make the next steps. `voters` maps actor types to keys.
+    fn set_voters(&self, voters: &Bound<'_, PyDict>) -> PyResult<()> {
+        let mut actors = Vec::new();
+        for (actor_type, keys) in voters {
+            let group: GroupId = extract_group(&actor_type)?;
+            actors.extend(extract_keys(&keys)?.into_iter().map(|key| ActorId { group, key }));
+        }
+        self.use_context(|context| context.set_voters(actors))
+    }
+
+    /// Appends `output` to the durable inbox of the client `client_name`, exactly once.
+    fn emit(&self, client_name: &str, output: &Bound<'_, PyAny>) -> PyResult<()> {
+        self.send(Address(ActorId::for_client(client_name)), output)
+    }
+
+    /// Answers a request. The client takes the first reply, and discards it if nothing waits.
+    fn reply(&self, reply_to: &ReplyTo, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        let encoded = Format::Pickle.encode(value)?;
+        let result =
+            self.use_context(|context| encoded.read(|body| context.reply(reply_to.0, body)))?;
+        check_send(value.py(), reply_to.0.get_client(), result)
+    }
+
+    /// Sets or replaces a durable timer, which fires once after at least `delay` seconds. A `paced`
+    /// one also waits until the actor's recipients have room, so that its sends are not refused.
+    #[pyo3(signature = (timer_id, delay, *, paced = false))]
+    fn set_timer(&self, timer_id: TimerId, delay: f64, paced: bool) -> PyResult<()> {
+        self.schedule_timer(timer_id, SystemTime::now() + convert_seconds("delay", delay)?, paced)
+    }
+
+    /// Like `set_timer`, with the Unix time at which the timer is due.
+    #[pyo3(signature = (timer_id, due, *, paced = false))]
+    fn set_timer_at(&self, timer_id: TimerId, due: f64, paced: bool) -> PyResult<()> {
+        self.schedule_timer(timer_id, SystemTime::UNIX_EPOCH + convert_seconds("due", due)?, paced)
+    }
+
+    /// Sets a timer that fires as soon as a send to `recipient` would find room.
+    fn wake_when_room(&self, timer_id: TimerId, recipient: Address) -> PyResult<()> {
+        self.use_context(|context| context.wake_when_room(timer_id, recipient.0))
+    }
+
+    /// Does nothing if the timer is not set.
+    fn cancel_timer(&self, timer_id: TimerId) -> PyResult<()> {
+        self.use_context(|context| context.cancel_timer(timer_id))
+    }
+}
+
+impl Context {
+    /// Gives Python access to `context` and `generator` while `run` runs.
+    #[inline]
+    pub fn lend<'py, R>(
+        py: Python<'py>,
+        (registry, actor, step): (&Arc<Registry>, ActorId, u64),
+        context: &mut seqmail::Context<'_>,
+        generator: &mut Option<Py<PyAny>>,
+        run: impl FnOnce(&Bound<'py, Self>) -> R,
+    ) -> PyResult<R> {
+        let turn = Turn { context: NonNull::from(context).cast(), generator: generator.take() };
+        let object = Self { registry: registry.clone(), actor, step, turn: Mutex::new(Some(turn)) };
+        let loan = Loan { object: Bound::new(py, object)?, generator };
+        Ok(run(&loan.object))
+    }
+
+    fn schedule_timer(&self, id: TimerId, due: SystemTime, is_paced: bool) -> PyResult<()> {
+        self.use_context(|context| match is_paced {
+            true => context.set_paced_timer_at(id, due),
+            false => context.set_timer_at(id, due),
+        })
+    }
+
+    #[inline]
+    fn use_context<R>(&self, run: impl FnOnce(&mut seqmail::Context<'_>) -> R) -> PyResult<R> {
+        let mut turn = self.lock_turn();
+        #[allow(unsafe_code)]
+        // SAFETY: `lend` holds the exclusive borrow, and removes the pointer under this lock before
+        // it ends.
+        Ok(run(unsafe { get_turn(&mut turn)?.context.as_mut() }))
+    }
+
+    #[inline]
+    fn lock_turn(&self) -> MutexGuard<'_, Option<Turn>> {
+        self.turn.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+#[pymethods]
+impl Timer {
+    fn __repr__(&self) -> String {
+        format!("Timer(id={}, due={})", self.id, self.due)
+    }
+}
+
+impl From<seqmail::Timer> for Timer {
+    fn from(timer: seqmail::Timer) -> Self {
+        let due = timer.due.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        Self { id: timer.id, due: due.as_secs_f64() }
+    }
+}
+
+struct Turn {
+    context: NonNull<seqmail::Context<'static>>,
+    generator: Option<Py<PyAny>>,
+}
+
+#[allow(unsafe_code)]
+// SAFETY: the pointer stands for a `&mut seqmail::Context`, which is `Send`.
+unsafe impl Send for Turn {}
+
+/// Ends the turn for Python, also after a panic. A handler may have kept the object.
+struct Loan<'a, 'py> {
+    object: Bound<'py, Context>,
+    generator: &'a mut Option<Py<PyAny>>,
+}
+
+impl Drop for Loan<'_, '_> {
+    #[inline]
+    fn drop(&mut self) {
+        *self.generator = self.object.get().lock_turn().take().and_then(|turn| turn.generator);
+    }
+}
+
+#[inline]
+fn get_turn(turn: &mut Option<Turn>) -> PyResult<&mut Turn> {
+    turn.as_mut().ok_or_else(|| PyRuntimeError::new_err("this Context's turn has ended"))
+}
+
+fn check_send(py: Python<'_>, recipient: ActorId, result: Result<(), SendError>) -> PyResult<()> {
+    result.map_err(|error| convert_refusals(py, &[(recipient, error)]))
+}
+
+#[inline]
+fn check_multicast(py: Python<'_>, result: Result<(), Refusals>) -> PyResult<()> {
+    result.map_err(|refusals| convert_refusals(py, &refusals.0))
+}

@@ -1,0 +1,49 @@
+//! Converts the runtime's errors to the exceptions of `seqmail/_errors.py`.
+
+use pyo3::prelude::*;
+use seqmail::{ActorId, ClientError, SendError, SessionError};
+
+use crate::address::Address;
+use crate::interpreter::import_cached;
+
+mod exceptions {
+    pyo3::import_exception!(seqmail._errors, SeqmailError);
+    pyo3::import_exception!(seqmail._errors, ClientError);
+    pyo3::import_exception!(seqmail._errors, ClientTimeoutError);
+    pyo3::import_exception!(seqmail._errors, FencedError);
+    pyo3::import_exception!(seqmail._errors, StateError);
+    pyo3::import_exception!(seqmail._errors, UnknownOutcomeError);
+}
+
+pub use exceptions::{SeqmailError, StateError, UnknownOutcomeError};
+
+pub fn convert_client_error(error: ClientError) -> PyErr {
+    let message = error.to_string();
+    match error {
+        ClientError::Timeout { .. } => exceptions::ClientTimeoutError::new_err(message),
+        ClientError::Session(SessionError::Fenced { .. }) => {
+            exceptions::FencedError::new_err(message)
+        }
+        _ => exceptions::ClientError::new_err(message),
+    }
+}
+
+/// Keeps an exception that passed through Rust, and includes the causes of any other error.
+pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
+    error.into().downcast().unwrap_or_else(|error| SeqmailError::new_err(format!("{error:#}")))
+}
+
+#[cold]
+pub fn convert_refusals(py: Python<'_>, refusals: &[(ActorId, SendError)]) -> PyErr {
+    let describe = |&(actor, error): &(ActorId, SendError)| {
+        let is_backlog = matches!(
+            error,
+            SendError::OutboxFull | SendError::ShardBacklogged(_) | SendError::RecipientBacklogged
+        );
+        (Address(actor), error.to_string(), is_backlog)
+    };
+    let refusals: Vec<_> = refusals.iter().map(describe).collect();
+    import_cached!(py, "seqmail._errors", "build_refused_error")
+        .and_then(|build| build.call1((refusals,)))
+        .map_or_else(|error| error, PyErr::from_value)
+}

@@ -1,0 +1,154 @@
+//! How a message or a vote becomes bytes: pickled, unchanged, or as an array's elements.
+
+use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArrayMethods};
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::intern;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyList};
+use smallvec::SmallVec;
+
+use crate::array::{Array, cast_plain_array, concatenate_bytes, read_contiguous};
+use crate::interpreter::import_cached;
+
+const PICKLE_PROTOCOL: u8 = 5;
+
+pub enum Format {
+    Pickle,
+    Bytes,
+    Array(ArrayFormat),
+}
+
+pub struct ArrayFormat {
+    /// The `seqmail.Array`, which converts values of other types.
+    declaration: Py<PyAny>,
+    dtype: Py<PyArrayDescr>,
+    /// Whether a value has any number of rows, and not exactly one without that axis.
+    is_variable: bool,
+    row_shape: Vec<usize>,
+    /// Never 0.
+    row_bytes: usize,
+}
+
+pub enum Encoded<'py> {
+    Bytes(Bound<'py, PyBytes>),
+    /// C-contiguous.
+    Array(Array<'py>),
+}
+
+impl Format {
+    /// `declaration` is `None`, the type `bytes` or a `seqmail.Array`.
+    pub fn new(declaration: &Bound<'_, PyAny>) -> PyResult<Self> {
+        if declaration.is_none() {
+            return Ok(Self::Pickle);
+        }
+        if declaration.is(declaration.py().get_type::<PyBytes>()) {
+            return Ok(Self::Bytes);
+        }
+        let dtype = declaration.getattr("dtype")?.cast_into::<PyArrayDescr>()?;
+        let shape: Vec<Option<usize>> = declaration.getattr("shape")?.extract()?;
+        let row_shape: Vec<_> = shape.iter().flatten().copied().collect();
+        Ok(Self::Array(ArrayFormat {
+            declaration: declaration.clone().unbind(),
+            is_variable: row_shape.len() < shape.len(),
+            row_bytes: row_shape.iter().product::<usize>() * dtype.itemsize(),
+            dtype: dtype.unbind(),
+            row_shape,
+        }))
+    }
+
+    #[inline]
+    pub fn encode<'py>(&self, value: &Bound<'py, PyAny>) -> PyResult<Encoded<'py>> {
+        match self {
+            Self::Pickle => {
+                let dumps = import_cached!(value.py(), "pickle", "dumps")?;
+                Ok(Encoded::Bytes(dumps.call1((value, PICKLE_PROTOCOL))?.cast_into()?))
+            }
+            Self::Bytes => value.cast().cloned().map(Encoded::Bytes).map_err(|_| {
+                PyTypeError::new_err(format!("expected bytes, not {}", value.get_type()))
+            }),
+            Self::Array(format) => format.convert_value(value).map(Encoded::Array),
+        }
+    }
+
+    pub fn decode<'py>(&self, py: Python<'py>, bytes: &[u8]) -> PyResult<Bound<'py, PyAny>> {
+        match self {
+            Self::Pickle => {
+                import_cached!(py, "pickle", "loads")?.call1((PyBytes::new(py, bytes),))
+            }
+            Self::Bytes => Ok(PyBytes::new(py, bytes).into_any()),
+            Self::Array(format) => {
+                let rows = format.concatenate_rows(py, &[bytes])?.into_any();
+                if format.is_variable { Ok(rows) } else { rows.get_item(0) }
+            }
+        }
+    }
+
+    /// Returns one array for an array format, and otherwise a list.
+    #[inline]
+    pub fn decode_all<'py>(&self, py: Python<'py>, parts: &[&[u8]]) -> PyResult<Bound<'py, PyAny>> {
+        if let Self::Array(format) = self {
+            return Ok(format.concatenate_rows(py, parts)?.into_any());
+        }
+        let values = parts.iter().map(|bytes| self.decode(py, bytes));
+        Ok(PyList::new(py, values.collect::<PyResult<Vec<_>>>()?)?.into_any())
+    }
+
+    /// Returns where each of `parts` ends in the result of `decode_all`, unless each is one row.
+    #[inline]
+    pub fn find_row_ends(&self, parts: &[&[u8]]) -> Option<Vec<usize>> {
+        let Self::Array(ArrayFormat { is_variable: true, row_bytes, .. }) = self else {
+            return None;
+        };
+        let add_rows = |end: &mut usize, part: &&[u8]| {
+            *end += part.len() / row_bytes;
+            Some(*end)
+        };
+        Some(parts.iter().scan(0, add_rows).collect())
+    }
+}
+
+impl Encoded<'_> {
+    /// `read` must not run Python code.
+    #[inline]
+    pub fn read<R>(&self, read: impl FnOnce(&[u8]) -> R) -> R {
+        match self {
+            Self::Bytes(bytes) => read(bytes.as_bytes()),
+            Self::Array(array) => read_contiguous(array, read),
+        }
+    }
+}
+
+impl ArrayFormat {
+    #[inline]
+    fn convert_value<'py>(&self, value: &Bound<'py, PyAny>) -> PyResult<Array<'py>> {
+        let py = value.py();
+        let is_encoded = |array: &&Array<'py>| {
+            array.shape().get(usize::from(self.is_variable)..) == Some(&self.row_shape)
+                && array.is_c_contiguous()
+                && array.dtype().is_equiv_to(self.dtype.bind(py))
+        };
+        match cast_plain_array(value).filter(is_encoded) {
+            Some(array) => Ok(array.clone()),
+            None => {
+                let declaration = self.declaration.bind(py);
+                Ok(declaration.call_method1(intern!(py, "convert_value"), (value,))?.cast_into()?)
+            }
+        }
+    }
+
+    #[inline]
+    fn concatenate_rows<'py>(&self, py: Python<'py>, parts: &[&[u8]]) -> PyResult<Array<'py>> {
+        let mut byte_count = 0;
+        for length in parts.iter().map(|part| part.len()) {
+            if length != self.row_bytes && !(self.is_variable && length % self.row_bytes == 0) {
+                let declaration = &self.declaration;
+                let message = format!("{length} bytes are not a value of {declaration}");
+                return Err(PyValueError::new_err(message));
+            }
+            byte_count += length;
+        }
+        let mut shape = SmallVec::<[usize; 4]>::from_slice(&[byte_count / self.row_bytes]);
+        shape.extend_from_slice(&self.row_shape);
+        concatenate_bytes(self.dtype.bind(py), &shape, parts.iter().copied())
+    }
+}

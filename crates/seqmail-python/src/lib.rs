@@ -1,0 +1,41 @@
+//! `seqmail._native`: the runtime as the Python package in `python/seqmail` sees it.
+
+mod actor;
+mod address;
+mod application;
+mod array;
+mod batch;
+mod client;
+mod context;
+mod errors;
+mod format;
+mod interpreter;
+mod local_cluster;
+mod message;
+mod pending;
+mod state;
+
+#[pyo3::pymodule(gil_used = true)]
+mod _native {
+    #[pymodule_export]
+    use crate::address::Address;
+    #[pymodule_export]
+    use crate::application::{Application, run_vote_mesh};
+    #[pymodule_export]
+    use crate::batch::Batch;
+    #[pymodule_export]
+    use crate::client::Client;
+    #[pymodule_export]
+    use crate::context::{Context, Timer};
+    #[pymodule_export]
+    use crate::local_cluster::LocalCluster;
+    #[pymodule_export]
+    use crate::message::ReplyTo;
+    #[pymodule_export]
+    use crate::pending::{PendingRequest, PendingSend, Received};
+    #[pymodule_export]
+    use crate::state::StateRecorder;
+
+    #[pymodule_export]
+    const VERSION: &str = env!("CARGO_PKG_VERSION");
+}

@@ -1,0 +1,193 @@
+//! Takes the arrays out of a pickle while it is being written.
+
+use std::ops::Range;
+
+use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::buffer::PyUntypedBuffer;
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyList};
+use rustc_hash::FxHashMap;
+use seqmail_core::config::MAX_STATE_BYTES;
+
+use super::segments::{SegmentPlan, match_segments};
+use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
+use crate::address::Address;
+use crate::array::{self, Array};
+use crate::errors::StateError;
+use crate::format::Format;
+
+/// A shorter `bytes` object stays in the pickle, where a change of length before it rewrites it.
+const MIN_SEGMENT_BYTES: usize = 1024;
+
+/// The pickler's output file and its `persistent_id` function.
+#[pyclass(module = "seqmail._native")]
+#[derive(Default)]
+pub struct Collector {
+    /// The actor, its generator and its bit generator. Their persistent ids are -1, -2 and -3.
+    pub roots: [usize; 3],
+    pickle: Vec<u8>,
+    /// The arrays and `bytes` objects. Holding them keeps temporary ones and their addresses alive.
+    objects: Vec<Py<PyAny>>,
+    indexes: FxHashMap<usize, usize>,
+    /// Pickled objects with memory that an array could share, such as a `bytearray`.
+    exporters: Vec<Py<PyAny>>,
+    has_borrowed_memory: bool,
+    plan: SegmentPlan,
+}
+
+#[pymethods]
+impl Collector {
+    /// Returns an index for an array or a root, bytes for a NumPy scalar, a pair for an address,
+    /// and `None` for an object that `pickle` is to handle.
+    fn identify<'py>(&mut self, object: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (py, pointer) = (object.py(), object.as_ptr().addr());
+        if let Some(index) = self.roots.iter().position(|root| *root == pointer) {
+            return Ok(Some((-1 - index as isize).into_pyobject(py)?.into_any()));
+        }
+        if !array::has_buffer(object) {
+            let Ok(address) = object.cast_exact::<Address>() else { return Ok(None) };
+            let actor = address.get().0;
+            return Ok(Some((actor.group, actor.key).into_pyobject(py)?.into_any()));
+        }
+        if let Some(array) = array::cast_plain_array(object) {
+            let root = array::find_root(array);
+            if array.dtype().has_object() || root.dtype().has_object() {
+                return Ok(None);
+            }
+            self.has_borrowed_memory |= !array::owns_memory(&root);
+        } else if let Ok(bytes) = object.cast_exact::<PyBytes>() {
+            if bytes.as_bytes().len() < MIN_SEGMENT_BYTES {
+                return Ok(None);
+            }
+        } else {
+            let scalar = array::encode_scalar(object);
+            if scalar.is_none() && !object.is_instance_of::<PyUntypedArray>() {
+                self.exporters.push(object.clone().unbind());
+            }
+            return Ok(scalar.map(Bound::into_any));
+        }
+        let index = *self.indexes.entry(pointer).or_insert_with(|| {
+            self.objects.push(object.clone().unbind());
+            self.objects.len() - 1
+        });
+        Ok(Some(index.into_pyobject(py)?.into_any()))
+    }
+
+    fn write(&mut self, data: &Bound<'_, PyAny>) -> PyResult<()> {
+        // A large payload arrives as the object that holds it.
+        let bytes = match data.cast_exact::<PyBytes>() {
+            Ok(bytes) => bytes.clone(),
+            Err(_) => data.py().get_type::<PyBytes>().call1((data,))?.cast_into()?,
+        };
+        self.pickle.extend_from_slice(bytes.as_bytes());
+        Ok(())
+    }
+}
+
+impl Collector {
+    /// Moves what the pickler has produced into `snapshot`.
+    pub fn update_snapshot(&mut self, py: Python<'_>, snapshot: &mut Snapshot) -> PyResult<()> {
+        // These two can run Python code, which may move an array's memory, so they come first.
+        snapshot.dtypes = self.pickle_dtypes(py)?;
+        let exported_extents = self.find_exported_extents(py);
+        self.plan.rebuild(self.objects.iter().map(|object| get_extent(object.bind(py))));
+        self.check_plan(&exported_extents)?;
+        self.write_records(py, snapshot);
+        match_segments(&self.plan.extents, &mut snapshot.segments);
+        for (segment, extent) in snapshot.segments.iter_mut().zip(&self.plan.extents) {
+            #[allow(unsafe_code)]
+            // SAFETY: the extent is the union of overlapping ones of `objects`, which are alive,
+            // and no Python code has run since they were measured.
+            segment.bytes.assign(unsafe { array::get_memory(extent.clone()) });
+            segment.misalignment = (extent.start % ALIGNMENT_BYTES) as u8;
+        }
+        snapshot.pickle.assign(&self.pickle);
+        self.pickle.clear();
+        self.objects.clear();
+        self.indexes.clear();
+        self.exporters.clear();
+        self.has_borrowed_memory = false;
+        Ok(())
+    }
+
+    /// Returns a pickled list with the dtype of each array that has no type code.
+    fn pickle_dtypes(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+        let arrays =
+            self.objects.iter().filter_map(|object| array::cast_plain_array(object.bind(py)));
+        let dtypes: Vec<Bound<'_, PyArrayDescr>> = arrays
+            .map(Array::dtype)
+            .filter(|dtype| array::get_type_code(dtype).is_none())
+            .collect();
+        if dtypes.is_empty() {
+            return Ok(Vec::new());
+        }
+        Ok(Format::Pickle.encode(PyList::new(py, dtypes)?.as_any())?.read(<[u8]>::to_vec))
+    }
+
+    fn find_exported_extents(&self, py: Python<'_>) -> Vec<(String, Range<usize>)> {
+        let exporters = self.exporters.iter().filter(|_| self.has_borrowed_memory);
+        let get_extent = |exporter: &Py<PyAny>| {
+            let exporter = exporter.bind(py);
+            let buffer = PyUntypedBuffer::get(exporter).ok().filter(|buffer| !buffer.readonly())?;
+            let start = buffer.buf_ptr().addr();
+            Some((exporter.get_type().to_string(), start..start + buffer.len_bytes()))
+        };
+        exporters.filter_map(get_extent).collect()
+    }
+
+    fn check_plan(&self, exported_extents: &[(String, Range<usize>)]) -> PyResult<()> {
+        let byte_count: usize = self.plan.extents.iter().map(Range::len).sum();
+        if byte_count > MAX_STATE_BYTES {
+            return Err(StateError::new_err(format!(
+                "the state's arrays span {byte_count} bytes; the limit is {MAX_STATE_BYTES}. A view \
+                 counts with the gaps between its elements, so copy a slice of a large array"
+            )));
+        }
+        match exported_extents.iter().find(|(_, extent)| self.plan.overlaps(extent)) {
+            Some((type_name, _)) => Err(StateError::new_err(format!(
+                "an array shares memory with a {type_name} in the state, and would not after a \
+                 load; keep only one of them"
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    fn write_records(&self, py: Python<'_>, snapshot: &mut Snapshot) {
+        let mut dtype_count = 0;
+        let build_record = |(object, &segment): (&Py<PyAny>, &usize)| {
+            let extent = &self.plan.extents[segment];
+            let layout = array::cast_plain_array(object.bind(py)).map(|array| Layout {
+                offset: array::get_address(array) - extent.start,
+                dtype: array::get_type_code(&array.dtype()).map_or_else(
+                    || {
+                        dtype_count += 1;
+                        Dtype::Pickled(dtype_count - 1)
+                    },
+                    |code| Dtype::TypeCode(code.into()),
+                ),
+                shape: array.shape().into(),
+                strides: array.strides().into(),
+                is_writeable: array::is_writeable(array),
+                is_owner: array::owns_memory(array)
+                    && array.len() * array.dtype().itemsize() == extent.len(),
+            });
+            Record { segment, layout }
+        };
+        snapshot.records.clear();
+        snapshot.records.extend(self.objects.iter().zip(&self.plan.segments).map(build_record));
+    }
+}
+
+/// Returns the object's addresses, and whether it may share a segment. `bytes` are immutable, so
+/// an array that reads them loses nothing by getting a copy.
+#[inline]
+fn get_extent(object: &Bound<'_, PyAny>) -> (Range<usize>, bool) {
+    match array::cast_plain_array(object) {
+        Some(array) => (array::get_extent(array), true),
+        None => {
+            let bytes = object.cast::<PyBytes>().map_or(&[][..], |bytes| bytes.as_bytes());
+            let start = bytes.as_ptr().expose_provenance();
+            (start..start + bytes.len(), false)
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Saves a Python object: `pickle` for its structure, and the memory of its arrays apart from that.
+//!
+//! Nothing reports a write to an array, so each save compares the arrays with a copy, and records
+//! the ranges that differ. `seqmail/_state.py` is the other half.
+
+mod collector;
+mod pickler;
+mod segments;
+mod snapshot;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+use seqmail::{SaveFormat, StateSaver, load_state};
+use seqmail_core::format::codec::Reader;
+use seqmail_core::format::patch::apply_patches;
+
+use self::pickler::Pickler;
+use self::snapshot::Snapshot;
+use crate::application::{ActorType, Application};
+use crate::errors::StateError;
+
+/// A live actor, and what its last save recorded.
+pub struct ActorState {
+    pub object: Py<PyAny>,
+    /// `None` until a handler uses `Context.random`.
+    pub generator: Option<Py<PyAny>>,
+    snapshot: Snapshot,
+    saver: StateSaver,
+    is_new: bool,
+}
+
+impl ActorState {
+    pub fn create(py: Python<'_>, actor_type: &ActorType, key: u64) -> PyResult<Self> {
+        actor_type.class.call1(py, (key,)).map(Self::new)
+    }
+
+    pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
+        let (snapshot, saver) = load_state::<Snapshot>(saved_state)
+            .map_err(|error| StateError::new_err(format!("invalid saved state: {error}")))?;
+        let (object, generator) = snapshot.restore(actor_type.class.bind(py))?;
+        Ok(Self { object, generator, snapshot, saver, is_new: false })
+    }
+
+    #[inline]
+    pub fn get_step_count(&self) -> u64 {
+        u64::from_le_bytes(self.snapshot.step_count)
+    }
+
+    #[inline]
+    pub fn count_step(&mut self) {
+        self.snapshot.step_count = (self.get_step_count() + 1).to_le_bytes();
+    }
+
+    /// Brings the snapshot up to date. After an error, `self` must not be used again.
+    pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
+        let object = self.object.bind(py);
+        let state = object.call_method0(intern!(py, "__getstate__"))?;
+        let generator = self.generator.as_ref().map(|generator| generator.bind(py));
+        Pickler::with_thread_local(py, |pickler| {
+            pickler.capture(object, generator, &state, &mut self.snapshot)
+        })?;
+        if std::mem::take(&mut self.is_new) || actor_type.should_verify_every_save {
+            self.snapshot.restore(actor_type.class.bind(py)).map_err(|cause| {
+                let error = StateError::new_err(format!("the state would not load again: {cause}"));
+                error.set_cause(py, Some(cause));
+                error
+            })?;
+        }
+        Ok(())
+    }
+
+    /// It does not need the interpreter.
+    pub fn write_captured(&mut self, output: &mut Vec<u8>) -> Result<SaveFormat, String> {
+        self.saver.save_state(&self.snapshot, false, output)
+    }
+
+    fn new(object: Py<PyAny>) -> Self {
+        let (snapshot, saver) = Default::default();
+        Self { object, generator: None, snapshot, saver, is_new: true }
+    }
+}
+
+/// Saves and loads one actor as a node does, without a cluster.
+#[pyclass(module = "seqmail._native")]
+pub struct StateRecorder {
+    application: Py<Application>,
+    group: u16,
+    state: ActorState,
+    saved_state: Vec<u8>,
+}
+
+#[pymethods]
+impl StateRecorder {
+    #[new]
+    fn new(application: Py<Application>, actor: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let group = crate::address::extract_group(&actor.get_type())?;
+        let state = ActorState::new(actor.clone().unbind());
+        Ok(Self { application, group, state, saved_state: Vec::new() })
+    }
+
+    /// Saves the actor, and returns how many bytes the commit would record.
+    fn save(&mut self, py: Python<'_>) -> PyResult<usize> {
+        self.state.capture(py, self.application.get().registry.get_type(self.group)?)?;
+        let mut output = Vec::new();
+        if self.state.write_captured(&mut output).map_err(StateError::new_err)? == SaveFormat::Whole
+        {
+            output = diff_states(&self.saved_state, &output);
+        }
+        apply_patches(&mut self.saved_state, &mut Reader::new(&output))
+            .map_err(|error| StateError::new_err(error.to_string()))?;
+        Ok(output.len())
+    }
+
+    /// Replaces the actor with one that is loaded from the last save, and returns it.
+    fn reload(&mut self, py: Python<'_>) -> PyResult<Py<PyAny>> {
+        let actor_type = self.application.get().registry.get_type(self.group)?;
+        self.state = ActorState::load(py, actor_type, &self.saved_state)?;
+        Ok(self.state.object.clone_ref(py))
+    }
+}
+
+fn diff_states(old: &[u8], new: &[u8]) -> Vec<u8> {
+    let mut output = Vec::new();
+    let mut patches = seqmail_core::format::patch::PatchWriter::new(&mut output, new.len());
+    patches.write_differences(0, old, new);
+    patches.finish();
+    output
+}

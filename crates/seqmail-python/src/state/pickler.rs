@@ -1,0 +1,68 @@
+//! A `pickle.Pickler` that each thread reuses, because creating one costs more than a small save.
+
+use std::cell::Cell;
+
+use pyo3::intern;
+use pyo3::prelude::*;
+
+use super::collector::Collector;
+use super::snapshot::Snapshot;
+use crate::format::Format;
+use crate::interpreter::import_cached;
+
+/// Clearing a pickler's memo takes as long as its largest save, so one that was large is dropped.
+const MAX_REUSED_PICKLE_BYTES: usize = 16 << 10;
+
+pub struct Pickler {
+    collector: Py<Collector>,
+    dump: Py<PyAny>,
+    clear_memo: Py<PyAny>,
+}
+
+impl Pickler {
+    /// `run` returns the length of the pickle that it made.
+    #[inline]
+    pub fn with_thread_local(
+        py: Python<'_>,
+        run: impl FnOnce(&Self) -> PyResult<usize>,
+    ) -> PyResult<()> {
+        thread_local!(static IDLE: Cell<Option<Pickler>> = const { Cell::new(None) });
+        let pickler = IDLE.take().map_or_else(|| Self::new(py), Ok)?;
+        if run(&pickler)? <= MAX_REUSED_PICKLE_BYTES {
+            IDLE.set(Some(pickler));
+        }
+        Ok(())
+    }
+
+    /// Updates `snapshot` to the `state` of `actor`, and returns the length of its pickle.
+    #[inline]
+    pub fn capture<'py>(
+        &self,
+        actor: &Bound<'py, PyAny>,
+        generator: Option<&Bound<'py, PyAny>>,
+        state: &Bound<'py, PyAny>,
+        snapshot: &mut Snapshot,
+    ) -> PyResult<usize> {
+        let py = actor.py();
+        let mut roots = [actor.as_ptr().addr(), 0, 0];
+        if let Some(generator) = generator {
+            let bit_generator = generator.getattr(intern!(py, "bit_generator"))?;
+            roots[1..].copy_from_slice(&[generator.as_ptr().addr(), bit_generator.as_ptr().addr()]);
+            let get_state = import_cached!(py, "seqmail._random", "get_generator_state")?;
+            let encoded = Format::Pickle.encode(&get_state.call1((bit_generator,))?)?;
+            encoded.read(|bytes| bytes.clone_into(&mut snapshot.generator));
+        }
+        self.collector.borrow_mut(py).roots = roots;
+        self.dump.call1(py, (state,))?;
+        self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
+        self.clear_memo.call0(py)?;
+        Ok(snapshot.pickle.len())
+    }
+
+    fn new(py: Python<'_>) -> PyResult<Self> {
+        let collector = Py::new(py, Collector::default())?;
+        let pickler = import_cached!(py, "seqmail._state", "StatePickler")?.call1((&collector,))?;
+        let [dump, clear_memo] = ["dump", "clear_memo"].map(|name| pickler.getattr(name));
+        Ok(Self { collector, dump: dump?.unbind(), clear_memo: clear_memo?.unbind() })
+    }
+}

@@ -1,0 +1,102 @@
+//! The stored form of a Python actor.
+
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyTuple, PyType};
+use seqmail::TrackedBuffer;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::interpreter::import_cached;
+
+/// A restored segment keeps its address modulo this, which selects code paths in vector libraries.
+pub const ALIGNMENT_BYTES: usize = 64;
+
+/// The parts that seldom change their length come first, so that the others do not shift them.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Snapshot {
+    version: Version,
+    /// Little-endian. A variable-length integer would shift everything after it as it grows.
+    pub step_count: [u8; 8],
+    /// Indexed by the persistent ids in `pickle`.
+    pub records: Vec<Record>,
+    /// A pickled list, or nothing.
+    #[serde(with = "serde_bytes")]
+    pub dtypes: Vec<u8>,
+    pub segments: Vec<Segment>,
+    /// Pickled, or nothing until a handler uses `Context.random`.
+    #[serde(with = "serde_bytes")]
+    pub generator: Vec<u8>,
+    /// The result of the object's `__getstate__`.
+    pub pickle: TrackedBuffer,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+enum Version {
+    #[default]
+    First,
+}
+
+/// The memory of one large `bytes` object, or of arrays that overlap.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Segment {
+    /// Where the memory was at the last save, or 0 after a load.
+    #[serde(skip)]
+    pub address: usize,
+    /// The address modulo `ALIGNMENT_BYTES`. An owner is allocated by NumPy instead.
+    pub misalignment: u8,
+    pub bytes: TrackedBuffer,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    pub segment: usize,
+    /// `None` for a `bytes` object.
+    pub layout: Option<Layout>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Layout {
+    /// Of the first element, in the segment.
+    pub offset: usize,
+    pub dtype: Dtype,
+    pub shape: SmallVec<[usize; 2]>,
+    pub strides: SmallVec<[isize; 2]>,
+    pub is_writeable: bool,
+    /// Whether the array allocated the whole segment.
+    pub is_owner: bool,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize, IntoPyObject)]
+pub enum Dtype {
+    TypeCode(char),
+    /// An index into `Snapshot::dtypes`.
+    Pickled(usize),
+}
+
+impl Snapshot {
+    /// Returns a new actor and its generator. NumPy checks each layout against its segment.
+    pub fn restore(&self, class: &Bound<'_, PyType>) -> PyResult<(Py<PyAny>, Option<Py<PyAny>>)> {
+        let py = class.py();
+        let convert_layout = |layout: &Layout| -> PyResult<_> {
+            let Layout { offset, dtype, is_writeable, is_owner, .. } = *layout;
+            let shape = PyTuple::new(py, &layout.shape)?;
+            Ok((offset, dtype, shape, PyTuple::new(py, &layout.strides)?, is_writeable, is_owner))
+        };
+        let records = self.records.iter().map(|record| {
+            Ok((record.segment, record.layout.as_ref().map(convert_layout).transpose()?))
+        });
+        let segments = self
+            .segments
+            .iter()
+            .map(|segment| (PyBytes::new(py, &segment.bytes), segment.misalignment));
+        let arguments = (
+            class,
+            PyBytes::new(py, &self.pickle),
+            records.collect::<PyResult<Vec<_>>>()?,
+            segments.collect::<Vec<_>>(),
+            PyBytes::new(py, &self.dtypes),
+            PyBytes::new(py, &self.generator),
+        );
+        import_cached!(py, "seqmail._state", "restore_actor")?.call1(arguments)?.extract()
+    }
+}

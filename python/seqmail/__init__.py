@@ -1,0 +1,54 @@
+"""Actors with exactly-once, ordered delivery across machine failures.
+
+Register plain classes in an `App`, end the script with `app.main()`, and send to the actors
+through a `Client`. `seqmail.testing` runs a local cluster with injected crashes.
+"""
+
+from seqmail._app import App
+from seqmail._errors import (
+    BackloggedError,
+    ClientError,
+    ClientTimeoutError,
+    FencedError,
+    RefusedError,
+    SeqmailError,
+    StateError,
+    UnknownOutcomeError,
+)
+from seqmail._formats import Array
+from seqmail._native import (
+    VERSION,
+    Address,
+    Batch,
+    Client,
+    Context,
+    PendingRequest,
+    PendingSend,
+    Received,
+    ReplyTo,
+    Timer,
+)
+
+__version__ = VERSION
+
+__all__ = [
+    "Address",
+    "App",
+    "Array",
+    "BackloggedError",
+    "Batch",
+    "Client",
+    "ClientError",
+    "ClientTimeoutError",
+    "Context",
+    "FencedError",
+    "PendingRequest",
+    "PendingSend",
+    "Received",
+    "RefusedError",
+    "ReplyTo",
+    "SeqmailError",
+    "StateError",
+    "Timer",
+    "UnknownOutcomeError",
+]

@@ -1,0 +1,193 @@
+"""An application: plain classes, registered as actor types."""
+
+import dataclasses
+import inspect
+import sys
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Literal, NoReturn, TypeVar
+
+from seqmail import _native
+from seqmail._errors import SeqmailError
+from seqmail._formats import Array
+from seqmail._main_module import publish_main_module, rename_main_definitions
+from seqmail._process import get_own_command, run_command
+
+ActorClass = TypeVar("ActorClass", bound=type)
+Format = Array | type[bytes] | None
+
+_HANDLER_PARAMETERS = {
+    "handle": ("context", "sender", "message"),
+    "handle_batch": ("context", "batch"),
+    "handle_request": ("context", "reply_to", "message"),
+    "handle_step": ("context", "votes"),
+    "handle_timer": ("context", "timer"),
+}
+
+
+class App:
+    """A name, a version, a seed for `Context.random`, and actor types.
+
+    Nodes and named clients connect only if their name, version and seed are equal. A data directory
+    belongs to one name, and any version can start on it.
+    """
+
+    def __init__(self, name: str, version: str | int = 1, *, seed: int = 0) -> None:
+        _check_integer("seed", seed, 0, 2**64 - 1)
+        self._name = name
+        self._version = f"{version} with seed {seed}" if seed else str(version)
+        self._seed = seed
+        self._types: list[ActorType] = []
+        self._application: _native.Application | None = None
+        # The modules that were running, innermost first. One of them will hold this object.
+        self._creator_names = _list_running_modules()
+        if "__main__" in self._creator_names:
+            publish_main_module()
+
+    def actor(
+        self,
+        group: int,
+        *,
+        message: Format = None,
+        vote: Format = None,
+        voter_groups: Iterable[int] | None = None,
+        placement: Literal["hash", "graph"] = "hash",
+        verify_every_save: bool = False,
+    ) -> Callable[[ActorClass], ActorClass]:
+        """Returns a class decorator that registers an actor type.
+
+        Args:
+            group: Identifies the type in addresses and on disk, from 1 to 65535. Never change it.
+            message: The format of messages: an `Array`, `bytes`, or `None` for pickled objects.
+            vote: The same for the votes of a class with `handle_step`.
+            voter_groups: The groups that may vote, by default its own. They can send it only votes.
+            placement: With "graph", sends are refused until a client has called `place_graph`.
+            verify_every_save: Load each saved state again before it commits, and not only the first.
+        """
+        _check_integer("group", group, 1, 65535)
+        _check_format("message", message)
+        _check_format("vote", vote)
+        if placement not in ("hash", "graph"):
+            raise ValueError(f"placement must be 'hash' or 'graph', not {placement!r}")
+
+        def register(actor_class: ActorClass) -> ActorClass:
+            _check_class(actor_class)
+            voters = _resolve_voter_groups(actor_class, group, vote, voter_groups)
+            self._add_type(
+                ActorType(actor_class, group, message, vote, voters, placement, verify_every_save)
+            )
+            return actor_class
+
+        return register
+
+    def main(self) -> NoReturn:
+        """Runs the subcommand on the command line, and exits with its status."""
+        application = self._freeze()
+        arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
+        run_command(lambda: application.run(get_own_command(), arguments))
+
+    def _add_type(self, new_type: "ActorType") -> None:
+        actor_class, group = new_type.actor_class, new_type.group
+        name = actor_class.__name__
+        if self._application is not None:
+            raise SeqmailError(f"cannot register {name}: the application is already in use")
+        for other in self._types:
+            if other.group == group:
+                raise ValueError(f"{other.actor_class.__name__} and {name} both have group {group}")
+        _, earlier_group = vars(actor_class).get("_seqmail_group", (None, group))
+        if earlier_group != group:
+            raise ValueError(f"{name} already has group {earlier_group}, so it cannot have {group}")
+        setattr(actor_class, "_seqmail_group", (actor_class, group))  # noqa: B010
+        self._types.append(new_type)
+
+    def _freeze(self) -> _native.Application:
+        if self._application is None:
+            groups = {actor_type.group for actor_type in self._types}
+            for actor_type in self._types:
+                if unknown_groups := sorted(set(actor_type.voter_groups) - groups):
+                    name = actor_type.actor_class.__name__
+                    raise ValueError(f"voter_groups of {name} has unregistered {unknown_groups}")
+            rename_main_definitions()
+            self._application = _native.Application(
+                self._name, self._version, self._seed, self._types
+            )
+        return self._application
+
+
+@dataclasses.dataclass(frozen=True)
+class ActorType:
+    actor_class: type
+    group: int
+    message: Format
+    vote: Format
+    voter_groups: list[int]
+    placement: str
+    verify_every_save: bool
+
+
+def _list_running_modules() -> list[str]:
+    frame, names = inspect.currentframe(), []
+    while frame is not None:
+        if frame.f_code.co_name == "<module>":
+            names.append(frame.f_globals.get("__name__", ""))
+        frame = frame.f_back
+    return names
+
+
+def _check_integer(name: str, value: object, minimum: int, maximum: int) -> None:
+    if not isinstance(value, int) or not minimum <= value <= maximum:
+        raise ValueError(f"{name} must be an integer from {minimum} to {maximum}, not {value!r}")
+
+
+def _check_format(name: str, value: object) -> None:
+    if not (value is None or value is bytes or isinstance(value, Array)):
+        raise TypeError(f"{name} must be a seqmail.Array, bytes or None, not {value!r}")
+
+
+def _check_class(actor_class: type) -> None:
+    name = actor_class.__name__
+    for method in ("__new__", "__reduce__", "__reduce_ex__"):
+        if getattr(actor_class, method) is not getattr(object, method):
+            raise TypeError(
+                f"{name} has its own {method}, so its attributes may not be its whole state; keep "
+                "such an object in an attribute of a plain class"
+            )
+    _check_signature(f"{name}.__init__", actor_class, ("key",), is_bound=True)
+    handler_names = [method for method in _HANDLER_PARAMETERS if hasattr(actor_class, method)]
+    if not handler_names:
+        raise TypeError(f"{name} has none of the methods {', '.join(_HANDLER_PARAMETERS)}")
+    for method in handler_names:
+        handler = getattr(actor_class, method)
+        is_deferred = (
+            inspect.iscoroutinefunction(handler)
+            or inspect.isgeneratorfunction(handler)
+            or inspect.isasyncgenfunction(handler)
+        )
+        if is_deferred:
+            raise TypeError(f"{name}.{method} must run when it is called: no async and no yield")
+        _check_signature(f"{name}.{method}", handler, _HANDLER_PARAMETERS[method], is_bound=False)
+
+
+def _check_signature(
+    name: str, function: Callable[..., object], parameters: tuple[str, ...], *, is_bound: bool
+) -> None:
+    try:
+        inspect.signature(function).bind(*(() if is_bound else ("self",)), *parameters)
+    except TypeError:
+        raise TypeError(f"{name} must take (self, {', '.join(parameters)})") from None
+
+
+def _resolve_voter_groups(
+    actor_class: type, group: int, vote: Format, voter_groups: Iterable[int] | None
+) -> list[int]:
+    name = actor_class.__name__
+    if not hasattr(actor_class, "handle_step"):
+        if vote is not None or voter_groups is not None:
+            raise TypeError(f"{name} declares votes, and has no handle_step method")
+        return []
+    groups = [group] if voter_groups is None else list(voter_groups)
+    if not groups:
+        raise ValueError(f"voter_groups of {name} must not be empty")
+    for voter_group in groups:
+        _check_integer("a voter group", voter_group, 1, 65535)
+    return groups

@@ -1,0 +1,31 @@
+"""Hands the process over to a subcommand."""
+
+import gc
+import io
+import signal
+import sys
+from collections.abc import Callable
+from typing import NoReturn
+
+# While one handler computes for long, every other turn waits this long, a few times over, for the
+# interpreter's lock. Python's default is 5 ms.
+_SWITCH_INTERVAL_SECONDS = 200e-6
+
+
+def run_command(run: Callable[[], int]) -> NoReturn:
+    """Exits with the status that `run` returns."""
+    # Python's handler would only set a flag, which a subcommand never reads.
+    if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+        signal.signal(signal.SIGINT, signal.SIG_DFL)
+    # A node ends by a signal, which would lose what its handlers have printed to a buffer.
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(line_buffering=True)
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
+    # The imported modules are never garbage, so collections need not visit them.
+    gc.freeze()
+    sys.exit(run())
+
+
+def get_own_command() -> tuple[str, list[str]]:
+    """Returns the interpreter and the arguments that start this script, up to its subcommand."""
+    return sys.executable, sys.orig_argv[1 : len(sys.orig_argv) - len(sys.argv) + 1]

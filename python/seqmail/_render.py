@@ -1,0 +1,79 @@
+"""An actor as JSON, for the `inspect` and `export` subcommands."""
+
+import enum
+import json
+import math
+from collections import deque
+from collections.abc import Mapping, Set
+from typing import Any
+
+import numpy as np
+
+from seqmail._native import Address
+
+# The command line's JSON parser stops at 128 levels.
+_MAX_DEPTH = 100
+
+
+def render_actor(actor: Any) -> str:
+    value = actor.render_state() if hasattr(type(actor), "render_state") else actor
+    return json.dumps(_convert_value(value, set()))
+
+
+def _convert_value(value: Any, ancestors: set[int]) -> Any:
+    if value is None or isinstance(value, bool):
+        return value
+    if isinstance(value, enum.Enum):
+        return value.name
+    if isinstance(value, str):
+        return value.encode(errors="backslashreplace").decode()
+    if isinstance(value, int):
+        return value if -(2**63) <= value < 2**64 else str(value)
+    if isinstance(value, float):
+        return value if math.isfinite(value) else json.dumps(value)
+    if isinstance(value, bytes | bytearray):
+        return value.hex()
+    if type(value) is np.ndarray and value.dtype.char in "?bBhHiIlLqQefd" and np.isfinite(value).all():
+        return value.tolist()
+    if id(value) in ancestors:
+        return "<cycle>"
+    if len(ancestors) == _MAX_DEPTH:
+        return "<too deep>"
+    ancestors.add(id(value))
+    converted = _convert_composite(value, ancestors)
+    ancestors.remove(id(value))
+    return converted
+
+
+def _convert_composite(value: Any, ancestors: set[int]) -> Any:
+    if isinstance(value, Mapping):
+        return {_convert_key(key): _convert_value(item, ancestors) for key, item in value.items()}
+    if isinstance(value, list | tuple | deque | Set):
+        return [_convert_value(item, ancestors) for item in value]
+    if isinstance(value, np.longdouble):
+        return _convert_value(float(value), ancestors)
+    if isinstance(value, Address | type | np.clongdouble) or callable(value) and not hasattr(value, "__dict__"):
+        return str(value)
+    if hasattr(type(value), "tolist"):
+        return _convert_value(value.tolist(), ancestors)
+    attributes = _get_attributes(value)
+    return str(value) if attributes is None else _convert_value(attributes, ancestors)
+
+
+def _get_attributes(value: Any) -> dict[str, Any] | None:
+    """Returns `None` for a value that keeps its content elsewhere, such as a date."""
+    if type(value).__reduce_ex__ is not object.__reduce_ex__:
+        return None
+    if type(value).__reduce__ is not object.__reduce__:
+        return None
+    try:
+        state: Any = object.__getstate__(value)
+    except TypeError:
+        return None
+    attributes, slots = state if isinstance(state, tuple) else (state, {})
+    return {**(attributes or {}), **slots} if hasattr(value, "__dict__") or slots else None
+
+
+def _convert_key(key: Any) -> str:
+    converted = _convert_value(key, set())
+    return converted if isinstance(converted, str) else json.dumps(converted)
