@@ -26,7 +26,9 @@ from seqmail._native import (
     PendingSend,
     Received,
     ReplyTo,
+    Run,
     Timer,
+    Topology,
 )
 
 __version__ = VERSION
@@ -47,8 +49,10 @@ __all__ = [
     "Received",
     "RefusedError",
     "ReplyTo",
+    "Run",
     "SeqmailError",
     "StateError",
     "Timer",
+    "Topology",
     "UnknownOutcomeError",
 ]

@@ -14,6 +14,7 @@ from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import get_own_command, run_command
 
 ActorClass = TypeVar("ActorClass", bound=type)
+Hook = TypeVar("Hook", bound=Callable[[_native.Run], object])
 Format = Array | type[bytes] | None
 
 _HANDLER_PARAMETERS = {
@@ -38,6 +39,7 @@ class App:
         self._version = f"{version} with seed {seed}" if seed else str(version)
         self._seed = seed
         self._types: list[ActorType] = []
+        self._hooks = Hooks()
         self._application: _native.Application | None = None
         # The modules that were running, innermost first. One of them will hold this object.
         self._creator_names = _list_running_modules()
@@ -62,7 +64,7 @@ class App:
             vote: The same for the votes of a class with `handle_step`.
             voter_groups: The groups that may vote, by default its own. They can send it only votes.
             placement: With "graph", sends are refused until a client has called `place_graph`.
-            verify_every_save: Load each saved state again before it commits, and not only the first.
+            verify_every_save: Load each saved state again before it commits, not only the first.
         """
         _check_integer("group", group, 1, 65535)
         _check_format("message", message)
@@ -80,11 +82,26 @@ class App:
 
         return register
 
+    def on_start(self, hook: Hook) -> Hook:
+        """Decorates the function with which `launch` places graphs and supplies input."""
+        self._hooks.on_start = hook
+        return hook
+
+    def finish_when(self, condition: Hook) -> Hook:
+        """Decorates the condition that ends a launch. It is polled once all input is accepted."""
+        self._hooks.finish_when = condition
+        return condition
+
+    def on_finish(self, hook: Hook) -> Hook:
+        """Decorates the function that writes its own files to `Run.results_directory`."""
+        self._hooks.on_finish = hook
+        return hook
+
     def main(self) -> NoReturn:
         """Runs the subcommand on the command line, and exits with its status."""
         application = self._freeze()
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
-        run_command(lambda: application.run(get_own_command(), arguments))
+        run_command(lambda: application.run(self._hooks, get_own_command(), arguments))
 
     def _add_type(self, new_type: "ActorType") -> None:
         actor_class, group = new_type.actor_class, new_type.group
@@ -123,6 +140,13 @@ class ActorType:
     voter_groups: list[int]
     placement: str
     verify_every_save: bool
+
+
+@dataclasses.dataclass
+class Hooks:
+    on_start: Callable[[_native.Run], object] | None = None
+    finish_when: Callable[[_native.Run], object] | None = None
+    on_finish: Callable[[_native.Run], object] | None = None
 
 
 def _list_running_modules() -> list[str]:

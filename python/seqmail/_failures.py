@@ -37,10 +37,14 @@ def describe_failure(
         lines.append(f"From: {listed}" + (f" and {other_count} more" if other_count > 0 else ""))
     if inputs:
         lines.append(f"Input: {_shorten_text(_format_input(inputs[0]), _MAX_INPUT_LENGTH)}")
-    text = "".join(traceback.format_exception(error)).rstrip()
-    lines.append(_shorten_text(text, _MAX_TRACEBACK_LENGTH))
+    lines.append(format_traceback(error))
     # A lone surrogate has no UTF-8 encoding.
     return "\n".join(lines).encode(errors="backslashreplace").decode()
+
+
+def format_traceback(error: BaseException) -> str:
+    text = "".join(traceback.format_exception(error)).rstrip()
+    return _shorten_text(text, _MAX_TRACEBACK_LENGTH)
 
 
 def _format_input(value: Any) -> str:

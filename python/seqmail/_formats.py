@@ -20,9 +20,7 @@ class Array:
         lengths = shape if isinstance(shape, Sequence) else (shape,)
         self.shape = tuple(None if length is None else operator.index(length) for length in lengths)
         if self.dtype.hasobject or self.dtype.itemsize == 0 or self.dtype.shape:
-            raise ValueError(
-                f"dtype must have a fixed size, no objects and no shape of its own, not {self.dtype}"
-            )
+            raise ValueError(f"dtype must have a size, no objects and no shape, not {self.dtype}")
         if None in self.shape[1:] or any(length < 1 for length in self._get_row_shape()):
             raise ValueError(f"shape must have positive lengths, or None first, not {self.shape}")
 

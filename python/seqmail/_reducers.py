@@ -37,7 +37,14 @@ def _reduce_object_array(array: NDArray[Any]) -> Any:
     if owner is array:
         # The array exists before its elements, which may refer to it or to its views.
         content = array.__reduce__()[2], array.flags.writeable
-        return np.ndarray, (array.shape, array.dtype, None, 0, array.strides), content, None, None, fill_array
+        return (
+            np.ndarray,
+            (array.shape, array.dtype, None, 0, array.strides),
+            content,
+            None,
+            None,
+            fill_array,
+        )
     offset = array.ctypes.data - owner.ctypes.data
     # A StringDType instance holds the strings of one owner.
     dtype = None if array.dtype == owner.dtype else array.dtype

@@ -33,7 +33,11 @@ def _convert_value(value: Any, ancestors: set[int]) -> Any:
         return value if math.isfinite(value) else json.dumps(value)
     if isinstance(value, bytes | bytearray):
         return value.hex()
-    if type(value) is np.ndarray and value.dtype.char in "?bBhHiIlLqQefd" and np.isfinite(value).all():
+    if (
+        type(value) is np.ndarray
+        and value.dtype.char in "?bBhHiIlLqQefd"
+        and np.isfinite(value).all()
+    ):
         return value.tolist()
     if id(value) in ancestors:
         return "<cycle>"
@@ -52,7 +56,11 @@ def _convert_composite(value: Any, ancestors: set[int]) -> Any:
         return [_convert_value(item, ancestors) for item in value]
     if isinstance(value, np.longdouble):
         return _convert_value(float(value), ancestors)
-    if isinstance(value, Address | type | np.clongdouble) or callable(value) and not hasattr(value, "__dict__"):
+    if (
+        isinstance(value, Address | type | np.clongdouble)
+        or (callable(value)
+        and not hasattr(value, "__dict__"))
+    ):
         return str(value)
     if hasattr(type(value), "tolist"):
         return _convert_value(value.tolist(), ancestors)
@@ -62,9 +70,8 @@ def _convert_composite(value: Any, ancestors: set[int]) -> Any:
 
 def _get_attributes(value: Any) -> dict[str, Any] | None:
     """Returns `None` for a value that keeps its content elsewhere, such as a date."""
-    if type(value).__reduce_ex__ is not object.__reduce_ex__:
-        return None
-    if type(value).__reduce__ is not object.__reduce__:
+    methods = ("__reduce__", "__reduce_ex__")
+    if any(getattr(type(value), name) is not getattr(object, name) for name in methods):
         return None
     try:
         state: Any = object.__getstate__(value)

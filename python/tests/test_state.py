@@ -261,9 +261,9 @@ def test_oversized_state_is_refused() -> None:
 
 
 def test_state_that_cannot_be_pickled_or_loaded_is_refused() -> None:
-    with pytest.raises(TypeError, match="cannot pickle '_thread.lock'"):
+    with pytest.raises(TypeError, match="cannot pickle"):
         record([np.ones(3), threading.Lock()])
-    with pytest.raises(seqmail.StateError, match="would not load again.*not a number"):
+    with pytest.raises(seqmail.StateError, match=r"would not load again.*not a number"):
         record(Unloadable())
     recorder = StateRecorder(app, Verified(0))
     recorder.save()

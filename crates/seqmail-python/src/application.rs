@@ -15,6 +15,7 @@ use crate::actor::Loader;
 use crate::errors::convert_error;
 use crate::format::Format;
 use crate::message::add_message_header;
+use crate::run::Hooks;
 
 /// The frozen form of a `seqmail.App`.
 #[pyclass(module = "seqmail._native", frozen)]
@@ -54,9 +55,20 @@ impl Application {
     }
 
     /// Runs the subcommand in `arguments`, and returns the exit status.
-    fn run(&self, py: Python<'_>, command: Command, arguments: Vec<OsString>) -> u8 {
+    fn run(&self, py: Python<'_>, hooks: Hooks, command: Command, arguments: Vec<OsString>) -> u8 {
         let program = Program::new(self.app.clone()).set_command_line(command.into());
+        let program = hooks.add_to_program(program, &self.registry);
         py.detach(|| program.run_with_arguments(arguments))
+    }
+}
+
+impl Application {
+    /// Returns the frozen form of the `seqmail.App` `app`, which then takes no more actor types.
+    pub fn freeze<'py>(app: &Bound<'py, PyAny>) -> PyResult<Bound<'py, Self>> {
+        if !app.hasattr("_freeze")? {
+            return Err(PyTypeError::new_err(format!("app must be a seqmail.App, not {app:?}")));
+        }
+        Ok(app.call_method0("_freeze")?.cast_into()?)
     }
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
 
-use numpy::PyReadonlyArray2;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
 use seqmail::{ActorFault, ActorId, ClientError, ClusterFile};
@@ -17,6 +16,7 @@ use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received};
 use crate::state::ActorState;
+use crate::topology::Topology;
 
 /// A connection to a cluster that follows failovers by itself. Threads can share it.
 ///
@@ -39,7 +39,7 @@ impl Client {
         name: Option<&str>,
         timeout: f64,
     ) -> PyResult<Self> {
-        let application = app.call_method0("_freeze")?.cast_into::<Application>()?;
+        let application = Application::freeze(app)?;
         let Application { app: rust_app, registry } = application.get();
         let timeout = convert_seconds("timeout", timeout)?;
         let cluster = ClusterFile::load(&cluster_file).map_err(convert_error)?;
@@ -151,7 +151,8 @@ impl Client {
         self.call(py, |client| client.get_accepted_count(recipient.0))
     }
 
-    /// Places the actors of `actor_type` so that neighbors share a node. `edges` are pairs of keys.
+    /// Places the actors of `actor_type` so that neighbors share a node. `edges` is a
+    /// `Topology`, or anything that makes one.
     fn place_graph(
         &self,
         actor_type: &Bound<'_, PyType>,
@@ -159,10 +160,11 @@ impl Client {
     ) -> PyResult<()> {
         let py = edges.py();
         let info = &self.registry.get_type(extract_group(actor_type)?)?.info;
-        let edges = import_cached!(py, "seqmail._topology", "convert_edges")?.call1((edges,))?;
-        let edges = edges.extract::<PyReadonlyArray2<'_, u64>>()?;
-        let edges: Vec<_> =
-            edges.as_array().rows().into_iter().map(|row| (row[0], row[1])).collect();
+        let topology = match edges.cast::<Topology>() {
+            Ok(topology) => topology.clone(),
+            Err(_) => Bound::new(py, Topology::new(edges)?)?,
+        };
+        let edges = topology.get().0.iter_edges();
         self.call(py, |client| client.place_group_graph(info, edges))
     }
 

@@ -13,7 +13,9 @@ mod interpreter;
 mod local_cluster;
 mod message;
 mod pending;
+mod run;
 mod state;
+mod topology;
 
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
@@ -34,7 +36,11 @@ mod _native {
     #[pymodule_export]
     use crate::pending::{PendingRequest, PendingSend, Received};
     #[pymodule_export]
+    use crate::run::Run;
+    #[pymodule_export]
     use crate::state::StateRecorder;
+    #[pymodule_export]
+    use crate::topology::Topology;
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");

@@ -46,7 +46,7 @@ pub enum ClientError {
     /// See [`run_interruptibly`](crate::run_interruptibly). The call can be repeated.
     #[error("the call was interrupted")]
     Interrupted,
-    #[error("the client has been dropped")]
+    #[error("the client is closed")]
     Closed,
     #[error("the client's network thread failed: {0}")]
     Driver(String),

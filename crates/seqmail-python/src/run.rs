@@ -1,0 +1,130 @@
+//! The hooks of `launch`, and the object that they get.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::anyhow;
+use pyo3::prelude::*;
+use seqmail::ClusterFile;
+use seqmail_cli::{Config, Program};
+
+use crate::address::Address;
+use crate::application::{Application, Registry};
+use crate::client::Client;
+use crate::errors::convert_error;
+use crate::interpreter::{import_cached, run_blocking};
+
+/// A connection to a launched run.
+#[pyclass(module = "seqmail", frozen)]
+pub struct Run {
+    run: seqmail_cli::Run,
+    registry: Arc<Registry>,
+}
+
+#[pymethods]
+impl Run {
+    /// Connects as `launch` does, for a test of the hooks. `config` is the text of a configuration
+    /// file.
+    #[new]
+    #[pyo3(signature = (cluster_file, app, results_directory, config = ""))]
+    fn connect(
+        cluster_file: PathBuf,
+        app: &Bound<'_, PyAny>,
+        results_directory: PathBuf,
+        config: &str,
+    ) -> PyResult<Self> {
+        let application = Application::freeze(app)?;
+        let Application { app: rust_app, registry } = application.get();
+        let run = run_blocking(app.py(), || {
+            let (cluster, config) = (ClusterFile::load(&cluster_file)?, Config::parse(config)?);
+            seqmail_cli::Run::connect(&cluster, rust_app, config, results_directory)
+        })?;
+        Ok(Self { run: run.map_err(convert_error)?, registry: registry.clone() })
+    }
+
+    /// The name of `client`, for `Context.emit`.
+    #[classattr]
+    const CLIENT_NAME: &str = seqmail_cli::Run::CLIENT_NAME;
+
+    /// A client for `place_graph`, reads, requests and outputs. What it sends is sent again when a
+    /// hook runs again, so supply input with `Run.send`.
+    #[getter]
+    fn client(&self) -> Client {
+        Client::new(self.run.get_client().clone(), self.registry.clone())
+    }
+
+    #[getter]
+    fn results_directory(&self) -> &Path {
+        self.run.get_results_directory()
+    }
+
+    /// Returns the `[application]` section of the configuration as an instance of the dataclass
+    /// `parameter_type`. An unknown or missing key, or a value of another type, is an error.
+    fn parse_parameters<'py>(
+        &self,
+        parameter_type: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        import_cached!(parameter_type.py(), "seqmail._parameters", "parse_parameters")?
+            .call1((self.run.get_config().get_text(), parameter_type))
+    }
+
+    /// Supplies one input message, exactly once in the life of the run.
+    ///
+    /// The start hook runs again from its beginning after a failure or a checkpoint. It must send
+    /// each recipient the same sequence every time, and those that were accepted before are skipped.
+    fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
+        let payload = self.registry.encode_message(recipient.0.group, message)?;
+        run_blocking(message.py(), || self.run.send_to(recipient.0, &payload[..]))?
+            .map_err(convert_error)
+    }
+
+    /// For the start hook: waits until the input so far is accepted, and then until `condition()`
+    /// is true. Returns at once if an earlier run of the hook has sent input after this point.
+    fn wait_until(&self, py: Python<'_>, condition: Py<PyAny>) -> PyResult<()> {
+        let check = |py: Python<'_>| {
+            py.check_signals()?;
+            condition.call0(py)?.is_truthy(py)
+        };
+        run_blocking(py, || self.run.wait_until(|| Ok(Python::attach(check)?)))?
+            .map_err(convert_error)
+    }
+}
+
+#[derive(FromPyObject)]
+pub struct Hooks {
+    on_start: Option<Py<PyAny>>,
+    finish_when: Option<Py<PyAny>>,
+    on_finish: Option<Py<PyAny>>,
+}
+
+impl Hooks {
+    pub fn add_to_program(self, mut program: Program, registry: &Arc<Registry>) -> Program {
+        if let Some(hook) = self.on_start {
+            program = program.on_start(wrap_hook(hook, registry.clone(), |_| Ok(())));
+        }
+        if let Some(hook) = self.finish_when {
+            program = program.finish_when(wrap_hook(hook, registry.clone(), |end| end.is_truthy()));
+        }
+        if let Some(hook) = self.on_finish {
+            program = program.on_finish(wrap_hook(hook, registry.clone(), |_| Ok(())));
+        }
+        program
+    }
+}
+
+/// An exception becomes an error that holds its traceback.
+fn wrap_hook<T>(
+    hook: Py<PyAny>,
+    registry: Arc<Registry>,
+    convert: fn(Bound<'_, PyAny>) -> PyResult<T>,
+) -> impl Fn(&seqmail_cli::Run) -> anyhow::Result<T> {
+    move |run| {
+        Python::attach(|py| {
+            let run = Run { run: run.clone(), registry: registry.clone() };
+            hook.bind(py).call1((run,)).and_then(convert).or_else(|error| {
+                let format_traceback = import_cached!(py, "seqmail._failures", "format_traceback")?;
+                Err(anyhow!("{}", format_traceback.call1((error.into_value(py),))?))
+            })
+        })
+    }
+}
