@@ -1,6 +1,7 @@
 """An actor as JSON, for the `inspect` and `export` subcommands."""
 
 import enum
+import inspect
 import json
 import math
 from collections import deque
@@ -56,11 +57,7 @@ def _convert_composite(value: Any, ancestors: set[int]) -> Any:
         return [_convert_value(item, ancestors) for item in value]
     if isinstance(value, np.longdouble):
         return _convert_value(float(value), ancestors)
-    if (
-        isinstance(value, Address | type | np.clongdouble)
-        or (callable(value)
-        and not hasattr(value, "__dict__"))
-    ):
+    if isinstance(value, Address | type | np.clongdouble) or inspect.isroutine(value):
         return str(value)
     if hasattr(type(value), "tolist"):
         return _convert_value(value.tolist(), ancestors)

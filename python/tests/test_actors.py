@@ -261,7 +261,7 @@ def test_lack_of_room_is_its_own_exception() -> None:
 def test_graph_is_placed_before_sends(client: seqmail.Client) -> None:
     with pytest.raises(seqmail.RefusedError, match="no graph has been declared"):
         client.send(Address(Vertex, 0), 1)
-    with pytest.raises(ValueError, match="negative key"):
+    with pytest.raises(ValueError, match=r"edge 0 is \[0, -1\]"):
         client.place_graph(Vertex, [(0, -1)])
     client.place_graph(Vertex, np.array([[0, 1], [1, 2]], np.int32))
     client.place_graph(Vertex, [(2, 1), (1, 0)])

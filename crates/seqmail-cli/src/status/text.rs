@@ -31,6 +31,7 @@ impl Display for Report {
             self.format_summary(),
             self.format_nodes(self.nodes.iter()),
             self.describe_problems(MAX_PROBLEM_COUNT),
+            self.format_first_traceback(),
         ];
         join_sections(sections).iter().try_for_each(|line| writeln!(formatter, "{line}"))
     }
@@ -85,6 +86,13 @@ impl Report {
             limit_entries(gaps, max_count, "sequence gaps"),
         ];
         lists.iter().flatten().map(|line| escape_controls(line)).collect()
+    }
+
+    /// Returns the first error that its summary cuts to one line. `inspect` shows the others.
+    fn format_first_traceback(&self) -> Vec<String> {
+        let entry = self.suspended_actors.iter().find(|entry| entry.error.lines().count() > 2);
+        let lines = entry.into_iter().flat_map(|entry| entry.error.lines());
+        lines.map(|line| format!("  {}", escape_controls(line))).collect()
     }
 
     fn format_summary(&self) -> Vec<String> {
@@ -192,7 +200,7 @@ fn join_list(entries: impl Iterator<Item = String>) -> String {
     entries.collect::<Vec<_>>().join(", ")
 }
 
-fn join_sections(sections: [Vec<String>; 3]) -> Vec<String> {
+fn join_sections<const COUNT: usize>(sections: [Vec<String>; COUNT]) -> Vec<String> {
     let sections: Vec<_> = sections.into_iter().filter(|lines| !lines.is_empty()).collect();
     sections.join(&String::new())
 }
