@@ -37,14 +37,16 @@ enum Command {
 
 fn main() -> ExitCode {
     let result = match Arguments::parse().command {
-        Command::Run(options) => harness::run_faults(&options),
-        Command::Load(options) => load::run_load(&options),
-        Command::Check { history_directory } => checker::check_directory(&history_directory),
-        Command::Client(options) => load::run_client(&options),
+        Command::Run(options) => harness::run_faults(&options).map(|()| 0),
+        Command::Load(options) => load::run_load(&options).map(|()| 0),
+        Command::Check { history_directory } => {
+            checker::check_directory(&history_directory).map(|()| 0)
+        }
+        Command::Client(options) => load::run_client(&options).map(|()| 0),
         Command::Standard(command) => command.run(worker::build_app()),
     };
     match result {
-        Ok(()) => ExitCode::SUCCESS,
+        Ok(status) => status.into(),
         Err(error) => {
             eprintln!("error: {error:#}");
             ExitCode::FAILURE
