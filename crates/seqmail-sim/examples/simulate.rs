@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seqmail_sim::{SeedReport, Totals, run_seed};
+use seqmail_sim::{SeedReport, Totals, run_checkpoint_seed, run_seed};
 use tracing::Level;
 
 const WATCHDOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -19,6 +19,9 @@ struct Arguments {
     /// One seed, or a range such as 0..1000.
     #[arg(long, value_parser = parse_seeds)]
     seeds: Range<u64>,
+    /// Also takes checkpoints, and restores the last one on other machines.
+    #[arg(long)]
+    checkpoints: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -28,7 +31,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, jobs, trace } = Arguments::parse();
+    let Arguments { seeds, checkpoints, jobs, trace } = Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
@@ -41,7 +44,7 @@ fn main() -> ExitCode {
     start_watchdog(running.clone());
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
-        let report = run_seed(seed);
+        let report = if checkpoints { run_checkpoint_seed(seed) } else { run_seed(seed) };
         running.lock().unwrap().remove(&seed);
         report
     };
@@ -81,13 +84,15 @@ fn print_summary(reports: &[SeedReport]) {
         reports.iter().map(|report| get_count(&report.totals)).sum()
     };
     println!(
-        "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries",
+        "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries, \
+         {} checkpoints",
         reports.iter().filter(|report| report.result.is_ok()).count(),
         reports.len(),
         sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
         sum(|totals| totals.fault_count as u64),
         sum(|totals| totals.table_version),
         sum(|totals| totals.delivery_count as u64),
+        sum(|totals| totals.checkpoint_count as u64),
     );
 }
 

@@ -74,6 +74,11 @@ impl ClientProcess {
         ActorId::for_client(self.name.as_deref().expect("the administrator has no address"))
     }
 
+    /// Continues the name of `previous`, a client of another cluster.
+    pub fn inherit_counts(&mut self, previous: &Self) {
+        *self = Self { host: self.host, name: self.name.take(), run: None, ..*previous };
+    }
+
     /// Starts or crashes the client, unless it is in `state` already.
     pub fn set_state(&mut self, state: HostState, environment: &mut Environment) {
         let Environment { network, scheduler, rng, .. } = environment;

@@ -93,6 +93,16 @@ struct FaultSchedule<'a> {
 
 /// Creates the cluster, runs it under load and faults, and checks that it converges.
 pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
+    let may_add_nodes = inject_random_faults(world)?;
+    world.check_convergence()?;
+    let is_undisturbed = world.get_table().members.values().all(|member| member.join_version == 1);
+    let has_had_faults = world.get_totals().fault_count > 0 || may_add_nodes;
+    ensure!(is_undisturbed || has_had_faults, Liveness, "a node was evicted without any fault");
+    Ok(())
+}
+
+/// The same without the convergence, so faults stay active. Returns whether it may add nodes.
+pub(crate) fn inject_random_faults(world: &mut World) -> Result<bool, Violation> {
     let mut rng = Rng::with_seed(!world.get_config().seed);
     let kind_probability = [0.15, 0.4, 0.4, 1.0][rng.usize(..4)];
     let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
@@ -114,11 +124,7 @@ pub(crate) fn run_random_faults(world: &mut World) -> Result<(), Violation> {
         rng,
     };
     schedule.run(&kinds)?;
-    world.check_convergence()?;
-    let is_undisturbed = world.get_table().members.values().all(|member| member.join_version == 1);
-    let has_had_faults = world.get_totals().fault_count > 0 || kinds.contains(&Kind::AddNode);
-    ensure!(is_undisturbed || has_had_faults, Liveness, "a node was evicted without any fault");
-    Ok(())
+    Ok(kinds.contains(&Kind::AddNode))
 }
 
 /// Cuts the power of some machines for a moment.

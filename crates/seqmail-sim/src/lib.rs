@@ -5,6 +5,8 @@
 //! one number; [`World`] runs a scripted scenario. `docs/simulator.md` describes both.
 
 mod checker;
+mod checkpoint_process;
+mod checkpoint_schedule;
 mod client_process;
 mod config;
 mod disk;
@@ -21,6 +23,7 @@ mod world;
 
 pub use checker::history::{Attempt, PairTotals, SendOutcome};
 pub use checker::{Property, Violation};
+pub use checkpoint_schedule::run_checkpoint_seed;
 pub use config::{NetworkConfig, ProcessConfig, WorkloadConfig, WorldConfig};
 pub use disk::{DiskCondition, DiskImage};
 pub use network::{HostId, Traffic};

@@ -1,6 +1,7 @@
 //! The checkers. They see only what handlers, clients, disks and `NodeStatus` expose.
 
 pub(crate) mod bounds;
+pub(crate) mod checkpoints;
 pub(crate) mod history;
 pub(crate) mod tables;
 
@@ -42,6 +43,8 @@ pub enum Property {
     Placement,
     /// A node recovers from every disk that was not corrupted.
     Recovery,
+    /// A checkpoint passes its audit, and nothing runs after a stop or during a restore.
+    Checkpoint,
     /// Without faults the cluster makes progress, regains redundancy, and then is quiet.
     Liveness,
     /// The production code panicked.

@@ -176,7 +176,8 @@ impl World {
                 + shard.uncommitted_records
                 > 0
         });
-        self.find_client_work().or(busy.map(|shard| format!("a shard is not drained: {shard:?}")))
+        let work = self.find_client_work().or_else(|| self.find_checkpoint_work());
+        work.or(busy.map(|shard| format!("a shard is not drained: {shard:?}")))
     }
 
     /// Waits for a period, longer than any timeout, without a table change or a disk write.

@@ -3,6 +3,7 @@
 //! Nodes, machines and clients are named by index. Every method that lets time pass runs the
 //! checkers, and returns the first violation.
 
+mod checkpoints;
 mod commands;
 mod convergence;
 mod fault;
@@ -12,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use seqmail_core::client::{ClientCore, OperationId};
+use seqmail_core::client::OperationId;
 use seqmail_core::config::Limits;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::{ActorId, NodeId, ShardId};
@@ -28,6 +29,7 @@ use crate::checker::bounds::Bounds;
 use crate::checker::history::SendOutcome;
 use crate::checker::tables::TableChecker;
 use crate::checker::{Violation, ensure, violation};
+use crate::checkpoint_process::CheckpointProcess;
 use crate::client_process::ClientProcess;
 use crate::config::WorldConfig;
 use crate::disk::DiskImage;
@@ -50,6 +52,7 @@ pub struct World {
     clients: Vec<ClientProcess>,
     /// A client without a name, which no fault targets.
     administrator: ClientProcess,
+    checkpoints: Option<CheckpointProcess>,
     commands: Vec<Command>,
     faults: Vec<Fault>,
     destroyed_machines: Vec<usize>,
@@ -83,6 +86,7 @@ pub struct Totals {
     pub table_version: u64,
     pub turn_count: usize,
     pub delivery_count: usize,
+    pub checkpoint_count: usize,
 }
 
 impl World {
@@ -117,6 +121,7 @@ impl World {
             environment,
             nodes,
             clients,
+            checkpoints: None,
             commands: Vec::new(),
             faults: Vec::new(),
             destroyed_machines: Vec::new(),
@@ -138,7 +143,7 @@ impl World {
     /// Starts every process and the creation, so that faults can interrupt it.
     pub fn start_creation(&mut self) -> Result<(), Violation> {
         self.apply_faults()?;
-        self.administrator.start_operation(&mut self.environment, ClientCore::create_cluster);
+        self.request_creation();
         Ok(())
     }
 
@@ -367,6 +372,10 @@ impl World {
             table_version: self.environment.tables.get_newest().map_or(0, |table| table.version),
             turn_count,
             delivery_count,
+            checkpoint_count: self
+                .checkpoints
+                .as_ref()
+                .map_or(0, |process| process.checkpoint_count),
         }
     }
 
@@ -390,6 +399,10 @@ impl World {
             Event::Poll(host) => {
                 if let Ok(index) = self.nodes.binary_search_by_key(&host, |node| node.host) {
                     return self.nodes[index].poll(environment);
+                }
+                if let Some(process) = self.checkpoints.as_mut().filter(|other| other.host == host)
+                {
+                    return process.poll(environment);
                 }
                 let client = self.clients.iter_mut().find(|client| client.host == host);
                 client.unwrap_or(&mut self.administrator).poll(environment)?;

@@ -192,6 +192,14 @@ impl History {
         });
     }
 
+    /// Starts over with another cluster. What a checkpoint has counts as durable in it.
+    pub fn forget_machines(&mut self) {
+        self.complete_machines.clear();
+        for message in &mut self.messages {
+            (message.durable_machines, message.table_version) = (u64::MAX, 0);
+        }
+    }
+
     /// Records that `turn` was given a message.
     pub fn record_input(
         &mut self,

@@ -1,0 +1,69 @@
+//! Checks a checkpoint file against the history.
+
+use std::collections::BTreeMap;
+
+use seqmail_core::checkpoint::{
+    ActorRecord, Auditor, CheckpointReader, Inventory, Manifest, Record,
+};
+use seqmail_core::id::{ActorId, CLIENT_GROUP};
+
+use super::{Violation, ensure, violation};
+use crate::workload::Workload;
+
+/// A checkpoint that has been read back from its file.
+pub(crate) struct Checkpoint {
+    pub manifest: Manifest,
+    pub records: Vec<Record>,
+    pub inventory: Inventory,
+}
+
+impl Checkpoint {
+    /// Checks that the file passes its audit, and that each state is one that a read could have
+    /// returned. When the cut was requested, each actor had `min_turn_counts` confirmed turns.
+    pub fn read_and_check(
+        file: &[u8],
+        min_turn_counts: &BTreeMap<ActorId, usize>,
+        workload: &mut Workload,
+    ) -> Result<Self, Violation> {
+        let describe = |error: &dyn std::error::Error| violation!(Checkpoint, "{error}");
+        let (reader, manifest) = CheckpointReader::new(file).map_err(|error| describe(&error))?;
+        let records: Vec<_> = reader.collect::<Result<_, _>>().map_err(|error| describe(&error))?;
+        let (mut auditor, mut inventory) = (Auditor::default(), Inventory::default());
+        for record in &records {
+            auditor.add_record(record);
+            inventory.add_record(record).map_err(|error| describe(&error))?;
+        }
+        let mismatches = auditor.finish().mismatches;
+        ensure!(mismatches.is_empty(), Checkpoint, "the audit found {mismatches:?}");
+        let checkpoint = Self { manifest, records, inventory };
+        let actors = checkpoint.index_actors();
+        for actor in workload.actors.clone().into_iter().filter(|id| id.group != CLIENT_GROUP) {
+            let bytes = actors.get(&actor).and_then(|record| record.state.as_deref());
+            let turn = workload.load_state(actor, bytes)?.turn;
+            let min_turn_count = min_turn_counts.get(&actor).copied().unwrap_or(0);
+            workload.history.record_read(actor, turn, min_turn_count)?;
+        }
+        Ok(checkpoint)
+    }
+
+    /// Checks that no turn, send or acknowledgement has committed since `earlier`.
+    pub fn check_unchanged(&self, earlier: &Self) -> Result<(), Violation> {
+        let (actors, earlier_actors) = (self.index_actors(), earlier.index_actors());
+        for id in actors.keys().chain(earlier_actors.keys()) {
+            let [found, expected] = [&actors, &earlier_actors].map(|actors| {
+                let actor = actors.get(id).copied().cloned().unwrap_or_default();
+                (actor.accepted_total, actor.handled_total, actor.timers, actor.state)
+            });
+            ensure!(found == expected, Checkpoint, "{id} changed after the cluster had stopped");
+        }
+        Ok(())
+    }
+
+    fn index_actors(&self) -> BTreeMap<ActorId, &ActorRecord> {
+        let actors = self.records.iter().filter_map(|record| match record {
+            Record::Actor(actor) => Some((actor.id, actor)),
+            _ => None,
+        });
+        actors.collect()
+    }
+}

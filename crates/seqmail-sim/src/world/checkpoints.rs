@@ -1,0 +1,85 @@
+//! Checkpoints of a world, and the world that continues its history from one.
+
+use std::mem;
+use std::rc::Rc;
+
+use seqmail_core::client::ClientCore;
+use seqmail_core::placement::{SHARDS_PER_NODE, ShardMap};
+
+use super::World;
+use crate::checkpoint_process::{CheckpointProcess, Goal};
+use crate::config::WorldConfig;
+
+impl World {
+    /// Starts a client that takes and checks checkpoints whenever there is load. It also stops and
+    /// continues the cluster, and crashes at random.
+    pub fn start_checkpoints(&mut self) {
+        self.checkpoints = Some(CheckpointProcess::new(Goal::Repeat, &mut self.environment));
+    }
+
+    /// Makes that client write a final checkpoint and stop the cluster.
+    pub fn request_stop(&mut self) {
+        self.checkpoints.as_mut().expect("checkpoints have been started").goal = Goal::Stop;
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.checkpoints.as_ref().is_some_and(|process| matches!(process.goal, Goal::Stopped(_)))
+    }
+
+    /// Replaces a stopped world by one with `node_counts` empty nodes, whose creation restores the
+    /// final checkpoint. The history goes on, so every promise is checked across the restore.
+    pub fn move_to_new_machines(&mut self, node_counts: Vec<usize>) {
+        let seed = self.environment.rng.u64(..);
+        let config = WorldConfig { seed, node_counts, ..self.get_config().clone() };
+        let previous = mem::replace(self, Self::new(config));
+        let Some(CheckpointProcess { goal: Goal::Stopped(checkpoint), checkpoint_count, .. }) =
+            previous.checkpoints
+        else {
+            panic!("the world has not stopped");
+        };
+        let environment = &mut self.environment;
+        environment.scheduler.pop_event(previous.environment.scheduler.get_time());
+        environment.workload = previous.environment.workload;
+        environment.application = previous.environment.application;
+        let mut workload = environment.workload.lock();
+        workload.history.forget_machines();
+        let (turn_count, _) = workload.history.get_totals();
+        drop(workload);
+        for (client, previous) in self.clients.iter_mut().zip(previous.clients) {
+            client.inherit_counts(&previous);
+        }
+        self.commands = previous.commands;
+        self.next_inspection_time = previous.next_inspection_time;
+        let goal = Goal::Restore { checkpoint: Rc::new(checkpoint), turn_count };
+        self.checkpoints.insert(CheckpointProcess::new(goal, environment)).checkpoint_count =
+            checkpoint_count;
+    }
+
+    /// Starts to create an empty cluster, or one that waits for its restore.
+    pub(super) fn request_creation(&mut self) {
+        let restore = self.find_restore();
+        self.administrator.start_operation(&mut self.environment, |core| match restore {
+            Some((checkpoint_id, shard_map)) => {
+                core.create_cluster_for_restore(checkpoint_id, shard_map)
+            }
+            None => ClientCore::create_cluster(core),
+        });
+    }
+
+    pub(super) fn find_checkpoint_work(&self) -> Option<String> {
+        let is_busy = self.checkpoints.as_ref().is_some_and(|process| !process.is_idle());
+        let run = self.get_table().run;
+        (is_busy || !run.is_running())
+            .then(|| format!("a checkpoint or restore is under way: {run:?}"))
+    }
+
+    fn find_restore(&self) -> Option<(u64, ShardMap)> {
+        let Goal::Restore { checkpoint, .. } = &self.checkpoints.as_ref()?.goal else {
+            return None;
+        };
+        let (manifest, shard_count) = (&checkpoint.manifest, self.nodes.len() * SHARDS_PER_NODE);
+        let shard_map =
+            checkpoint.inventory.resize_shard_map(&manifest.shard_map, shard_count as u16, 0);
+        Some((manifest.checkpoint_id, shard_map))
+    }
+}
