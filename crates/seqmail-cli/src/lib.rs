@@ -5,6 +5,7 @@
 mod address_list;
 mod administration;
 mod arguments;
+mod checkpoint;
 mod command_line;
 mod config;
 mod dashboard;
@@ -15,6 +16,7 @@ mod launch;
 pub mod local_cluster;
 mod node;
 mod program;
+mod results;
 mod setup;
 mod status;
 #[cfg(test)]
@@ -70,6 +72,16 @@ pub enum Command {
     Drain(administration::DrainArguments),
     /// Let suspended actors run again
     Resume(administration::ResumeArguments),
+    /// Write a consistent checkpoint of the running cluster
+    Checkpoint(checkpoint::CheckpointArguments),
+    /// Create the cluster from a checkpoint, on any number of empty nodes. Repeat it if interrupted
+    Restore(checkpoint::RestoreArguments),
+    /// Let a cluster run again after `checkpoint --stop`
+    Continue(checkpoint::ContinueArguments),
+    /// Reconcile the accepted and handled messages of every pair. Fails on any mismatch
+    Audit(results::AuditArguments),
+    /// Write the actors' states and outputs as Parquet files, for pandas
+    Export(results::ExportArguments),
     /// Inspect a stopped node's journal
     #[command(subcommand)]
     Journal(journal::JournalCommand),
@@ -93,6 +105,11 @@ impl Command {
             Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),
             Self::Resume(arguments) => arguments.run(app),
+            Self::Checkpoint(arguments) => arguments.run(),
+            Self::Restore(arguments) => arguments.run(app),
+            Self::Continue(arguments) => arguments.run(),
+            Self::Audit(arguments) => arguments.run(),
+            Self::Export(arguments) => arguments.run(app),
             Self::Journal(command) => command.run(),
         };
         result.map(|()| 0)

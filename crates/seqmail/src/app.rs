@@ -8,6 +8,8 @@ use seqmail_core::turn::{Application, Group};
 
 use crate::actor::{Role, load_behavior};
 use crate::dynamic::load_dynamic_behavior;
+use crate::export::OutputTypes;
+use crate::render::convert_to_plain_json;
 use crate::state::load_state;
 use crate::step::{StepFunction, run_step};
 use crate::{Actor, ActorId, ActorLoader, CodecError, GroupInfo, StepActor};
@@ -19,6 +21,7 @@ pub struct App {
     identity: String,
     groups: BTreeMap<GroupId, Registration>,
     pub(crate) query_handler: Option<QueryHandler>,
+    pub(crate) output_types: OutputTypes,
     pub(crate) has_global_lock: bool,
 }
 
@@ -40,6 +43,7 @@ impl App {
             identity: format!("{name} {version}"),
             groups: BTreeMap::new(),
             query_handler: None,
+            output_types: OutputTypes::default(),
             has_global_lock: false,
         }
     }
@@ -127,6 +131,15 @@ impl App {
 
     /// Converts the `saved_state` of `actor`, as `Client::read_saved_states` returns it, to JSON.
     pub fn render_state(
+        &self,
+        actor: ActorId,
+        saved_state: &[u8],
+    ) -> Result<serde_json::Value, CodecError> {
+        self.render_exact_state(actor, saved_state).map(convert_to_plain_json)
+    }
+
+    /// Keeps a float that is not finite distinct from the text that names it.
+    pub(crate) fn render_exact_state(
         &self,
         actor: ActorId,
         saved_state: &[u8],

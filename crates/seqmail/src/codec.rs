@@ -36,7 +36,8 @@ pub trait State: Sized {
 
     fn load(bytes: &[u8]) -> Result<Self, CodecError>;
 
-    /// Returns the state as JSON, for the `inspect` and `export` subcommands.
+    /// Returns the state as JSON, for the `inspect` and `export` subcommands. Write a float that
+    /// is not finite as `{"$float": "NaN"}`, with `NaN`, `Infinity` or `-Infinity`.
     fn render(&self) -> Result<serde_json::Value, CodecError> {
         Err(CodecError(format!("{} does not implement State::render", type_name::<Self>())))
     }

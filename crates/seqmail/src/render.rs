@@ -6,10 +6,30 @@ use serde_json::{Number, Value};
 
 use crate::CodecError;
 
-/// A map key that is not a string becomes its JSON text, and a number that JSON lacks a string.
+/// The only key of an object that stands for a float that is not finite.
+const FLOAT_KEY: &str = "$float";
+
+/// A map key that is not a string becomes its JSON text, and an integer beyond 64 bits a string.
 pub(crate) fn render_value(value: &impl Serialize) -> Result<Value, CodecError> {
     (Cbor::serialized(value).map(convert_value))
         .map_err(|error| CodecError::new(format!("cannot render the state: {error}")))
+}
+
+pub(crate) fn parse_non_finite(value: &Value) -> Option<f64> {
+    let fields = value.as_object().filter(|fields| fields.len() == 1)?;
+    fields.get(FLOAT_KEY)?.as_str()?.parse().ok()
+}
+
+/// Replaces each float that is not finite by its name.
+pub(crate) fn convert_to_plain_json(mut value: Value) -> Value {
+    match value {
+        _ if parse_non_finite(&value).is_some() => value[FLOAT_KEY].take(),
+        Value::Array(elements) => elements.into_iter().map(convert_to_plain_json).collect(),
+        Value::Object(fields) => {
+            fields.into_iter().map(|(name, field)| (name, convert_to_plain_json(field))).collect()
+        }
+        _ => value,
+    }
 }
 
 fn convert_value(value: Cbor) -> Value {
@@ -22,10 +42,12 @@ fn convert_value(value: Cbor) -> Value {
             Number::from_i128(integer).map_or_else(|| integer.to_string().into(), Value::Number)
         }
         Cbor::Float(float) if float.is_finite() => float.into(),
-        Cbor::Float(float) => float.to_string().replace("inf", "Infinity").into(),
+        Cbor::Float(float) => {
+            serde_json::json!({FLOAT_KEY: float.to_string().replace("inf", "Infinity")})
+        }
         Cbor::Array(elements) => elements.into_iter().map(convert_value).collect(),
         Cbor::Map(entries) => {
-            let convert_key = |key| match convert_value(key) {
+            let convert_key = |key| match convert_to_plain_json(convert_value(key)) {
                 Value::String(text) => text,
                 other => other.to_string(),
             };
@@ -48,6 +70,7 @@ mod tests {
     fn numbers_outside_json_become_strings() {
         let expected =
             serde_json::json!([u64::MAX, u128::MAX.to_string(), i128::MIN.to_string(), "NaN"]);
-        assert_eq!(render_value(&(u64::MAX, u128::MAX, i128::MIN, f32::NAN)), Ok(expected));
+        let rendered = render_value(&(u64::MAX, u128::MAX, i128::MIN, f32::NAN));
+        assert_eq!(rendered.map(convert_to_plain_json), Ok(expected));
     }
 }

@@ -37,6 +37,8 @@ pub struct AuditReport {
     pub accepted_count: u64,
     pub handled_count: u64,
     pub queued_count: u64,
+    /// The part of `queued_count` that is for named clients.
+    pub queued_output_count: u64,
     pub mismatch_count: u64,
     /// The first 100.
     pub mismatches: Vec<Mismatch>,
@@ -112,11 +114,11 @@ impl Auditor {
             // What is parked for a reclaimed pair was handled before that.
             let stored = parked.filter(|_| handled.is_some()).chain(sent);
             report.pair_count += u64::from(accepted.is_some());
-            if let Err(mismatch) =
-                check_pair((sender, recipient), accepted, handled, stored, &mut report.queued_count)
-            {
-                report.add_mismatch(mismatch);
-            }
+            let (queued_count, mismatch) =
+                check_pair((sender, recipient), accepted, handled, stored);
+            report.queued_count += queued_count;
+            report.queued_output_count += u64::from(recipient.group == CLIENT_GROUP) * queued_count;
+            mismatch.into_iter().for_each(|mismatch| report.add_mismatch(mismatch));
         }
         let (accepted, handled, queued) =
             (report.accepted_count, report.handled_count, report.queued_count);
@@ -164,16 +166,16 @@ impl Auditor {
 }
 
 /// Checks that the `stored` messages continue the handled ones, without a gap, up to the accepted.
+/// Also returns how many of them are queued.
 fn check_pair(
     (sender, recipient): (ActorId, ActorId),
     accepted: Option<u64>,
     handled: Option<u64>,
     stored: impl Iterator<Item = (u64, DeliveryKind)>,
-    queued_count: &mut u64,
-) -> Result<(), Mismatch> {
+) -> (u64, Option<Mismatch>) {
     // A closed pair's next life may start at any higher number.
     let (mut received, mut is_closed) = (handled.unwrap_or(0), handled.is_none());
-    let mut gap = None;
+    let (mut queued_count, mut gap) = (0, None);
     for (sequence, kind) in stored {
         let expected = received + 1;
         if kind == DeliveryKind::Close {
@@ -185,20 +187,20 @@ fn check_pair(
                 gap.get_or_insert(Mismatch::Gap { sender, recipient, expected, found: sequence });
             }
             (received, is_closed) = (sequence, false);
-            *queued_count += 1;
+            queued_count += 1;
         }
     }
-    match (gap, accepted) {
-        (Some(gap), _) => Err(gap),
-        (_, Some(accepted)) if accepted != received => {
-            Err(Mismatch::PairCounts { sender, recipient, accepted, received })
+    let mismatch = match accepted {
+        Some(accepted) if accepted != received => {
+            Some(Mismatch::PairCounts { sender, recipient, accepted, received })
         }
         // A step actor has a pair for each voter before that has voted.
-        (_, None) if !is_closed && received > 0 => {
-            Err(Mismatch::UnknownPair { sender, recipient, received })
+        None if !is_closed && received > 0 => {
+            Some(Mismatch::UnknownPair { sender, recipient, received })
         }
-        _ => Ok(()),
-    }
+        _ => None,
+    };
+    (queued_count, gap.or(mismatch))
 }
 
 fn get_first_pair<T>(lists: [&[(Pair, T)]; 2]) -> Option<Pair> {

@@ -4,10 +4,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
-use crate::format::DecodeError;
 use crate::format::chunk::{DeliveryKind, DeliveryTag};
 use crate::format::codec::Reader;
-use crate::id::ActorId;
+use crate::format::{DecodeError, decode_value};
+use crate::id::{ActorId, CLIENT_GROUP};
+use crate::shard::NameOwner;
 use crate::turn::Timer;
 
 /// Pair tables and delivery tags store 46 bits.
@@ -123,6 +124,12 @@ impl Record {
 }
 
 impl ActorRecord {
+    /// Returns the name of a client that has connected at least once.
+    pub fn find_client_name(&self) -> Option<&str> {
+        let state = self.state.as_ref().filter(|_| self.id.group == CLIENT_GROUP)?;
+        decode_value::<NameOwner>(state).ok().map(|owner| owner.name)
+    }
+
     fn validate(&self) -> Result<(), DecodeError> {
         let list_peers = |pairs: &[(ActorId, u64)]| {
             let mut peers: Vec<_> = pairs.iter().map(|(peer, _)| *peer).collect();

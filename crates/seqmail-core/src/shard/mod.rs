@@ -25,6 +25,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::pacing::Room;
+pub(crate) use self::requests::NameOwner;
 pub(crate) use self::window::WindowBudget;
 
 use self::cut::OutputHold;

@@ -32,8 +32,8 @@ pub(super) struct Session {
 
 /// The state of a client actor.
 #[derive(Serialize, Deserialize)]
-struct NameOwner<'a> {
-    name: &'a str,
+pub(crate) struct NameOwner<'a> {
+    pub name: &'a str,
     instance: u64,
     attempt: u64,
 }

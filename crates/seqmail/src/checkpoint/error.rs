@@ -28,8 +28,8 @@ pub enum CheckpointError {
     Replaced(PathBuf),
     #[error("cannot resume checkpoint {path}: {error}")]
     Invalid { path: PathBuf, error: ValidationError },
-    #[error("checkpoint {path} belongs to application {found:?}, not {expected:?}")]
-    OtherApplication { path: PathBuf, found: String, expected: String },
+    #[error("the run belongs to application {found:?}, not {expected:?}")]
+    OtherApplication { found: String, expected: String },
     #[error("cannot restore checkpoint {0}: the nodes already hold a run, and must be empty")]
     ClusterExists(PathBuf),
     #[error("the cluster is being restored from another checkpoint than {0}")]

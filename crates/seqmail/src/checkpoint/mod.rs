@@ -59,22 +59,13 @@ impl Checkpoint {
     }
 
     pub(crate) fn read_inventory(&self, app: &App) -> Result<Inventory, CheckpointError> {
-        self.check_application_name(app)?;
+        check_application_name(app, self.get_description())?;
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
         let mut inventory = Inventory::default();
         self.visit_records(|record| inventory.add_record(&record).map_err(describe))?;
         (inventory.check_application(&app.build_application(), &self.manifest.shard_map))
             .map_err(describe)?;
         Ok(inventory)
-    }
-
-    pub(crate) fn check_application_name(&self, app: &App) -> Result<(), CheckpointError> {
-        let found = &self.get_description().application_name;
-        if *found == app.name {
-            return Ok(());
-        }
-        let (path, found, expected) = (self.path.clone(), found.clone(), app.name.clone());
-        Err(CheckpointError::OtherApplication { path, found, expected })
     }
 
     /// Calls `visit` with each record, in order. Only `Ok` means that the file is intact.
@@ -90,6 +81,18 @@ impl Checkpoint {
             visit(record.map_err(|error| describe_file_error(&self.path, error))?)?;
         }
         Ok(())
+    }
+}
+
+pub(crate) fn check_application_name(
+    app: &App,
+    description: &RunDescription,
+) -> Result<(), CheckpointError> {
+    let (found, expected) = (description.application_name.clone(), app.name.clone());
+    if found == expected {
+        Ok(())
+    } else {
+        Err(CheckpointError::OtherApplication { found, expected })
     }
 }
 

@@ -4,9 +4,10 @@ use std::io;
 use std::path::Path;
 use std::time::{Duration, SystemTime};
 
-use seqmail_core::checkpoint::Manifest;
+use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
+use seqmail_core::placement::ShardMap;
 
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
@@ -19,9 +20,10 @@ use crate::{Checkpoint, CheckpointError, RunPhase};
 const MAX_ATTEMPTS: u32 = 5;
 /// A pause that cannot be ended within this time expires by itself.
 const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
+const STARTED_FIRST: &str = "a cut starts before its other steps";
 
 /// One snapshot operation. Dropping it frees the nodes' copies.
-pub(super) struct SnapshotReader<'a> {
+struct SnapshotReader<'a> {
     client: &'a Client,
     name: &'static str,
     operation: Operation<'a>,
@@ -71,11 +73,36 @@ impl Client {
         Ok(())
     }
 
-    pub(super) fn start_snapshot(
+    /// Reads a live cut into the value that `start` makes. If the cut is lost, it starts over.
+    pub(crate) fn fold_snapshot<T>(
         &self,
         name: &'static str,
-        kind: SnapshotKind,
-    ) -> SnapshotReader<'_> {
+        content: SnapshotContent,
+        start: impl Fn(&Manifest) -> Result<T, CheckpointError>,
+        add_record: impl Fn(&mut T, &Record) -> Result<(), CheckpointError>,
+    ) -> Result<T, CheckpointError> {
+        let (mut reader, mut value) =
+            (self.start_snapshot(name, SnapshotKind::Live(content)), None);
+        loop {
+            match reader.read_step()? {
+                SnapshotStep::Started { description, shard_map } => {
+                    drop(value.take());
+                    value = Some(start(&build_manifest(description, shard_map)?)?);
+                }
+                SnapshotStep::Records(records) => {
+                    for record in decode_records(&records) {
+                        let record = record.map_err(CheckpointError::MalformedSnapshot)?;
+                        add_record(value.as_mut().expect(STARTED_FIRST), &record)?;
+                    }
+                }
+                SnapshotStep::Complete | SnapshotStep::Stopped => {
+                    return Ok(value.expect(STARTED_FIRST));
+                }
+            }
+        }
+    }
+
+    fn start_snapshot(&self, name: &'static str, kind: SnapshotKind) -> SnapshotReader<'_> {
         let operation = self.shared.start_operation(|core| core.start_snapshot(kind));
         SnapshotReader { client: self, name, operation, attempt_count: 0 }
     }
@@ -85,7 +112,6 @@ impl Client {
         directory: &Path,
         kind: SnapshotKind,
     ) -> Result<Checkpoint, CheckpointError> {
-        const STARTED_FIRST: &str = "a cut starts before its other steps";
         prepare_directory(directory)?;
         let mut reader = self.start_snapshot("write_checkpoint", kind);
         let (mut pending, mut published) = (None, None);
@@ -93,9 +119,7 @@ impl Client {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
                     drop(pending.take());
-                    let checkpoint_id = getrandom::u64().map_err(io::Error::from)?;
-                    let created_at = to_wall_time(SystemTime::now());
-                    let manifest = Manifest { checkpoint_id, created_at, description, shard_map };
+                    let manifest = build_manifest(description, shard_map)?;
                     pending = Some(PendingCheckpoint::create(directory, manifest)?);
                 }
                 SnapshotStep::Records(records) => {
@@ -118,7 +142,7 @@ impl Client {
 }
 
 impl SnapshotReader<'_> {
-    pub fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
+    fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
         let step = self.wait_for_step()?;
         self.attempt_count += u32::from(matches!(step, SnapshotStep::Started { .. }));
         if self.attempt_count > MAX_ATTEMPTS {
@@ -140,4 +164,9 @@ impl SnapshotReader<'_> {
         // The thread can now request another part.
         Ok(shared.update(shared.lock(), |_| step))
     }
+}
+
+fn build_manifest(description: RunDescription, shard_map: ShardMap) -> io::Result<Manifest> {
+    let (checkpoint_id, created_at) = (getrandom::u64()?, to_wall_time(SystemTime::now()));
+    Ok(Manifest { checkpoint_id, created_at, description, shard_map })
 }

@@ -1,0 +1,110 @@
+//! The `audit` and `export` subcommands, which read a running cluster or a checkpoint.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable};
+
+use crate::arguments::{ClusterPath, parse_timeout};
+use crate::write_output;
+
+#[derive(Debug, clap::Args)]
+pub struct AuditArguments {
+    #[command(flatten)]
+    source: SourceArguments,
+    /// Also fail if a message is still queued for an actor
+    #[arg(long)]
+    drained: bool,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ExportArguments {
+    #[command(flatten)]
+    source: SourceArguments,
+    /// The directory for `run.json` and the Parquet files
+    output_directory: PathBuf,
+}
+
+#[derive(Debug, clap::Args)]
+struct SourceArguments {
+    /// The cluster file of a running cluster
+    #[arg(
+        long,
+        value_name = "FILE",
+        env = "SEQMAIL_CLUSTER",
+        required_unless_present = "checkpoint"
+    )]
+    cluster: Option<PathBuf>,
+    /// Read a checkpoint instead: a file, or a directory for its newest one
+    #[arg(long, value_name = "PATH")]
+    checkpoint: Option<PathBuf>,
+    /// How long to wait for the cluster without progress
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+enum Source {
+    Cluster(Client),
+    Checkpoint(Checkpoint),
+}
+
+impl AuditArguments {
+    pub(crate) fn run(self) -> Result<()> {
+        let report = match self.source.open()? {
+            Source::Cluster(client) => client.audit()?,
+            Source::Checkpoint(checkpoint) => checkpoint.audit()?,
+        };
+        write_output(format_report(&report))?;
+        ensure!(report.is_balanced(), "the audit found {} mismatches", report.mismatch_count);
+        let waiting_count = report.queued_count - report.queued_output_count;
+        ensure!(
+            !self.drained || waiting_count == 0,
+            "{waiting_count} messages are still queued for actors"
+        );
+        write_output("Every accepted message is either handled or queued.\n")
+    }
+}
+
+impl ExportArguments {
+    pub(crate) fn run(self, app: &App) -> Result<()> {
+        let directory = &self.output_directory;
+        let tables = match self.source.open()? {
+            Source::Cluster(client) => client.export_results(app, directory)?,
+            Source::Checkpoint(checkpoint) => checkpoint.export_results(app, directory)?,
+        };
+        for ExportedTable { path, row_count, render_error, .. } in tables {
+            let path = directory.join(path);
+            write_output(format_args!("Wrote {row_count} rows to {}.\n", path.display()))?;
+            if let Some(error) = render_error {
+                eprintln!("warning: rows of {} have only `encoded_hex`: {error}", path.display());
+            }
+        }
+        write_output(format_args!("Wrote {}.\n", directory.join("run.json").display()))
+    }
+}
+
+impl SourceArguments {
+    fn open(self) -> Result<Source> {
+        if let Some(path) = self.checkpoint {
+            let checkpoint = Checkpoint::open(path)?;
+            write_output(format_args!("Reading {}.\n", checkpoint.get_path().display()))?;
+            return Ok(Source::Checkpoint(checkpoint));
+        }
+        let path = self.cluster.expect("clap requires one of the two");
+        ClusterPath { path }.connect(self.timeout).map(Source::Cluster)
+    }
+}
+
+fn format_report(report: &AuditReport) -> String {
+    let AuditReport { actor_count, client_count, pair_count, queued_output_count, .. } = report;
+    let AuditReport { accepted_count, handled_count, queued_count, .. } = report;
+    let mut text = format!(
+        "{actor_count} actors, {client_count} named clients, {pair_count} live pairs\n\
+         accepted  {accepted_count}\n\
+         handled   {handled_count}\n\
+         queued    {queued_count} ({queued_output_count} for named clients)\n"
+    );
+    text.extend(report.mismatches.iter().map(|mismatch| format!("mismatch: {mismatch}\n")));
+    text
+}

@@ -1,0 +1,183 @@
+//! Turns the records of a cut into rows: one for each actor, and one for each stored output.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::Path;
+
+use rustc_hash::FxHashMap;
+use seqmail_core::checkpoint::{ActorRecord, Delivery, Record};
+use seqmail_core::id::{CLIENT_GROUP, GroupId};
+use serde_json::{Value, json};
+
+use super::shape::ScalarType;
+use super::table::{RowLocation, Spool, Table};
+use super::{ExportedTable, TableKind};
+use crate::reply::split_reply;
+use crate::{ActorId, App, CodecError};
+
+const STATE_COLUMNS: &[(&str, ScalarType)] = &[("actor_key", ScalarType::Unsigned)];
+const OUTPUT_COLUMNS: &[(&str, ScalarType)] = &[
+    ("output_number", ScalarType::Signed),
+    ("sender_type", ScalarType::Text),
+    ("sender_key", ScalarType::Unsigned),
+];
+
+pub(super) struct Collector<'a> {
+    app: &'a App,
+    spool: Spool,
+    /// Each row with its actor's key.
+    states: BTreeMap<GroupId, (TableBuilder, Vec<(u64, RowLocation)>)>,
+    outputs: BTreeMap<ActorId, Inbox>,
+}
+
+/// A table whose summary lacks only its path and its number of rows.
+pub(super) struct TableBuilder {
+    pub table: Table,
+    pub summary: ExportedTable,
+}
+
+/// The messages to one named client.
+struct Inbox {
+    builder: TableBuilder,
+    /// The number of the last acknowledged or parked message.
+    last_number: u64,
+    /// For each sender, the sequence number of its last acknowledged or parked message.
+    last_sequences: FxHashMap<ActorId, u64>,
+    parked: Vec<RowLocation>,
+    /// By sender and sequence number. Some may also be parked or acknowledged.
+    sent: BTreeMap<(ActorId, u64), RowLocation>,
+}
+
+impl<'a> Collector<'a> {
+    pub fn new(app: &'a App, directory: &Path) -> io::Result<Self> {
+        let spool = Spool::create(directory)?;
+        Ok(Self { app, spool, states: BTreeMap::new(), outputs: BTreeMap::new() })
+    }
+
+    /// Takes the cut's records in order.
+    pub fn add_record(&mut self, record: &Record) -> io::Result<()> {
+        match record {
+            Record::Actor(actor) if actor.id.group == CLIENT_GROUP => self.add_client(actor),
+            Record::Actor(actor) => self.add_state(actor)?,
+            Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
+                let is_parked = matches!(record, Record::Parked { .. });
+                for delivery in record.get_deliveries() {
+                    if delivery.recipient.group == CLIENT_GROUP {
+                        self.add_output(*sender, payload, delivery, is_parked)?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each table with its rows, in order.
+    pub fn finish(self) -> (Spool, Vec<(TableBuilder, Vec<RowLocation>)>) {
+        let states = self.states.into_values().map(|(builder, mut rows)| {
+            rows.sort_unstable_by_key(|(key, _)| *key);
+            (builder, rows.into_iter().map(|(_, location)| location).collect())
+        });
+        let outputs = self.outputs.into_values().map(|mut inbox| {
+            inbox
+                .sent
+                .retain(|(sender, sequence), _| inbox.last_sequences.get(sender) < Some(sequence));
+            inbox.parked.extend(inbox.sent.into_values());
+            (inbox.builder, inbox.parked)
+        });
+        (self.spool, states.chain(outputs.filter(|(_, rows)| !rows.is_empty())).collect())
+    }
+
+    fn add_state(&mut self, actor: &ActorRecord) -> io::Result<()> {
+        let Some(state) = &actor.state else { return Ok(()) };
+        let (builder, rows) = self.states.entry(actor.id.group).or_insert_with(|| {
+            let name = get_type_name(self.app, actor.id.group);
+            (TableBuilder::new(TableKind::States, name, STATE_COLUMNS), Vec::new())
+        });
+        let value = builder.choose_value(self.app.render_exact_state(actor.id, state), state);
+        let key = actor.id.key;
+        rows.push((key, builder.table.add_row(&[key.into()], &value, &mut self.spool)?));
+        Ok(())
+    }
+
+    fn add_client(&mut self, client: &ActorRecord) {
+        let inbox =
+            self.outputs.entry(client.id).or_insert_with(|| Inbox::new(self.app, client.id));
+        inbox.last_number = client.handled_total;
+        inbox.last_sequences.extend(client.inbound.iter().copied());
+        inbox.builder.summary.acknowledged_count = client.handled_total;
+        if let Some(name) = client.find_client_name() {
+            name.clone_into(&mut inbox.builder.summary.name);
+        }
+    }
+
+    fn add_output(
+        &mut self,
+        sender: ActorId,
+        payload: &[u8],
+        &Delivery { recipient, sequence, .. }: &Delivery,
+        is_parked: bool,
+    ) -> io::Result<()> {
+        let inbox =
+            self.outputs.entry(recipient).or_insert_with(|| Inbox::new(self.app, recipient));
+        if inbox.last_sequences.get(&sender) >= Some(&sequence) {
+            return Ok(());
+        } else if is_parked {
+            inbox.last_sequences.insert(sender, sequence);
+            inbox.last_number += 1;
+        }
+        if split_reply(payload).is_some() {
+            return Ok(());
+        }
+        let number = is_parked.then_some(inbox.last_number);
+        let fixed_values =
+            [json!(number), get_type_name(self.app, sender.group).into(), sender.key.into()];
+        let value = inbox.builder.choose_value(self.app.render_output(recipient, payload), payload);
+        let location = inbox.builder.table.add_row(&fixed_values, &value, &mut self.spool)?;
+        if is_parked {
+            inbox.parked.push(location);
+        } else {
+            inbox.sent.insert((sender, sequence), location);
+        }
+        Ok(())
+    }
+}
+
+impl TableBuilder {
+    fn new(kind: TableKind, name: String, columns: &'static [(&'static str, ScalarType)]) -> Self {
+        let (path, row_count, acknowledged_count, render_error) = Default::default();
+        let summary =
+            ExportedTable { kind, name, path, row_count, acknowledged_count, render_error };
+        Self { table: Table::new(columns), summary }
+    }
+
+    /// What cannot be rendered is exported as its bytes, so that it is not lost.
+    fn choose_value(&mut self, rendered: Result<Value, CodecError>, bytes: &[u8]) -> Value {
+        rendered.unwrap_or_else(|error| {
+            self.summary.render_error.get_or_insert_with(|| error.to_string());
+            json!({"encoded_hex": hex::encode(bytes)})
+        })
+    }
+}
+
+impl Inbox {
+    fn new(app: &App, client: ActorId) -> Self {
+        let name = app
+            .find_output_name(client)
+            .map_or_else(|| format!("client-{}", client.key), str::to_owned);
+        Self {
+            builder: TableBuilder::new(TableKind::Outputs, name, OUTPUT_COLUMNS),
+            last_number: 0,
+            last_sequences: FxHashMap::default(),
+            parked: Vec::new(),
+            sent: BTreeMap::new(),
+        }
+    }
+}
+
+fn get_type_name(app: &App, group: GroupId) -> String {
+    match app.get_group(group) {
+        Some(info) => info.name.clone(),
+        None if group == CLIENT_GROUP => "client".to_owned(),
+        None => format!("group-{group}"),
+    }
+}

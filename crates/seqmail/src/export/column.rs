@@ -1,0 +1,158 @@
+//! One Parquet column: its schema, and the buffered values of a row group.
+
+use std::sync::Arc;
+
+use parquet::basic::{LogicalType, Repetition, Type as PhysicalType};
+use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::errors::Result;
+use parquet::file::writer::SerializedColumnWriter;
+use parquet::schema::types::Type;
+use serde_json::{Value, json};
+
+use super::shape::{ColumnType, ScalarType};
+use crate::render::{convert_to_plain_json, parse_non_finite};
+
+pub(super) struct Column {
+    name: String,
+    column_type: ColumnType,
+    has_null: bool,
+    definition_levels: Vec<i16>,
+    repetition_levels: Vec<i16>,
+    // Only the one for the scalar type is used.
+    booleans: Vec<bool>,
+    integers: Vec<i64>,
+    floats: Vec<f64>,
+    texts: Vec<ByteArray>,
+}
+
+impl Column {
+    pub fn new(name: String, column_type: ColumnType) -> Self {
+        Self {
+            name,
+            column_type,
+            has_null: false,
+            definition_levels: Vec::new(),
+            repetition_levels: Vec::new(),
+            booleans: Vec::new(),
+            integers: Vec::new(),
+            floats: Vec::new(),
+            texts: Vec::new(),
+        }
+    }
+
+    pub fn build_schema(&self) -> Result<Arc<Type>> {
+        self.build_field(&self.name, self.column_type.list_depth)
+    }
+
+    /// Returns the entry for pandas' own metadata, if one is needed. Without it, pandas reads an
+    /// integer column with a missing value as floats, and rounds it.
+    pub fn describe_for_pandas(&self) -> Option<Value> {
+        let (pandas_type, numpy_type) = match self.column_type.scalar {
+            _ if !self.has_null || self.column_type.list_depth > 0 => return None,
+            ScalarType::Bool => ("bool", "boolean"),
+            ScalarType::Signed => ("int64", "Int64"),
+            ScalarType::Unsigned => ("uint64", "UInt64"),
+            ScalarType::Float | ScalarType::Text | ScalarType::Json => return None,
+        };
+        let name = &self.name;
+        Some(json!({
+            "name": name, "field_name": name, "metadata": null,
+            "pandas_type": pandas_type, "numpy_type": numpy_type,
+        }))
+    }
+
+    /// `value` must be one from which the column's type was inferred.
+    pub fn push_value(&mut self, value: &Value) {
+        self.has_null |= value.is_null();
+        self.push_nested(value, 0, 0);
+    }
+
+    /// Writes and clears the buffered values.
+    pub fn write_values(&mut self, writer: &mut SerializedColumnWriter<'_>) -> Result<()> {
+        let levels = (&self.definition_levels[..], &self.repetition_levels[..]);
+        match self.column_type.scalar {
+            ScalarType::Bool => write_batch::<BoolType>(writer, &mut self.booleans, levels),
+            ScalarType::Signed | ScalarType::Unsigned => {
+                write_batch::<Int64Type>(writer, &mut self.integers, levels)
+            }
+            ScalarType::Float => write_batch::<DoubleType>(writer, &mut self.floats, levels),
+            ScalarType::Text | ScalarType::Json => {
+                write_batch::<ByteArrayType>(writer, &mut self.texts, levels)
+            }
+        }?;
+        self.definition_levels.clear();
+        self.repetition_levels.clear();
+        Ok(())
+    }
+
+    /// Each enclosing list adds two definition levels: it exists, and it has an element.
+    fn push_nested(&mut self, value: &Value, depth: i16, repetition_level: i16) {
+        let is_scalar = depth == self.column_type.list_depth;
+        match value {
+            Value::Array(elements) if !is_scalar && !elements.is_empty() => {
+                for (index, element) in elements.iter().enumerate() {
+                    let level = if index == 0 { repetition_level } else { depth + 1 };
+                    self.push_nested(element, depth + 1, level);
+                }
+                return;
+            }
+            _ if is_scalar && !value.is_null() => self.push_scalar(value),
+            _ => {}
+        }
+        self.definition_levels.push(2 * depth + i16::from(!value.is_null()));
+        self.repetition_levels.push(repetition_level);
+    }
+
+    fn push_scalar(&mut self, value: &Value) {
+        match self.column_type.scalar {
+            ScalarType::Bool => self.booleans.extend(value.as_bool()),
+            ScalarType::Signed => self.integers.extend(value.as_i64()),
+            ScalarType::Unsigned => self.integers.extend(value.as_u64().map(u64::cast_signed)),
+            ScalarType::Float => self.floats.extend(value.as_f64().or(parse_non_finite(value))),
+            ScalarType::Text => self.texts.extend(value.as_str().map(ByteArray::from)),
+            ScalarType::Json => self
+                .texts
+                .push(convert_to_plain_json(value.clone()).to_string().into_bytes().into()),
+        }
+    }
+
+    fn build_field(&self, name: &str, list_depth: i16) -> Result<Arc<Type>> {
+        let field = if list_depth > 0 {
+            let list = Type::group_type_builder("list")
+                .with_repetition(Repetition::REPEATED)
+                .with_fields(vec![self.build_field("element", list_depth - 1)?]);
+            Type::group_type_builder(name)
+                .with_repetition(Repetition::OPTIONAL)
+                .with_logical_type(Some(LogicalType::List))
+                .with_fields(vec![Arc::new(list.build()?)])
+                .build()
+        } else {
+            let (physical_type, logical_type) = match self.column_type.scalar {
+                ScalarType::Bool => (PhysicalType::BOOLEAN, None),
+                ScalarType::Signed => (PhysicalType::INT64, None),
+                ScalarType::Unsigned => {
+                    (PhysicalType::INT64, Some(LogicalType::integer(64, false)))
+                }
+                ScalarType::Float => (PhysicalType::DOUBLE, None),
+                ScalarType::Text | ScalarType::Json => {
+                    (PhysicalType::BYTE_ARRAY, Some(LogicalType::String))
+                }
+            };
+            Type::primitive_type_builder(name, physical_type)
+                .with_repetition(Repetition::OPTIONAL)
+                .with_logical_type(logical_type)
+                .build()
+        };
+        field.map(Arc::new)
+    }
+}
+
+fn write_batch<T: DataType>(
+    writer: &mut SerializedColumnWriter<'_>,
+    values: &mut Vec<T::T>,
+    (definition_levels, repetition_levels): (&[i16], &[i16]),
+) -> Result<()> {
+    writer.typed::<T>().write_batch(values, Some(definition_levels), Some(repetition_levels))?;
+    values.clear();
+    Ok(())
+}

@@ -1,0 +1,180 @@
+//! Exports a run's states and outputs as Parquet files. `docs/results.md` describes them.
+
+mod collector;
+mod column;
+mod outputs;
+mod shape;
+mod table;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use seqmail_core::checkpoint::{Manifest, Record};
+use seqmail_core::format::client::SnapshotContent;
+use serde::Serialize;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use self::collector::{Collector, TableBuilder};
+pub(crate) use self::outputs::OutputTypes;
+use self::table::claim_name;
+use crate::data_directory::{PathContext, create_directory, sync_path};
+use crate::{App, Checkpoint, CheckpointError, Client};
+
+/// The version of the files' layout and columns.
+const EXPORT_VERSION: u32 = 1;
+const SUMMARY_FILE: &str = "run.json";
+/// In the order of publication: the summary marks an export as complete.
+const ENTRY_NAMES: [&str; 3] = ["states", "outputs", SUMMARY_FILE];
+const MAX_FILE_STEM_LENGTH: usize = 48;
+
+/// One Parquet file of an export.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ExportedTable {
+    pub kind: TableKind,
+    /// The name of the actor type or of the client.
+    pub name: String,
+    /// Relative to the output directory.
+    pub path: PathBuf,
+    pub row_count: u64,
+    /// The messages that the client has acknowledged. The cluster no longer has them.
+    pub acknowledged_count: u64,
+    /// Why some rows have only `encoded_hex` in place of their fields.
+    pub render_error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum TableKind {
+    States,
+    Outputs,
+}
+
+/// An export that is being written. Dropping it removes its files.
+struct PendingExport<'a> {
+    output_directory: &'a Path,
+    staging_directory: TempDir,
+    /// What every file says about the run.
+    attributes: Value,
+    collector: Collector<'a>,
+}
+
+impl Client {
+    /// Writes the states and the unacknowledged outputs of one consistent cut of the running
+    /// cluster to `output_directory`. It never replaces an earlier export.
+    pub fn export_results(
+        &self,
+        app: &App,
+        output_directory: impl AsRef<Path>,
+    ) -> Result<Vec<ExportedTable>, CheckpointError> {
+        let directory = output_directory.as_ref();
+        check_unused(directory)?;
+        let start = |manifest: &Manifest| PendingExport::create(app, manifest, directory);
+        let content = SnapshotContent::Everything;
+        Ok(self
+            .fold_snapshot("export_results", content, start, PendingExport::add_record)?
+            .publish()?)
+    }
+}
+
+impl Checkpoint {
+    /// Like [`Client::export_results`], for the cut in this file.
+    pub fn export_results(
+        &self,
+        app: &App,
+        output_directory: impl AsRef<Path>,
+    ) -> Result<Vec<ExportedTable>, CheckpointError> {
+        check_unused(output_directory.as_ref())?;
+        let mut export = PendingExport::create(app, &self.manifest, output_directory.as_ref())?;
+        self.visit_records(|record| export.add_record(&record))?;
+        Ok(export.publish()?)
+    }
+}
+
+impl<'a> PendingExport<'a> {
+    fn create(
+        app: &'a App,
+        manifest: &Manifest,
+        output_directory: &'a Path,
+    ) -> Result<Self, CheckpointError> {
+        let description = &manifest.description;
+        crate::checkpoint::check_application_name(app, description)?;
+        create_directory(output_directory)?;
+        let staging = tempfile::Builder::new().prefix(".partial-").tempdir_in(output_directory);
+        let staging_directory = staging.with_path("write to directory", output_directory)?;
+        let collector = Collector::new(app, staging_directory.path());
+        let attributes = json!({
+            "export_version": EXPORT_VERSION,
+            "application": description.application_name,
+            "version": description.application_version,
+            "configuration": serde_json::from_str::<Value>(&description.configuration).ok(),
+            "unix_time": manifest.created_at as f64 / 1e6,
+        });
+        let collector = collector.with_path("write to directory", output_directory)?;
+        Ok(Self { output_directory, staging_directory, attributes, collector })
+    }
+
+    fn add_record(&mut self, record: &Record) -> Result<(), CheckpointError> {
+        Ok(self
+            .collector
+            .add_record(record)
+            .with_path("write to directory", self.output_directory)?)
+    }
+
+    fn publish(self) -> io::Result<Vec<ExportedTable>> {
+        let Self { output_directory, staging_directory, mut attributes, collector } = self;
+        let staging = staging_directory.path();
+        for name in &ENTRY_NAMES[..2] {
+            fs::create_dir(staging.join(name)).with_path("write to directory", output_directory)?;
+        }
+        let (mut spool, tables) = collector.finish();
+        let (mut stems, mut summaries) = (BTreeSet::new(), Vec::new());
+        for (TableBuilder { table, summary }, rows) in tables {
+            let stem = format!(
+                "{}/{}",
+                ENTRY_NAMES[summary.kind as usize],
+                build_file_stem(&summary.name)
+            );
+            let path = PathBuf::from(claim_name(stem, &mut stems) + ".parquet");
+            let result = table.write_file(&staging.join(&path), &rows, &attributes, &mut spool);
+            result.with_path("write", &output_directory.join(&path))?;
+            summaries.push(ExportedTable { path, row_count: rows.len() as u64, ..summary });
+        }
+        attributes["tables"] = json!(summaries);
+        let result = fs::write(staging.join(SUMMARY_FILE), format!("{attributes:#}\n"));
+        result.with_path("write", &output_directory.join(SUMMARY_FILE))?;
+        check_unused(output_directory)?;
+        for name in ENTRY_NAMES {
+            let (source, target) = (staging.join(name), output_directory.join(name));
+            sync_path(&source)?;
+            fs::rename(source, &target).with_path("write", &target)?;
+            sync_path(output_directory)?;
+        }
+        Ok(summaries)
+    }
+}
+
+fn check_unused(output_directory: &Path) -> io::Result<()> {
+    match ENTRY_NAMES
+        .iter()
+        .rev()
+        .map(|name| output_directory.join(name))
+        .find(|path| path.exists())
+    {
+        Some(path) => {
+            let message = format!("{} exists, and an export never replaces it", path.display());
+            Err(io::Error::new(ErrorKind::AlreadyExists, message))
+        }
+        None => Ok(()),
+    }
+}
+
+/// A name is users' text, so it must not choose the directory.
+fn build_file_stem(name: &str) -> String {
+    let replace = |character: char| {
+        if character.is_alphanumeric() || character == '_' { character } else { '-' }
+    };
+    name.chars().take(MAX_FILE_STEM_LENGTH).map(replace).collect()
+}

@@ -1,0 +1,170 @@
+//! Infers a table's columns from its rendered rows. No value is ever rounded or reinterpreted: a
+//! field that has no exact column type becomes JSON text.
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+
+use crate::render::parse_non_finite;
+
+/// An object with more distinct keys than this is a map, and is not split into columns.
+const MAX_FIELD_COUNT: usize = 256;
+/// Every integer up to this magnitude is also a float.
+const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
+
+/// What all values of one field have in common. Any of them can be null.
+#[derive(Debug, Default)]
+pub(super) enum Shape {
+    #[default]
+    Null,
+    Bool,
+    Number(NumberRange),
+    Text,
+    List(Box<Shape>),
+    Object(BTreeMap<String, Shape>),
+    Mixed,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct NumberRange {
+    has_float: bool,
+    min_integer: i64,
+    max_integer: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum ScalarType {
+    Bool,
+    Signed,
+    Unsigned,
+    Float,
+    Text,
+    Json,
+}
+
+/// The type of a column: a scalar inside `list_depth` lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) struct ColumnType {
+    pub scalar: ScalarType,
+    pub list_depth: i16,
+}
+
+impl Shape {
+    pub fn add_value(&mut self, value: &Value) {
+        let is_non_finite = parse_non_finite(value).is_some();
+        if let Self::Null = self {
+            *self = match value {
+                Value::Null => Self::Null,
+                Value::Bool(_) => Self::Bool,
+                Value::String(_) => Self::Text,
+                Value::Array(_) => Self::List(Box::default()),
+                Value::Object(_) if !is_non_finite => Self::Object(BTreeMap::new()),
+                Value::Number(_) | Value::Object(_) => Self::Number(NumberRange::default()),
+            };
+        }
+        match (&mut *self, value) {
+            (_, Value::Null) | (Self::Bool, Value::Bool(_)) | (Self::Text, Value::String(_)) => {}
+            (Self::Number(range), _) if is_non_finite || value.is_number() => {
+                range.has_float |= is_non_finite || value.is_f64();
+                range.min_integer = range.min_integer.min(value.as_i64().unwrap_or(0));
+                range.max_integer = range.max_integer.max(value.as_u64().unwrap_or(0));
+            }
+            (Self::List(shape), Value::Array(elements)) => {
+                elements.iter().for_each(|element| shape.add_value(element))
+            }
+            (Self::Object(shapes), Value::Object(fields)) if !is_non_finite => {
+                for (name, field) in fields {
+                    shapes.entry(name.clone()).or_default().add_value(field);
+                }
+                if shapes.len() > MAX_FIELD_COUNT {
+                    *self = Self::Mixed;
+                }
+            }
+            _ => *self = Self::Mixed,
+        }
+    }
+
+    /// Returns each column's path of field names, and its type.
+    pub fn list_columns(&self) -> Vec<(Vec<String>, ColumnType)> {
+        let Self::Object(shapes) = self else {
+            let json = ColumnType { scalar: ScalarType::Json, list_depth: 0 };
+            return vec![(Vec::new(), self.find_exact_type().unwrap_or(json))];
+        };
+        let columns = shapes.iter().flat_map(|(name, shape)| {
+            let columns = shape.list_columns().into_iter();
+            columns.map(|(path, column_type)| ([vec![name.clone()], path].concat(), column_type))
+        });
+        columns.collect()
+    }
+
+    fn find_exact_type(&self) -> Option<ColumnType> {
+        let scalar = match self {
+            Self::Null | Self::Text => ScalarType::Text,
+            Self::Bool => ScalarType::Bool,
+            Self::Number(range) => range.find_exact_type()?,
+            Self::List(shape) => {
+                let inner = shape.find_exact_type()?;
+                return Some(ColumnType { list_depth: inner.list_depth + 1, ..inner });
+            }
+            Self::Object(_) | Self::Mixed => return None,
+        };
+        Some(ColumnType { scalar, list_depth: 0 })
+    }
+}
+
+impl NumberRange {
+    fn find_exact_type(self) -> Option<ScalarType> {
+        if self.has_float {
+            let magnitude = self.max_integer.max(self.min_integer.unsigned_abs());
+            (magnitude <= MAX_EXACT_INTEGER).then_some(ScalarType::Float)
+        } else if i64::try_from(self.max_integer).is_ok() {
+            Some(ScalarType::Signed)
+        } else {
+            (self.min_integer == 0).then_some(ScalarType::Unsigned)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::ScalarType::*;
+    use super::*;
+    use crate::render::render_value;
+
+    fn infer_columns(rows: &[Value]) -> Vec<(String, ScalarType, i16)> {
+        let mut shape = Shape::default();
+        rows.iter().for_each(|row| shape.add_value(row));
+        let columns = shape.list_columns().into_iter();
+        columns.map(|(path, kind)| (path.join("."), kind.scalar, kind.list_depth)).collect()
+    }
+
+    #[test]
+    fn each_field_gets_a_type_that_holds_all_its_values_exactly() {
+        let nan = render_value(&f64::NAN).unwrap();
+        let cases = [
+            (json!([1, -1, null]), Signed, 0),
+            (json!([1, u64::MAX]), Unsigned, 0),
+            (json!([-1, u64::MAX]), Json, 0),
+            (json!([1, 0.5]), Float, 0),
+            (json!([(1_u64 << 53) + 1, 0.5]), Json, 0),
+            (json!([nan, nan]), Float, 0),
+            (json!(["NaN", "NaN"]), Text, 0),
+            (json!(["NaN", 0.5]), Json, 0),
+            (json!([[], [[1, nan], null]]), Float, 2),
+            (json!([[{"a": 1}]]), Json, 0),
+        ];
+        for (rows, scalar, list_depth) in cases {
+            let expected = [(String::new(), scalar, list_depth)];
+            assert_eq!(infer_columns(rows.as_array().unwrap()), expected, "{rows}");
+        }
+    }
+
+    #[test]
+    fn objects_are_split_into_columns_and_maps_are_not() {
+        let rows: Vec<_> =
+            (0..300).map(|key| json!({"map": {key.to_string(): 1}, "pose": {"x": 0.5}})).collect();
+        assert_eq!(infer_columns(&rows), [("map".into(), Json, 0), ("pose.x".into(), Float, 0)]);
+    }
+}

@@ -1,0 +1,156 @@
+//! Collects rows on disk, since the columns and the order are known only after the last one, and
+//! writes them as a Parquet file.
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::WriterProperties;
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::Type;
+use serde_json::{Value, json};
+
+use super::column::Column;
+use super::shape::{ColumnType, ScalarType, Shape};
+
+/// Bounds the writer's memory, by the spooled size of a row group.
+const ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// The rows of all tables, in an unnamed file.
+pub(super) struct Spool {
+    file: BufWriter<File>,
+    length: u64,
+    buffer: Vec<u8>,
+}
+
+/// Where a row is in the spool.
+#[derive(Clone, Copy)]
+pub(super) struct RowLocation {
+    offset: u64,
+    length: usize,
+}
+
+/// Each row has the `fixed_columns`, then the fields of one rendered value.
+pub(super) struct Table {
+    fixed_columns: &'static [(&'static str, ScalarType)],
+    shape: Shape,
+}
+
+impl Spool {
+    pub fn create(directory: &Path) -> io::Result<Self> {
+        let file = BufWriter::new(tempfile::tempfile_in(directory)?);
+        Ok(Self { file, length: 0, buffer: Vec::new() })
+    }
+
+    fn append_row(&mut self, row: (&[Value], &Value)) -> io::Result<RowLocation> {
+        self.buffer.clear();
+        ciborium::into_writer(&row, &mut self.buffer).map_err(io::Error::other)?;
+        self.file.write_all(&self.buffer)?;
+        let location = RowLocation { offset: self.length, length: self.buffer.len() };
+        self.length += self.buffer.len() as u64;
+        Ok(location)
+    }
+
+    fn read_row(&mut self, location: RowLocation) -> io::Result<(Vec<Value>, Value)> {
+        self.file.flush()?;
+        self.buffer.resize(location.length, 0);
+        self.file.get_ref().read_exact_at(&mut self.buffer, location.offset)?;
+        ciborium::from_reader(&self.buffer[..]).map_err(io::Error::other)
+    }
+}
+
+impl Table {
+    pub fn new(fixed_columns: &'static [(&'static str, ScalarType)]) -> Self {
+        Self { fixed_columns, shape: Shape::default() }
+    }
+
+    pub fn add_row(
+        &mut self,
+        fixed_values: &[Value],
+        value: &Value,
+        spool: &mut Spool,
+    ) -> io::Result<RowLocation> {
+        self.shape.add_value(value);
+        spool.append_row((fixed_values, value))
+    }
+
+    /// Writes and fsyncs `rows`. pandas shows `attributes` as `DataFrame.attrs`.
+    pub fn write_file(
+        &self,
+        path: &Path,
+        rows: &[RowLocation],
+        attributes: &Value,
+        spool: &mut Spool,
+    ) -> io::Result<()> {
+        let (paths, mut columns) = self.build_columns();
+        let fields = columns.iter().map(Column::build_schema).collect::<Result<_, _>>()?;
+        let schema = Type::group_type_builder("schema").with_fields(fields).build()?;
+        let properties = WriterProperties::builder().set_dictionary_enabled(false).build();
+        let file = File::create_new(path)?;
+        let mut writer = SerializedFileWriter::new(&file, Arc::new(schema), Arc::new(properties))?;
+        let mut buffered_bytes = 0;
+        for (index, location) in rows.iter().enumerate() {
+            let (fixed_values, value) = spool.read_row(*location)?;
+            let fields =
+                paths.iter().map(|path| path.iter().fold(&value, |value, name| &value[name]));
+            for (column, value) in columns.iter_mut().zip(fixed_values.iter().chain(fields)) {
+                column.push_value(value);
+            }
+            buffered_bytes += location.length + columns.len();
+            if buffered_bytes >= ROW_GROUP_BYTES || index + 1 == rows.len() {
+                buffered_bytes = 0;
+                write_row_group(&mut writer, &mut columns)?;
+            }
+        }
+        let descriptions: Vec<_> = columns.iter().filter_map(Column::describe_for_pandas).collect();
+        let metadata = json!({"index_columns": [], "columns": descriptions});
+        for (key, value) in [("pandas", &metadata), ("PANDAS_ATTRS", attributes)] {
+            writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value.to_string()));
+        }
+        writer.close()?;
+        file.sync_all()
+    }
+
+    /// Returns the path of each column after the fixed ones, and all columns, with distinct names.
+    fn build_columns(&self) -> (Vec<Vec<String>>, Vec<Column>) {
+        let fields = self.shape.list_columns();
+        let fixed = self
+            .fixed_columns
+            .iter()
+            .map(|&(name, scalar)| (name.to_owned(), ColumnType { scalar, list_depth: 0 }));
+        let named = fields.iter().map(|(path, column_type)| {
+            (if path.is_empty() { "value".to_owned() } else { path.join(".") }, *column_type)
+        });
+        let mut names = BTreeSet::new();
+        let columns = fixed
+            .chain(named)
+            .map(|(name, column_type)| Column::new(claim_name(name, &mut names), column_type));
+        let columns = columns.collect();
+        (fields.into_iter().map(|(path, _)| path).collect(), columns)
+    }
+}
+
+/// Returns `name`, with underscores appended until it is not one of `names`, and adds it to them.
+pub(super) fn claim_name(mut name: String, names: &mut BTreeSet<String>) -> String {
+    while !names.insert(name.clone()) {
+        name.push('_');
+    }
+    name
+}
+
+fn write_row_group(
+    writer: &mut SerializedFileWriter<&File>,
+    columns: &mut [Column],
+) -> io::Result<()> {
+    let mut row_group = writer.next_row_group()?;
+    for column in columns {
+        let mut column_writer = row_group.next_column()?.expect("the schema has each column");
+        column.write_values(&mut column_writer)?;
+        column_writer.close()?;
+    }
+    Ok(row_group.close().map(drop)?)
+}
