@@ -3,6 +3,7 @@
 //! Most targets do not take the input as the bytes to decode. They take it as edits to what a
 //! running cluster really sends and stores, so they pass the outer encodings in any format version.
 
+mod checkpoint;
 mod cluster;
 mod edit;
 mod files;
@@ -16,6 +17,7 @@ use bytes::Bytes;
 use seqmail::fuzzing::FrameDecoder;
 use seqmail_core::fuzzing::apply_updates;
 
+pub use crate::checkpoint::fuzz_checkpoint_file;
 use crate::cluster::run_cluster;
 pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
 use crate::interceptor::Traffic;
@@ -86,6 +88,7 @@ mod tests {
     #[test]
     fn every_target_survives_seeded_random_input() {
         let targets = [
+            fuzz_checkpoint_file,
             fuzz_client_requests,
             fuzz_client_responses,
             fuzz_cluster_file,

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use seqmail_core::client::{ClientCore, Event, SendOutcome};
+use seqmail_core::client::{ClientCore, Event, SendOutcome, SnapshotKind};
 use seqmail_core::config::{Limits, Timeouts};
-use seqmail_core::format::client::{Administration, ReadKind};
+use seqmail_core::format::client::{Administration, ReadKind, SnapshotContent};
 use seqmail_core::id::{ActorId, GroupId, NodeId, ShardId};
 use seqmail_core::journal::BLOCK_BYTES;
 use seqmail_core::turn::{
@@ -73,6 +73,9 @@ pub fn start_operations(client: &mut ClientCore, tick: u64, node_address: &str) 
     let timeout = Duration::from_secs(1);
     client.send(actor, vec![2, tick as u8]);
     client.send(FAILING_ACTOR, vec![0; 60]);
+    if tick % 8 == 1 {
+        client.start_snapshot(SnapshotKind::Live(SnapshotContent::Everything));
+    }
     match tick % 8 {
         0 => drop(client.send(ActorId { group: STEP_GROUP, key: 1 }, vec![0])),
         1 => drop(client.read(vec![actor, FAILING_ACTOR], ReadKind::State)),

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 
+use crate::checkpoint::{Record, decode_records};
+use crate::format::client::SnapshotContent;
 use crate::id::{Epoch, Position};
-use crate::image::{ShardImage, ShardLog, StagedCopy};
+use crate::image::{ShardImage, ShardLog, ShardSnapshot, StagedCopy};
 
 /// Applies each update as a backup would. What is accepted must also transfer to another replica,
 /// as a delta and as a full copy, with the same result.
@@ -30,6 +32,30 @@ pub fn apply_updates(updates: impl Iterator<Item = Bytes>) {
     let expected = list_states(log.image);
     assert_eq!(list_states(standby.image), expected);
     assert_eq!(list_states(copy), expected);
+}
+
+/// Imports `records` into one shard, replicates it, and returns the records of the replica's
+/// snapshot. Its actors must be the imported ones.
+pub fn import_and_snapshot(records: &[Record]) -> Vec<Record> {
+    let mut primary = ShardLog::new(ShardImage::default());
+    primary.import_records(records);
+    let (header, body) = primary.seal_record(Epoch(1)).take_fragment(usize::MAX);
+    let mut backup = ShardLog::new(ShardImage::default());
+    backup
+        .image
+        .apply_update(header.base, header.end, &body.concat().into())
+        .expect("a record applies");
+    assert_eq!(backup.image.count_items(), records.iter().map(Record::get_item_count).sum());
+    let (mut snapshot, mut copies) =
+        (ShardSnapshot::new(&mut backup, SnapshotContent::Everything), Vec::new());
+    while !snapshot.is_empty() {
+        copies.extend(
+            decode_records(&snapshot.take_part()).map(|copy| copy.expect("a snapshot is valid")),
+        );
+    }
+    let is_actor = |record: &&Record| matches!(record, Record::Actor(_));
+    assert!(copies.iter().filter(is_actor).eq(records.iter().filter(is_actor)));
+    copies
 }
 
 fn build_transfer(log: &mut ShardLog, position: Position) -> (Option<Position>, Bytes) {

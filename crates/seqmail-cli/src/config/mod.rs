@@ -70,6 +70,7 @@ impl Config {
     /// Returns the default options with `[limits]` and `[timeouts]` applied.
     pub fn build_node_options(&self, data_directory: PathBuf) -> Result<NodeOptions> {
         let mut options = NodeOptions::new(data_directory);
+        options.parameters.clone_from(&self.document.application);
         for (name, Size(bytes)) in &self.document.limits {
             options.set_limit(name, *bytes)?;
         }

@@ -7,6 +7,8 @@ mod audit;
 mod file;
 mod import;
 mod record;
+#[cfg(test)]
+mod tests;
 mod validation;
 
 pub use audit::{AuditReport, Auditor, Mismatch};

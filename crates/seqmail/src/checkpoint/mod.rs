@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
 pub use self::error::CheckpointError;
+use crate::render::{convert_to_plain_json, render_value};
 use crate::{App, NodeOptions};
 
 /// A checkpoint file. It needs no cluster, and is never modified.
@@ -104,10 +105,13 @@ pub(crate) fn describe_run(app: &App, options: &NodeOptions) -> RunDescription {
             *timeout = Value::from(duration.as_secs_f64());
         }
     }
+    let parameters = render_value(&options.parameters).map(convert_to_plain_json).ok();
+    let configuration =
+        json!({"application": parameters, "limits": options.limits, "timeouts": timeouts});
     RunDescription {
         application_name: app.name.clone(),
         application_version: app.get_identity()[app.name.len() + 1..].to_owned(),
-        configuration: json!({"limits": options.limits, "timeouts": timeouts}).to_string(),
+        configuration: configuration.to_string(),
     }
 }
 

@@ -28,6 +28,8 @@ pub struct NodeOptions {
     pub machine: Option<String>,
     pub limits: Limits,
     pub timeouts: Timeouts,
+    /// The application's own settings. The node only records them in checkpoints and exports.
+    pub parameters: toml::Table,
 }
 
 impl NodeOptions {
@@ -40,6 +42,7 @@ impl NodeOptions {
             machine: None,
             limits: Limits::default(),
             timeouts: Timeouts::default(),
+            parameters: toml::Table::new(),
         }
     }
 

@@ -1,0 +1,121 @@
+//! Exports of Rust actors. The Python package's tests read exports with pandas.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use parquet::file::reader::SerializedFileReader;
+use seqmail::testing::{TestCluster, wait_until};
+use seqmail::{Actor, ActorId, Address, App, Context, ReplyTo};
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+use tempfile::TempDir;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Module {
+    actor_key: Option<u64>,
+    label: String,
+    pose: Pose,
+    evidence: Vec<Vec<f32>>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Pose {
+    angle: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Command {
+    Set(Module),
+    Emit(String, f64),
+    Ask(ReplyTo<u8>),
+}
+
+impl Actor for Module {
+    const GROUP: u16 = 1;
+    const NAME: Option<&str> = Some("../Module");
+    type Message = Command;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
+        match command {
+            Command::Set(module) => *self = module.clone(),
+            Command::Emit(client, angle) => context.emit(client, &Pose { angle: *angle }).unwrap(),
+            Command::Ask(reply_to) => context.reply(*reply_to, &0).unwrap(),
+        }
+    }
+}
+
+fn build_app() -> App {
+    App::new("export test", "2.1").register::<Module>().register_output::<Pose>("poses")
+}
+
+fn read_rows(path: &Path) -> Vec<String> {
+    let reader = SerializedFileReader::new(File::open(path).unwrap()).unwrap();
+    reader.into_iter().map(|row| row.unwrap().to_string()).collect()
+}
+
+#[test]
+fn live_cluster_and_checkpoint_export_the_same_exact_rows() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (client, first) = (cluster.connect("poses"), Address::<Module>::new(1));
+    let modules = [
+        (u64::MAX, Some(u64::MAX - 1), "NaN", f64::NAN, vec![vec![0.5, f32::INFINITY], vec![]]),
+        (1, None, "=007", 0.1 + 0.2, vec![]),
+    ];
+    for (key, actor_key, label, angle, evidence) in modules {
+        let module = Module { actor_key, label: label.into(), pose: Pose { angle }, evidence };
+        client.send(Address::<Module>::new(key), &Command::Set(module)).unwrap();
+    }
+    for angle in [1.0, 2.0] {
+        client.send(first, &Command::Emit("poses".into(), angle)).unwrap();
+    }
+    client.acknowledge(client.receive().unwrap().number).unwrap();
+    client.request(first, Command::Ask).unwrap();
+    client.send(first, &Command::Emit("poses".into(), 3.0)).unwrap();
+    client.send(first, &Command::Emit("undeclared".into(), 2.0)).unwrap();
+    wait_until("every command is handled", || {
+        let report = client.audit().unwrap();
+        (report.queued_count == 4 && report.queued_output_count == 4).then_some(())
+    });
+    (0..2).for_each(|_| drop(client.receive().unwrap()));
+
+    let (live, stored) = (directory.path().join("live"), directory.path().to_owned());
+    let tables = client.export_results(&cluster.app, &live).unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    drop(cluster);
+    assert_eq!(checkpoint.export_results(&build_app(), &stored).unwrap(), tables);
+    let expected_states = [
+        r#"{actor_key: 1, actor_key_: null, evidence: [], label: "=007", pose.angle: 0.30000000000000004}"#,
+        concat!(
+            "{actor_key: 18446744073709551615, actor_key_: 18446744073709551614, ",
+            r#"evidence: [[0.5, inf], []], label: "NaN", pose.angle: NaN}"#
+        ),
+    ];
+    // Output 1 is acknowledged, and output 3 is the reply.
+    let expected_outputs = [
+        r#"{output_number: 2, sender_type: "../Module", sender_key: 1, angle: 2.0}"#,
+        r#"{output_number: 4, sender_type: "../Module", sender_key: 1, angle: 3.0}"#,
+    ];
+    for root in [&live, &stored] {
+        assert_eq!(read_rows(&root.join("states/---Module.parquet")), expected_states);
+        assert_eq!(read_rows(&root.join("outputs/poses.parquet")), expected_outputs);
+        let key = ActorId::for_client("undeclared").key;
+        let rows = read_rows(&root.join(format!("outputs/client-{key}.parquet")));
+        assert!(rows[0].ends_with(r#"encoded_hex: "0000000000000040"}"#), "{rows:?}");
+    }
+    let summary: Value = serde_json::from_slice(&fs::read(live.join("run.json")).unwrap()).unwrap();
+    assert_eq!(
+        (&summary["application"], &summary["version"]),
+        (&"export test".into(), &"2.1".into())
+    );
+    assert_eq!(summary["configuration"]["timeouts"]["failure"], 0.8);
+    let poses = tables.iter().find(|table| table.name == "poses").unwrap();
+    assert_eq!((poses.row_count, poses.acknowledged_count, &poses.render_error), (2, 1, &None));
+
+    let error = checkpoint.export_results(&build_app(), &live).unwrap_err().to_string();
+    assert!(error.ends_with("run.json exists, and an export never replaces it"), "{error}");
+    assert_eq!(fs::read_dir(&live).unwrap().count(), 3);
+}
