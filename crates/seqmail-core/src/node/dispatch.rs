@@ -15,7 +15,7 @@ const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
 
 impl Node {
     /// Queues the actors that have arrivals, due timers or the room that they waited for.
-    pub(super) fn wake_actors(&mut self) {
+    pub(super) fn wake_actors(&mut self, throttled_until: Instant) {
         let now = self.get_now();
         let is_congested = (self.shards.iter())
             .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
@@ -26,7 +26,7 @@ impl Node {
         } else {
             self.deadline = self.deadline.min(deliver_at);
         }
-        let may_fire_timers = self.batching.get_timer_start() <= now.monotonic;
+        let may_fire_timers = self.batching.get_timer_start().max(throttled_until) <= now.monotonic;
         let mut next_timer = WallTime::MAX;
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
             if should_deliver {
@@ -42,13 +42,14 @@ impl Node {
             }
         }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
-        self.deadline = self.deadline.min(timer_due.max(self.batching.get_timer_start()));
+        self.deadline =
+            self.deadline.min(timer_due.max(self.batching.get_timer_start()).max(throttled_until));
     }
 
     /// After an outage every actor has many ticks to catch up on. Firing them at once would fill
     /// the outboxes faster than receivers drain them, so each round waits until the node has
     /// handled, committed and transmitted what it has.
-    pub(super) fn wake_late_timers(&mut self) {
+    pub(super) fn wake_late_timers(&mut self, throttled_until: Instant) {
         let now = self.environment.now;
         if !self
             .shards
@@ -60,6 +61,10 @@ impl Node {
             return;
         }
         let latest = *self.batching.late_since.get_or_insert(now) + MAX_CATCH_UP_DELAY;
+        if now < throttled_until {
+            self.deadline = self.deadline.min(throttled_until);
+            return;
+        }
         let part_bytes = self.environment.config.limits.part_bytes;
         let committing = self.shards.iter().filter(|local| local.is_committing);
         let uncommitted_bytes: usize =

@@ -48,8 +48,9 @@ impl Node {
         if self.outbox.is_admission_changed {
             self.update_admission();
         }
-        self.wake_actors();
-        self.wake_late_timers();
+        let throttled_until = self.update_timer_throttle();
+        self.wake_actors(throttled_until);
+        self.wake_late_timers(throttled_until);
         self.truncate_journal();
         self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();

@@ -16,6 +16,7 @@ mod peers;
 mod shards;
 mod snapshots;
 mod table;
+mod timer_throttle;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -32,6 +33,7 @@ use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
+use self::timer_throttle::TimerThrottle;
 use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -88,6 +90,7 @@ pub struct Node {
     window_budget: WindowBudget,
     outbox: Outbox,
     batching: Batching,
+    timer_throttle: TimerThrottle,
     received_count: u64,
     frame_budget: FrameBudget,
     /// Since when the outbox has had something to transmit.
@@ -159,6 +162,7 @@ impl Node {
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
+            timer_throttle: TimerThrottle::default(),
             received_count: 0,
             frame_budget: FrameBudget::default(),
             transmit_pending_since: None,
@@ -243,6 +247,7 @@ impl Node {
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
         self.measure_turn(turn);
+        self.timer_throttle.record_turn(turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         if !self.run.is_running() {
             return self.discard_turn(turn);

@@ -152,6 +152,10 @@ impl ChunkSet {
         (chunk.source, chunk.bytes.len(), chunk.unacked_count)
     }
 
+    pub fn get_written_at(&self, delivery: &Delivery) -> Instant {
+        self.chunks[delivery.chunk as usize].written_at
+    }
+
     pub fn get_cost(&self, delivery: &Delivery) -> usize {
         let message = &self.chunks[delivery.chunk as usize].messages[delivery.get_message_index()];
         delivery.get_cost(message.start, message.end)

@@ -42,6 +42,14 @@ impl Outbox {
             .sum()
     }
 
+    /// Iterates over the lanes in recent use: how long the oldest delivery of each has waited.
+    pub fn iter_lane_waits(&self, now: Instant) -> impl Iterator<Item = Duration> {
+        self.iter_used_lanes().filter_map(move |lane| match lane.queue.front() {
+            Some(delivery) => Some(now - self.chunks.get_written_at(delivery)),
+            None => (now - lane.acked_at < STALLED_LANE_AGE).then_some(Duration::ZERO),
+        })
+    }
+
     /// Handles a message from the receiving end of a lane. One that is about an earlier opening of
     /// the lane, or is from an earlier primary, is ignored.
     pub fn handle_message(&mut self, now: Instant, peer: NodeId, message: LaneMessage) {
