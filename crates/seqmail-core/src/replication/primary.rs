@@ -7,9 +7,14 @@ use std::time::Duration;
 
 use super::feed::{Feed, send_urgent_updates};
 use super::{Environment, LocalCopy};
+use crate::config::NodeConfig;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position};
 use crate::time::Instant;
+
+/// How many standby intervals a delta waits for the release of more than a part of outbox chunks.
+/// For fewer bytes it waits one.
+const MAX_DEFERRED_INTERVAL_COUNT: u32 = 3;
 
 #[derive(Default)]
 pub(super) struct Primary {
@@ -220,17 +225,22 @@ impl Primary {
         }
     }
 
-    /// Queues the delta once its outbox chunks are released, or with them after one interval. A
+    /// Queues the delta once its outbox chunks are released, or with them after a timeout. A
     /// standby that is not ready yet gets it at once.
     fn finish_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         let Some(transfer) = self.standby.as_mut().and_then(|feed| feed.pending_transfer.as_mut())
         else {
             return;
         };
-        if environment.now >= self.next_delta_at
+        let NodeConfig { limits, timeouts, .. } = &environment.config;
+        let is_costly = transfer.get_max_length() - transfer.get_length() > limits.part_bytes;
+        let interval_count = if is_costly { MAX_DEFERRED_INTERVAL_COUNT } else { 1 };
+        if environment.now - self.last_delta_at
+            >= timeouts.standby_interval.saturating_mul(interval_count)
             || !copy.get_assignment().is_standby_ready
             || (!copy.log.has_open_record() && transfer.poll_released(&copy.log.image))
         {
+            self.next_delta_at = self.next_delta_at.max(environment.now);
             self.seal_open_record(copy, environment);
             self.standby
                 .iter_mut()
