@@ -1,4 +1,4 @@
-"""An actor as JSON, for the `inspect` and `export` subcommands."""
+"""An actor or an output as JSON, for the `inspect` and `export` subcommands."""
 
 import enum
 import inspect
@@ -17,7 +17,10 @@ _MAX_DEPTH = 100
 
 
 def render_actor(actor: Any) -> str:
-    value = actor.render_state() if hasattr(type(actor), "render_state") else actor
+    return render_value(actor.render_state() if hasattr(type(actor), "render_state") else actor)
+
+
+def render_value(value: Any) -> str:
     return json.dumps(_convert_value(value, set()))
 
 
@@ -31,7 +34,7 @@ def _convert_value(value: Any, ancestors: set[int]) -> Any:
     if isinstance(value, int):
         return value if -(2**63) <= value < 2**64 else str(value)
     if isinstance(value, float):
-        return value if math.isfinite(value) else json.dumps(value)
+        return value if math.isfinite(value) else {"$float": json.dumps(value)}
     if isinstance(value, bytes | bytearray):
         return value.hex()
     if (
@@ -79,5 +82,5 @@ def _get_attributes(value: Any) -> dict[str, Any] | None:
 
 
 def _convert_key(key: Any) -> str:
-    converted = _convert_value(key, set())
+    converted = key if isinstance(key, float) else _convert_value(key, set())
     return converted if isinstance(converted, str) else json.dumps(converted)

@@ -69,13 +69,25 @@ impl ActorLoader for Loader {
     }
 
     fn render_state(&self, _: u64, saved_state: &[u8]) -> Result<serde_json::Value, CodecError> {
-        let text: PyResult<String> = Python::attach(|py| {
+        render_as_json(|py| {
             let state = ActorState::load(py, self.get_type(), saved_state)?;
             import_cached!(py, "seqmail._render", "render_actor")?.call1((state.object,))?.extract()
-        });
-        let text = text.map_err(|error| CodecError::new(error.to_string()))?;
-        serde_json::from_str(&text).map_err(|error| CodecError::new(error.to_string()))
+        })
     }
+}
+
+pub fn render_output(payload: &[u8]) -> Result<serde_json::Value, CodecError> {
+    render_as_json(|py| {
+        let output = Format::Pickle.decode(py, payload)?;
+        import_cached!(py, "seqmail._render", "render_value")?.call1((output,))?.extract()
+    })
+}
+
+fn render_as_json(
+    render: impl FnOnce(Python<'_>) -> PyResult<String>,
+) -> Result<serde_json::Value, CodecError> {
+    let text = Python::attach(render).map_err(|error| CodecError::new(error.to_string()))?;
+    serde_json::from_str(&text).map_err(|error| CodecError::new(error.to_string()))
 }
 
 struct PythonActor {

@@ -11,7 +11,7 @@ use seqmail::{App, GroupInfo, Placement};
 use seqmail_cli::{CommandLine, Program};
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 
-use crate::actor::Loader;
+use crate::actor::{Loader, render_output};
 use crate::errors::convert_error;
 use crate::format::Format;
 use crate::message::add_message_header;
@@ -25,6 +25,8 @@ pub struct Application {
 }
 
 pub struct Registry {
+    name: String,
+    version: String,
     pub seed: u64,
     pub types: Vec<ActorType>,
 }
@@ -45,13 +47,9 @@ impl Application {
     #[new]
     fn new(name: &str, version: &str, seed: u64, types: Vec<Bound<'_, PyAny>>) -> PyResult<Self> {
         let types = types.iter().map(ActorType::new).collect::<PyResult<_>>()?;
-        let registry = Arc::new(Registry { seed, types });
-        let mut app = App::new(name, version).declare_global_lock();
-        for (index, actor_type) in registry.types.iter().enumerate() {
-            let loader = Arc::new(Loader::new(registry.clone(), index));
-            app = app.register_dynamic(actor_type.info.clone(), loader).map_err(convert_error)?;
-        }
-        Ok(Self { app, registry })
+        let (name, version) = (name.to_owned(), version.to_owned());
+        let registry = Arc::new(Registry { name, version, seed, types });
+        Ok(Self { app: registry.build_app()?, registry })
     }
 
     /// Runs the subcommand in `arguments`, and returns the exit status.
@@ -89,6 +87,17 @@ impl From<Command> for CommandLine {
 }
 
 impl Registry {
+    pub fn build_app(self: &Arc<Self>) -> PyResult<App> {
+        let mut app = App::new(&self.name, &self.version)
+            .declare_global_lock()
+            .render_outputs_with(render_output);
+        for (index, actor_type) in self.types.iter().enumerate() {
+            let loader = Arc::new(Loader::new(self.clone(), index));
+            app = app.register_dynamic(actor_type.info.clone(), loader).map_err(convert_error)?;
+        }
+        Ok(app)
+    }
+
     #[inline]
     pub fn get_type(&self, group: GroupId) -> PyResult<&ActorType> {
         (self.types.iter().find(|actor_type| actor_type.info.id == group))

@@ -226,11 +226,35 @@ impl Client {
         ]))
     }
 
-    /// Adds a consistent checkpoint to `directory` while the cluster runs, and returns its path.
-    fn write_checkpoint(&self, py: Python<'_>, directory: PathBuf) -> PyResult<PathBuf> {
+    /// Adds a consistent checkpoint to `directory`, and returns its path. With `stop`, nothing is
+    /// accepted, handled or emitted after it, until `continue_run`.
+    #[pyo3(signature = (directory, *, stop = false))]
+    fn write_checkpoint(
+        &self,
+        py: Python<'_>,
+        directory: PathBuf,
+        stop: bool,
+    ) -> PyResult<PathBuf> {
         let client = self.get_client()?;
-        let checkpoint = run_blocking(py, move || client.write_checkpoint(directory))?;
+        let checkpoint = run_blocking(py, move || match stop {
+            true => client.write_checkpoint_and_stop(directory),
+            false => client.write_checkpoint(directory),
+        })?;
         Ok(checkpoint.map_err(convert_error)?.get_path().to_owned())
+    }
+
+    /// Lets a cluster that was stopped after a checkpoint run again.
+    fn continue_run(&self, py: Python<'_>) -> PyResult<()> {
+        let client = self.get_client()?;
+        run_blocking(py, move || client.continue_run())?.map_err(convert_error)
+    }
+
+    /// Writes the states and the unacknowledged outputs of a consistent cut to `directory`, and
+    /// returns the paths of the files for `pandas.read_parquet`.
+    fn export_results(&self, py: Python<'_>, directory: PathBuf) -> PyResult<Vec<PathBuf>> {
+        let (client, app) = (self.get_client()?, self.registry.build_app()?);
+        let tables = run_blocking(py, || client.export_results(&app, &directory))?;
+        Ok(tables.map_err(convert_error)?.iter().map(|table| directory.join(&table.path)).collect())
     }
 
     /// Waits up to a second for unresolved sends and acknowledgements, and disconnects.

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use seqmail::{
     ActorFault, App, Assignment, ClusterStatus, DiskSpace, NodeId, NodeReport, NodeStatus,
-    ShardHealth, ShardId, ShardStatus, Table,
+    RunPhase, ShardHealth, ShardId, ShardStatus, Table,
 };
 use serde::Serialize;
 
@@ -24,6 +24,8 @@ pub(crate) struct Report {
     pub application: Option<String>,
     /// Whether every shard commits.
     pub is_serving: bool,
+    /// `running`, or why no actor runs: `paused`, `stopped` or `restoring`.
+    pub run_phase: &'static str,
     /// `None` if no reachable node belongs to a created cluster.
     pub table_version: Option<u64>,
     /// An address.
@@ -142,6 +144,12 @@ impl Report {
         let mut report = Self {
             application: statuses.clone().next().map(|status| status.application.clone()),
             is_serving: false,
+            run_phase: match table.map(|table| table.run.phase).unwrap_or_default() {
+                RunPhase::Running => "running",
+                RunPhase::Paused { .. } => "paused",
+                RunPhase::Stopped => "stopped",
+                RunPhase::Restoring { .. } => "restoring",
+            },
             table_version: table.map(|table| table.version),
             controller_leader: leader.map(|(address, _)| address.to_string()),
             is_controller_settled: cluster.is_controller_settled(),
@@ -178,11 +186,22 @@ impl Report {
 
     /// Fails unless every accepted message can be handled without an operator.
     pub fn check_health(&self) -> Result<()> {
+        self.describe_run_phase().map_or(Ok(()), |problem| Err(anyhow::anyhow!(problem)))?;
         self.check_serving()?;
         let (gap_count, suspended_count) = (self.sequence_gaps.len(), self.suspended_actors.len());
         ensure!(gap_count == 0, "data is lost; sequence gaps: {gap_count}");
         ensure!(suspended_count == 0, "suspended actors: {suspended_count}; see `resume`");
         Ok(())
+    }
+
+    /// Returns why no actor runs, if that is intended.
+    pub(super) fn describe_run_phase(&self) -> Option<&'static str> {
+        match self.run_phase {
+            "paused" => Some("the run is paused while its final checkpoint is written"),
+            "stopped" => Some("the run was stopped after its final checkpoint; see `continue`"),
+            "restoring" => Some("a restore has not finished; if it was interrupted, repeat it"),
+            _ => None,
+        }
     }
 
     fn add_shards(&mut self, table: &Table, states: Vec<ShardState>) {

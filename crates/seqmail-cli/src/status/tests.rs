@@ -56,6 +56,15 @@ fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
 }
 
 #[test]
+fn a_stopped_run_is_shown_and_fails_the_command() {
+    let mut fixture = Fixture::new(3);
+    fixture.table.run.phase = seqmail::RunPhase::Stopped;
+    let report = fixture.build_report();
+    assert!(report.to_string().contains("the run was stopped after its final checkpoint"));
+    assert!(report.check_health().unwrap_err().to_string().ends_with("see `continue`"));
+}
+
+#[test]
 fn every_problem_is_named() {
     let mut fixture = Fixture::new(3);
     fixture.table.assignments[5].is_halted = true;

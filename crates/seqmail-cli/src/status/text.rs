@@ -80,6 +80,7 @@ impl Report {
         });
         let gaps = self.sequence_gaps.iter().map(SequenceGap::to_string);
         let lists = [
+            self.describe_run_phase().map(str::to_owned).into_iter().collect(),
             limit_entries(failures, max_count, "nodes without an answer"),
             limit_entries(shards, max_count, "sets of shards"),
             limit_entries(actors, max_count, "suspended actors"),
