@@ -90,18 +90,12 @@ impl Node {
     pub(super) fn get_metrics(&self) -> NodeMetrics {
         let (meter, now) = (&self.environment.meter, self.environment.now);
         let mut slow_turns = meter.list_slow_turns(now);
-        let mut missing_votes = BTreeMap::<ActorId, MissingVote>::new();
-        for local in self.shards.iter() {
-            let Some(host) = &local.host else { continue };
-            slow_turns.extend(host.iter_running_turns(self.wall_time));
-            for vote in host.iter_missing_votes(now, &local.replica.copy.log) {
-                missing_votes.entry(vote.voter).and_modify(|sum| sum.merge(&vote)).or_insert(vote);
-            }
-        }
+        let hosts = || self.shards.iter().filter_map(|local| Some((local.host.as_ref()?, local)));
+        slow_turns.extend(hosts().flat_map(|(host, _)| host.iter_running_turns(self.wall_time)));
         keep_slowest_turns(&mut slow_turns);
-        let mut missing_votes: Vec<_> = missing_votes.into_values().collect();
-        missing_votes.sort_unstable_by_key(MissingVote::get_rank);
-        missing_votes.truncate(MAX_LISTED_ACTORS);
+        let missing_votes = select_missing_votes(|| {
+            hosts().flat_map(|(host, local)| host.iter_missing_votes(now, &local.replica.copy.log))
+        });
         let counters = meter.counters.clone();
         NodeMetrics { uptime: now - meter.started_at, counters, slow_turns, missing_votes }
     }
@@ -182,4 +176,72 @@ fn keep_slowest_turns(turns: &mut Vec<SlowTurn>) {
     turns.dedup_by_key(|turn| turn.actor);
     turns.sort_by_key(|turn| Reverse(turn.duration));
     turns.truncate(MAX_LISTED_ACTORS);
+}
+
+/// Returns the first voters by rank, each with all its waiters. In a stall every pair is missing a
+/// vote, and two passes over them cost far less than a map of all voters.
+fn select_missing_votes<I: Iterator<Item = MissingVote>>(
+    iter_votes: impl Fn() -> I,
+) -> Vec<MissingVote> {
+    let mut selected = Vec::<MissingVote>::new();
+    iter_votes().for_each(|vote| {
+        let last = selected.get(MAX_LISTED_ACTORS - 1);
+        if last.is_none_or(|last| vote.get_rank() < last.get_rank()) {
+            match selected.iter_mut().find(|other| other.voter == vote.voter) {
+                Some(other) => other.merge(&vote),
+                None => selected.push(vote),
+            }
+            selected.sort_unstable_by_key(MissingVote::get_rank);
+            selected.truncate(MAX_LISTED_ACTORS);
+        }
+    });
+    selected.iter_mut().for_each(|vote| vote.waiter_count = 0);
+    iter_votes().for_each(|vote| {
+        if let Some(sum) = selected.iter_mut().find(|sum| sum.voter == vote.voter) {
+            sum.merge(&vote);
+        }
+    });
+    selected.sort_unstable_by_key(MissingVote::get_rank);
+    selected
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_actor(key: u64) -> ActorId {
+        ActorId { group: 1, key }
+    }
+
+    #[test]
+    fn the_selected_voters_owe_the_lowest_votes_and_have_all_their_waiters() {
+        // Each of 100 voters has 5 waiters, and voter 99 owes the lowest vote.
+        let build_vote = |index: u64| MissingVote {
+            voter: build_actor(index % 100),
+            sequence: 100 - index % 100,
+            waiter_count: 1,
+            waiter: build_actor(index),
+            wait_time: Duration::from_secs(index),
+        };
+        let expected =
+            (492..500).rev().map(|index| MissingVote { waiter_count: 5, ..build_vote(index) });
+        let selected = select_missing_votes(|| (0..500).map(build_vote));
+        assert_eq!(selected, expected.collect::<Vec<_>>());
+    }
+
+    #[test]
+    fn an_actors_longest_turn_is_listed_for_one_to_two_periods() {
+        let at_second = |seconds: u64| Instant(seconds * 1_000_000);
+        let mut meter = Meter::default();
+        for (seconds, key, milliseconds) in [(1, 1, 30), (2, 1, 10), (6, 2, 20)] {
+            let duration = Duration::from_millis(milliseconds);
+            let turn = SlowTurn { actor: build_actor(key), duration, is_running: false };
+            meter.add_slow_turn(at_second(seconds), turn);
+        }
+        for (seconds, expected) in [(9, &[20, 30][..]), (10, &[20]), (15, &[])] {
+            let turns = meter.list_slow_turns(at_second(seconds));
+            let durations: Vec<_> = turns.iter().map(|turn| turn.duration.as_millis()).collect();
+            assert_eq!(durations, expected);
+        }
+    }
 }
