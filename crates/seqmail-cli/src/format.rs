@@ -45,6 +45,14 @@ pub(crate) fn limit_entries(
     entries.take(max_count).chain(note).collect()
 }
 
+/// Returns at most `max_length` characters. A line that was cut ends in an ellipsis.
+pub(crate) fn cut_line(line: &str, max_length: usize) -> String {
+    if line.chars().nth(max_length).is_none() {
+        return line.to_owned();
+    }
+    line.chars().take(max_length.saturating_sub(1)).chain(['\u{2026}']).collect()
+}
+
 pub(crate) fn format_variant(variant: &impl Debug) -> String {
     format!("{variant:?}").to_lowercase()
 }

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 
 use super::report::{ActorReport, Details, Pair, Step, Timer};
-use crate::format::{escape_controls, format_seconds, format_table, format_variant, limit_entries};
+use crate::format::{cut_line, escape_controls, format_seconds, format_table, format_variant, limit_entries};
 
 const MAX_LIST_LENGTH: usize = 30;
 const MAX_STATE_LINE_COUNT: usize = 40;
@@ -112,10 +112,7 @@ fn format_pairs(pairs: &[Pair], header: &[&str]) -> Vec<String> {
 
 /// Gives each field of the state one line, so that a large array does not hide the next field.
 fn format_state(state: &Value) -> Vec<String> {
-    let cut_line = |line: String| match line.char_indices().nth(MAX_STATE_LINE_LENGTH) {
-        Some((end, _)) => format!("{}... (see --json)", &line[..end]),
-        None => line,
-    };
+    let cut_line = |line: String| cut_line(&line, MAX_STATE_LINE_LENGTH);
     let Value::Object(fields) = state else { return vec![cut_line(state.to_string())] };
     let lines = fields.iter().map(|(name, value)| cut_line(format!("{name}: {value}")));
     limit_entries(lines, MAX_STATE_LINE_COUNT, "fields; see --json")

@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use seqmail::{App, Client};
-use terminal_size::{Height, terminal_size_of};
+use terminal_size::{Height, Width, terminal_size_of};
 
 pub(crate) use self::actors::{BlockingVoter, SlowActor, select_app};
 pub(crate) use self::monitor::{Monitor, Rates, Totals};
@@ -21,6 +21,7 @@ pub(crate) use self::report::{
     NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, list_shard_states,
 };
 use crate::arguments::{ClusterPath, parse_timeout};
+use crate::format::cut_line;
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -65,7 +66,7 @@ impl StatusArguments {
             let report = monitor.build_report(&client.get_status()?);
             let text = match terminal_size_of(&stdout) {
                 _ if self.json => serde_json::to_string(&report)? + "\n",
-                Some((_, Height(height))) => draw_screen(&report.format_screen(height.into())),
+                Some((Width(width), Height(height))) => draw_screen(&report.format_screen(height.into()), width.into()),
                 None => format!("{report}\n"),
             };
             match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
@@ -77,11 +78,10 @@ impl StatusArguments {
     }
 }
 
-/// Overwrites the screen without flicker, and cuts long lines. Line wrapping is on again at the
-/// end, so an interrupt leaves nothing to restore.
-fn draw_screen(lines: &[String]) -> String {
-    let body: String = lines.iter().map(|line| format!("\x1b[2K{line}\n")).collect();
-    format!("\x1b[H\x1b[?7l{body}\x1b[?7h\x1b[J")
+/// Overwrites the screen without flicker, and sets no mode that an interrupt would leave behind.
+fn draw_screen(lines: &[String], width: usize) -> String {
+    let body: String = lines.iter().map(|line| format!("\x1b[2K{}\n", cut_line(line, width))).collect();
+    format!("\x1b[H{body}\x1b[J")
 }
 
 /// Fails unless every shard commits.

@@ -184,3 +184,9 @@ fn a_screen_shows_the_troubled_nodes_of_a_large_cluster() {
     assert!(rows[1].starts_with("host151:1") && rows[2].starts_with("host171:1"), "{rows:#?}");
     assert_eq!(*rows[rows.len() - 1], format!("and {} more nodes", 200 - (rows.len() - 2)));
 }
+
+#[test]
+fn a_line_that_is_wider_than_the_terminal_is_marked_as_cut() {
+    let screen = super::draw_screen(&["1234".to_owned(), "12345".to_owned()], 4);
+    assert_contains(&screen, &["1234\n", "123\u{2026}\n"]);
+}

@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
+use std::ops::Range;
 
 use seqmail::summarize_error;
 
@@ -19,6 +20,8 @@ const HEADER: [&str; 11] = [
     "FREE", "LAG",
 ];
 const RATE_HEADER: [&str; 2] = ["HANDLED/S", "P99"];
+/// `NODE` and `MACHINE`, which a screen omits to make room for the rates.
+const IDENTITY_COLUMNS: Range<usize> = 1..3;
 const FIRST_NUMERIC_COLUMN: usize = 4;
 /// The most problems of one kind, in the whole report and on a screen. `--json` has all.
 const MAX_PROBLEM_COUNT: usize = 20;
@@ -29,7 +32,7 @@ impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let sections = [
             self.format_summary(),
-            self.format_nodes(self.nodes.iter()),
+            format_table(&self.list_rows(self.nodes.iter()), FIRST_NUMERIC_COLUMN),
             self.describe_problems(MAX_PROBLEM_COUNT),
             self.format_first_traceback(),
         ];
@@ -53,7 +56,9 @@ impl Report {
                 (node.state == NodeState::Up, Reverse(backlog))
             });
         }
-        let table = self.format_nodes(nodes.into_iter()).into_iter();
+        let mut rows = self.list_rows(nodes.into_iter());
+        rows.iter_mut().for_each(|row| drop(row.drain(IDENTITY_COLUMNS)));
+        let table = format_table(&rows, FIRST_NUMERIC_COLUMN - IDENTITY_COLUMNS.len()).into_iter();
         let table = limit_entries(table, row_count + 1, "nodes");
         let mut lines = join_sections([summary, problems, table]);
         lines.truncate(height.saturating_sub(1));
@@ -125,11 +130,11 @@ impl Report {
             .collect()
     }
 
-    fn format_nodes<'a>(&self, nodes: impl Iterator<Item = &'a NodeRow>) -> Vec<String> {
+    fn list_rows<'a>(&self, nodes: impl Iterator<Item = &'a NodeRow>) -> Vec<Vec<String>> {
         let header = HEADER.iter().chain(RATE_HEADER.iter().filter(|_| self.rates.is_some()));
         let mut rows = vec![header.map(ToString::to_string).collect()];
         rows.extend(nodes.map(format_row));
-        format_table(&rows, FIRST_NUMERIC_COLUMN)
+        rows
     }
 }
 
