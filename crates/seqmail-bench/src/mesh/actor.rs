@@ -58,6 +58,7 @@ impl Control {
 
 impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
     const GROUP: u16 = if IS_GRAPH_PLACED { 2 } else { 1 };
+    const NAME: Option<&str> = Some(if IS_GRAPH_PLACED { "PlacedVoter" } else { "Voter" });
     const PLACEMENT: Placement = if IS_GRAPH_PLACED { Placement::Graph } else { Placement::Hash };
     type Message = [u8];
 

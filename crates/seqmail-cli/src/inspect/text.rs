@@ -6,7 +6,9 @@ use std::time::{Duration, SystemTime};
 use serde_json::Value;
 
 use super::report::{ActorReport, Details, Pair, Step, Timer};
-use crate::format::{cut_line, escape_controls, format_seconds, format_table, format_variant, limit_entries};
+use crate::format::{
+    cut_line, escape_controls, format_seconds, format_table, format_variant, limit_entries,
+};
 
 const MAX_LIST_LENGTH: usize = 30;
 const MAX_STATE_LINE_COUNT: usize = 40;

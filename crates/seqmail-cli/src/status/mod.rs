@@ -66,7 +66,9 @@ impl StatusArguments {
             let report = monitor.build_report(&client.get_status()?);
             let text = match terminal_size_of(&stdout) {
                 _ if self.json => serde_json::to_string(&report)? + "\n",
-                Some((Width(width), Height(height))) => draw_screen(&report.format_screen(height.into()), width.into()),
+                Some((Width(width), Height(height))) => {
+                    draw_screen(&report.format_screen(height.into()), width.into())
+                }
                 None => format!("{report}\n"),
             };
             match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
@@ -80,7 +82,8 @@ impl StatusArguments {
 
 /// Overwrites the screen without flicker, and sets no mode that an interrupt would leave behind.
 fn draw_screen(lines: &[String], width: usize) -> String {
-    let body: String = lines.iter().map(|line| format!("\x1b[2K{}\n", cut_line(line, width))).collect();
+    let body: String =
+        lines.iter().map(|line| format!("\x1b[2K{}\n", cut_line(line, width))).collect();
     format!("\x1b[H{body}\x1b[J")
 }
 
