@@ -55,7 +55,10 @@ fn a_stall_is_traced_from_the_waiter_to_the_whole_error() {
         (report.blocking_voters.len() == 5).then_some(report)
     });
     let expected = format!("waiting for:        vote {next_sequence} of Module/2 on ");
-    assert_contains(&report.to_string(), &[&expected, "suspended actor Module/2: "]);
+    assert_contains(
+        &report.to_string(),
+        &[&expected, "suspended actor Module/2: ", "\nerror of Module/2:\n"],
+    );
 }
 
 #[test]

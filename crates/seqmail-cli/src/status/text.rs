@@ -97,8 +97,10 @@ impl Report {
     /// Returns the first error that its summary cuts to one line. `inspect` shows the others.
     fn format_first_traceback(&self) -> Vec<String> {
         let entry = self.suspended_actors.iter().find(|entry| entry.error.lines().count() > 2);
-        let lines = entry.into_iter().flat_map(|entry| entry.error.lines());
-        lines.map(|line| format!("  {}", escape_controls(line))).collect()
+        let Some(SuspendedActor { actor, error }) = entry else { return Vec::new() };
+        let lines = error.lines().map(|line| format!("  {line}"));
+        let lines = [format!("error of {actor}:")].into_iter().chain(lines);
+        lines.map(|line| escape_controls(&line)).collect()
     }
 
     fn format_summary(&self) -> Vec<String> {
