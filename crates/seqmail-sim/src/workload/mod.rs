@@ -44,6 +44,8 @@ pub enum Reaction {
     /// Sends to the next two actors of the cycle, which do the same with one hop less. It retries
     /// like `Multicast`, so the message causes exactly `2^(hop_count + 1) - 2` others.
     Amplify { cycle: Arc<[ActorId]>, hop_count: u8 },
+    /// Sends to each of `recipients` on every tick of an unpaced timer, and skips no late tick.
+    Tick { recipients: Vec<ActorId>, period: Duration, tick_count: u32 },
     /// Replaces the state's data, and replies so that the turn is recorded at once.
     Store(Vec<u8>),
     /// Starts a vertex of the step graph, unless it has started.
@@ -70,6 +72,7 @@ pub(crate) struct Workload {
     pub failing_actors: BTreeSet<ActorId>,
     pub turn: TurnEnvironment,
     reactions: BTreeMap<MessageId, Reaction>,
+    tickers: BTreeMap<ActorId, pacing::Ticker>,
     /// The value of each vertex after each step.
     reference: Vec<Vec<u64>>,
     /// The most steps that a read of each vertex has returned.
@@ -135,6 +138,7 @@ impl SharedWorkload {
             failing_actors: BTreeSet::new(),
             turn: TurnEnvironment::default(),
             reactions: BTreeMap::new(),
+            tickers: BTreeMap::new(),
         })))
     }
 
@@ -355,6 +359,9 @@ impl Handler<'_> {
                 let recipients = [1, 2].map(|distance| cycle[(index + distance) % cycle.len()]);
                 let reaction = Reaction::Amplify { cycle, hop_count: hop_count - 1 };
                 self.send_with_retry(recipients.into(), reaction);
+            }
+            Reaction::Tick { recipients, period, tick_count } => {
+                self.start_ticks(recipients, period, tick_count)
             }
             Reaction::Store(data) => {
                 (self.state.data, self.has_stored) = (data, true);

@@ -1,5 +1,7 @@
 //! Timers, and sends that wait for room instead of giving up.
 
+use std::time::Duration;
+
 use seqmail_core::id::ActorId;
 use seqmail_core::time::WallTime;
 use seqmail_core::turn::{Pacing, SendError, Timer, TimerId};
@@ -10,8 +12,17 @@ use crate::checker::{Violation, ensure, violation};
 use crate::random::Draw;
 
 const RETRY_TIMER: TimerId = 101;
+const TICK_TIMER: TimerId = 102;
 /// A pair with no more messages than this is never paused.
 const LIGHT_PAIR_COUNT: usize = 2;
+
+/// The parameters of a `Reaction::Tick`.
+#[derive(Clone)]
+pub(super) struct Ticker {
+    recipients: Vec<ActorId>,
+    period_micros: u64,
+    last_due: WallTime,
+}
 
 impl Handler<'_> {
     pub(super) fn handle_timer(&mut self, timer: Timer) -> Result<(), Violation> {
@@ -23,6 +34,7 @@ impl Handler<'_> {
         self.pacing = timer.pacing;
         match (timer.id, timer.pacing) {
             (VOTE_TIMER, _) => self.handle_vote_timer(),
+            (TICK_TIMER, _) => self.handle_tick(timer.due),
             (RETRY_TIMER, _) => self.retry_sends(),
             (_, Pacing::Recipient(recipient)) if self.workload.is_generating => {
                 self.send(vec![recipient], Reaction::Random { hop_count: 1 });
@@ -30,6 +42,19 @@ impl Handler<'_> {
             _ => self.react_randomly(actor, 2),
         }
         Ok(())
+    }
+
+    pub(super) fn start_ticks(
+        &mut self,
+        recipients: Vec<ActorId>,
+        period: Duration,
+        tick_count: u32,
+    ) {
+        let (now, period_micros) = (self.workload.turn.wall, period.as_micros() as u64);
+        let last_due = now + period_micros * u64::from(tick_count);
+        let ticker = Ticker { recipients, period_micros, last_due };
+        self.workload.tickers.insert(self.context.get_actor(), ticker);
+        self.set_timer(TICK_TIMER, now + period_micros, Pacing::None);
     }
 
     pub(super) fn change_timer(&mut self) {
@@ -84,6 +109,16 @@ impl Handler<'_> {
                 Fairness,
                 "{actor} has sent little to {recipient}, and is refused"
             ));
+        }
+    }
+
+    fn handle_tick(&mut self, due: WallTime) {
+        let ticker = self.workload.tickers[&self.context.get_actor()].clone();
+        for recipient in ticker.recipients {
+            self.send(vec![recipient], Reaction::Forward(vec![]));
+        }
+        if due < ticker.last_due {
+            self.set_timer(TICK_TIMER, due + ticker.period_micros, Pacing::None);
         }
     }
 

@@ -14,3 +14,4 @@ mod regressions;
 mod stale_disks;
 mod steps;
 mod support;
+mod timer_throttle;

@@ -22,6 +22,8 @@ pub struct Attempt {
 pub struct PairTotals {
     /// By turns that are confirmed.
     pub handled_count: usize,
+    /// Sends that were not refused, in any turn.
+    pub admitted_count: usize,
     /// In any turn, or to a client.
     pub refused_count: usize,
 }
@@ -49,6 +51,7 @@ impl History {
         let handled = pair.sent[..pair.next_index].iter().filter(|id| self.is_handled(**id));
         PairTotals {
             handled_count: handled.count(),
+            admitted_count: self.count_admitted(sender, recipient),
             refused_count: pair.refused_count + pair.sent.iter().filter(is_refused).count(),
         }
     }

@@ -1,0 +1,80 @@
+//! Timers that send more than the cluster carries, and timers beside a peer that is cut off.
+
+use seqmail_core::id::ActorId;
+use seqmail_sim::{Reaction, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+const LANE_QUEUE_BYTES: usize = 32 << 10;
+const TICK_COUNT: u32 = 20;
+
+fn build_config(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    (config.limits.lane_queue_bytes, config.limits.part_bytes) = (LANE_QUEUE_BYTES, 1024);
+    config
+}
+
+/// Adds one recipient to each shard, and has `sender` send to all of them every 100 ms.
+fn start_ticks(world: &mut World, sender: ActorId) -> Vec<ActorId> {
+    let shards: Vec<_> = world.get_table().iter_assignments().map(|(shard, _)| shard).collect();
+    let recipients: Vec<_> = shards.into_iter().map(|shard| world.add_actor(shard)).collect();
+    let (period, tick_count) = (millis(100), TICK_COUNT);
+    let reaction = Reaction::Tick { recipients: recipients.clone(), period, tick_count };
+    world.submit_command(sender, reaction);
+    recipients
+}
+
+#[test]
+fn overloaded_network_delays_timers_and_keeps_the_outbox_small() {
+    let build_slow_network = |seed| {
+        let mut config = build_config(seed);
+        config.network.bytes_per_second = 48 << 10;
+        config
+    };
+    assert_scenario(build_slow_network, |world| {
+        world.create_cluster()?;
+        let shards = world.get_status(0).unwrap().shards;
+        let mut pairs = Vec::new();
+        for status in shards {
+            let sender = world.add_actor(status.shard);
+            pairs.push((sender, start_ticks(world, sender)[0]));
+        }
+        let (start_time, mut peak_bytes) = (world.get_time(), 0);
+        let has_finished = |world: &World, &(sender, recipient): &(ActorId, ActorId)| {
+            world.get_pair_totals(sender, recipient).admitted_count == TICK_COUNT as usize
+        };
+        while !pairs.iter().all(|pair| has_finished(world, pair)) {
+            assert!(world.get_time() - start_time < seconds(60), "a tick is missing");
+            world.run_for(millis(50))?;
+            let shards = world.get_status(0).unwrap().shards;
+            peak_bytes =
+                peak_bytes.max(shards.iter().map(|shard| shard.outbox_bytes as usize).sum());
+        }
+        assert!(world.get_time() - start_time > 2 * TICK_COUNT * millis(100), "no overload");
+        // All ticks together take about 700 KiB.
+        assert!(peak_bytes < 320 << 10, "the outbox reached {peak_bytes} bytes");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn backlog_for_one_peer_delays_no_timer() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject(|_| true);
+        let peer = (0..5).find(|node| !sender.list_replicas().contains(node)).unwrap();
+        let recipients = start_ticks(world, sender.actor);
+        let is_local = |recipient: &ActorId| world.get_primary(*recipient) == sender.primary;
+        let local_recipient = recipients.into_iter().find(is_local).unwrap();
+        let count_ticks =
+            |world: &World| world.get_pair_totals(sender.actor, local_recipient).admitted_count;
+        world.run_until("a tick has fired", |world| count_ticks(world) > 0)?;
+        let block = world.build_block(&[sender.primary], &[peer]);
+        world.inject(block.clone())?;
+        world.run_for(millis(700))?;
+        assert!(world.get_subject_status(sender).outbox_bytes as usize > LANE_QUEUE_BYTES / 2);
+        assert!(count_ticks(world) >= 6, "{} ticks have fired", count_ticks(world));
+        world.lift(&block)?;
+        world.check_convergence()
+    });
+}
