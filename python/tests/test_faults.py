@@ -175,6 +175,9 @@ def test_failed_handler_is_shown_and_resumes_after_a_fix(tmp_path: Path) -> None
         assert status.returncode == 1
         for text in ("Fragile/7", str(paths[1]), "path.read_text()", "FileNotFoundError"):
             assert text in status.stdout
+        inspection = cluster.run_command("inspect", "Fragile/7").stdout
+        for text in ("suspended", 'handled: ["a"]', "path.read_text()", "FileNotFoundError"):
+            assert text in inspection
         paths[1].touch()
         client.resume(address)
         cluster.wait_until(lambda: len(client.read(address).handled) == 3, allow_failures=True)

@@ -45,7 +45,7 @@ fn a_stall_is_traced_from_the_waiter_to_the_whole_error() {
         wait_for_report(&client, app, "3/3", |json| json["step"]["next_sequence"] == next_sequence);
     assert_contains(
         &text,
-        &["actor:      Module/3\n", "with 0 of 1 votes", "missing:    Module/2\n"],
+        &["actor:      Module/3\n", "from 0 of 1 voters", "missing:    Module/2\n"],
     );
     assert_eq!(waiter["state"]["step_count"], next_sequence - 1);
     assert_eq!(waiter["recipients"][0]["sequence"], next_sequence);

@@ -84,7 +84,7 @@ fn describe_step(step: &Step) -> Vec<(&'static str, String)> {
         (voter_count - missing_voters.len(), format_seconds(step.wait_seconds));
     let mut entries = vec![(
         "step",
-        format!("{sequence}, with {vote_count} of {voter_count} votes after {wait}"),
+        format!("has vote {sequence} from {vote_count} of {voter_count} voters after {wait}"),
     )];
     if !missing_voters.is_empty() {
         let voters = limit_entries(missing_voters.iter().cloned(), MAX_LIST_LENGTH, "voters");
