@@ -10,6 +10,7 @@ mod files;
 mod interceptor;
 mod journal;
 mod state;
+mod user_files;
 mod workload;
 
 use arbitrary::{Arbitrary, Unstructured};
@@ -23,6 +24,7 @@ pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
 use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
 pub use crate::state::fuzz_saved_state;
+pub use crate::user_files::{fuzz_config_file, fuzz_edge_list};
 
 pub fn fuzz_hello(input: &[u8]) {
     run_cluster(Traffic::Hello, parse_input(input));
@@ -92,7 +94,9 @@ mod tests {
             fuzz_client_requests,
             fuzz_client_responses,
             fuzz_cluster_file,
+            fuzz_config_file,
             fuzz_consensus_messages,
+            fuzz_edge_list,
             fuzz_framing,
             fuzz_hello,
             fuzz_identity_file,

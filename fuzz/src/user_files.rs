@@ -1,0 +1,36 @@
+//! The files that users write: edge lists and the configuration.
+
+use seqmail::{EdgeListOptions, Topology};
+use seqmail_cli::Config;
+
+use crate::edit::apply_edits;
+use crate::parse_input;
+
+/// Takes the input as the file, and each of its bytes as a token of one.
+pub fn fuzz_edge_list(input: &[u8]) {
+    const TOKENS: [&str; 20] = [
+        "0", "1", "2", "7", ",", ",", ";", "\t", " ", "\n", "\n", "\r", "\"", "#", ".0", "e",
+        "source", "target", "weight", "a",
+    ];
+    let text: String = input.iter().map(|byte| TOKENS[usize::from(*byte) % TOKENS.len()]).collect();
+    for (bytes, columns) in
+        [(input, None), (text.as_bytes(), None), (text.as_bytes(), Some([2, 0]))]
+    {
+        let options = EdgeListOptions { columns, ..EdgeListOptions::default() };
+        if let Ok(topology) = Topology::read(bytes, &options) {
+            let rows = topology.iter_edges().map(|(source, target)| format!("{source},{target}\n"));
+            let saved = Topology::read(rows.collect::<String>().as_bytes(), &Default::default());
+            assert_eq!(saved.unwrap(), topology);
+        }
+    }
+}
+
+/// Edits a valid file.
+pub fn fuzz_config_file(input: &[u8]) {
+    let valid = "[limits]\npart_bytes = '4KiB'\n[timeouts]\nfailure = 1.5\nidle_pair = '2min'\n\
+                 [launch]\nports = '7000-7009'\nstart_timeout = 'never'\n[application]\nrate = 1\n";
+    let bytes = apply_edits(&parse_input(input), valid.into());
+    if let Ok(config) = Config::parse(&String::from_utf8_lossy(&bytes)) {
+        config.build_node_options("data".into()).unwrap();
+    }
+}
