@@ -11,14 +11,14 @@ use seqmail_cli::{Program, Run};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Cell {
-    pub temperature: f64,
+struct Cell {
+    temperature: f64,
     remaining_steps: u64,
     neighbors: Vec<Address<Cell>>,
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Start {
+struct Start {
     temperature: f64,
     step_count: u64,
     neighbors: Vec<Address<Cell>>,
@@ -64,28 +64,25 @@ impl Cell {
             let neighbors = self.neighbors.iter().copied();
             context.send_vote(neighbors, &self.temperature).expect("a paced turn has room");
         } else {
-            context
-                .send(TALLY, &Report::Finished(self.temperature))
-                .expect("a paced turn has room");
+            context.send(TALLY, &Report::Finished).expect("a paced turn has room");
         }
     }
 }
 
 /// Counts the cells that have taken their last step.
 #[derive(Default, Serialize, Deserialize)]
-pub struct Tally {
+struct Tally {
     cell_count: Option<usize>,
     finished_count: usize,
-    pub total_heat: f64,
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Report {
+enum Report {
     CellCount(usize),
-    Finished(f64),
+    Finished,
 }
 
-pub const TALLY: Address<Tally> = Address::new(0);
+const TALLY: Address<Tally> = Address::new(0);
 
 impl Actor for Tally {
     const GROUP: u16 = 2;
@@ -98,10 +95,7 @@ impl Actor for Tally {
     fn handle(&mut self, _context: &mut Context, _sender: ActorId, report: &Report) {
         match *report {
             Report::CellCount(count) => self.cell_count = Some(count),
-            Report::Finished(temperature) => {
-                self.finished_count += 1;
-                self.total_heat += temperature;
-            }
+            Report::Finished => self.finished_count += 1,
         }
     }
 }
@@ -130,49 +124,22 @@ pub fn is_finished(run: &Run) -> Result<bool> {
     Ok(tally.is_some_and(|tally| tally.cell_count == Some(tally.finished_count)))
 }
 
+pub fn write_results(run: &Run) -> Result<()> {
+    let Parameters { edge_list, .. } = run.get_config().parse_parameters()?;
+    let addresses: Vec<_> =
+        Topology::load(edge_list)?.iter_keys().map(Address::<Cell>::new).collect();
+    let mut text = "key,temperature\n".to_owned();
+    for (address, cell) in addresses.iter().zip(run.get_client().read_many(&addresses)?) {
+        text += &format!("{},{}\n", address.get_key(), cell.unwrap_or_default().temperature);
+    }
+    Ok(std::fs::write(run.get_results_directory().join("temperatures.csv"), text)?)
+}
+
 pub fn build_app() -> App {
     App::new("diffusion", "1").register_step_actor::<Cell>().register::<Tally>()
 }
 
-fn main() -> std::process::ExitCode {
-    seqmail_cli::run(Program::new(build_app()).on_start(supply_input).finish_when(is_finished))
-}
-
-#[cfg(test)]
-mod tests {
-    use seqmail::testing::{TestCluster, wait_until};
-    use seqmail_cli::Config;
-
-    use super::*;
-
-    #[test]
-    fn crashes_do_not_change_the_result() -> Result<()> {
-        let directory = tempfile::tempdir()?;
-        let edge_list = directory.path().join("ring.csv");
-        std::fs::write(&edge_list, "source,target\n0,1\n1,2\n2,3\n3,0\n")?;
-        let config =
-            Config::parse(&format!("[application]\nedge_list = {edge_list:?}\nstep_count = 300"))?;
-
-        let compute_temperatures = |crash_seed: Option<u64>| -> Result<Vec<f64>> {
-            let mut cluster = TestCluster::start(build_app());
-            let run =
-                Run::connect(&cluster.file, &cluster.app, config.clone(), directory.path().into())?;
-            let complete_run = || {
-                supply_input(&run)?;
-                wait_until("the run has finished", || is_finished(&run).unwrap().then_some(()));
-                run.get_client()
-                    .read_many(&[0, 1, 2, 3].map(Address::<Cell>::new))
-                    .map_err(anyhow::Error::from)
-            };
-            let cells = match crash_seed {
-                Some(seed) => cluster.run_with_crashes(seed, complete_run)?,
-                None => complete_run()?,
-            };
-            Ok(cells.into_iter().flatten().map(|cell| cell.temperature).collect())
-        };
-        let expected = compute_temperatures(None)?;
-        assert!((expected.iter().sum::<f64>() - 100.0).abs() < 1e-9, "heat is conserved");
-        assert_eq!(compute_temperatures(Some(1))?, expected);
-        Ok(())
-    }
+pub fn main() -> std::process::ExitCode {
+    let program = Program::new(build_app()).on_start(supply_input).finish_when(is_finished);
+    seqmail_cli::run(program.on_finish(write_results))
 }

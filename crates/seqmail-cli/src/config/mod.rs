@@ -99,6 +99,8 @@ pub(crate) struct LaunchSettings {
     pub driver_timeout: Interval,
     pub suspension_timeout: Interval,
     pub checkpoint_interval: Interval,
+    #[serde(rename = "export")]
+    pub should_export: bool,
 }
 
 impl LaunchSettings {
@@ -120,6 +122,7 @@ impl Default for LaunchSettings {
             driver_timeout: Interval(Duration::from_secs(10)),
             suspension_timeout: Interval(Duration::from_secs(10)),
             checkpoint_interval: Interval(Duration::MAX),
+            should_export: true,
         }
     }
 }

@@ -5,7 +5,7 @@
 use std::any::Any;
 use std::os::unix::fs::symlink;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, thread};
 
@@ -128,7 +128,7 @@ impl Driver {
         if let Some(write_results) = &program.results_hook {
             write_results(&run).context("the results hook failed")?;
         }
-        self.finish(&run)
+        self.finish(&program.app, run.get_results_directory())
     }
 
     fn create_cluster(&self, app: &App) -> Result<()> {
@@ -187,7 +187,7 @@ impl Driver {
     }
 
     /// The audit and the export read the final checkpoint, so they describe the same cut.
-    fn finish(&self, run: &Run) -> Result<()> {
+    fn finish(&self, app: &App, results_directory: &Path) -> Result<()> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let counts = format!(
@@ -199,9 +199,12 @@ impl Driver {
                 let message = format!("the audit found {count} mismatches. The first: {mismatch}");
                 return Ok(Outcome { status: Status::Failed, message, is_cluster_needed: true });
             }
+            if self.launch.config.get_launch_settings().should_export {
+                replace_export(&checkpoint, app, &results_directory.join("export"))?;
+            }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",
-                run.get_results_directory().display()
+                results_directory.display()
             );
             Ok(Outcome { status: Status::Finished, message, is_cluster_needed: false })
         })
@@ -221,6 +224,20 @@ impl Driver {
     pub fn lock_ending(&self) -> MutexGuard<'_, ()> {
         self.ending.lock().unwrap_or_else(PoisonError::into_inner)
     }
+}
+
+/// An earlier driver may have died during its export.
+fn replace_export(checkpoint: &Checkpoint, app: &App, directory: &Path) -> Result<()> {
+    if directory.exists() {
+        fs::remove_dir_all(directory)
+            .with_context(|| format!("cannot remove {}", directory.display()))?;
+    }
+    for table in checkpoint.export_results(app, directory).context("cannot export the results")? {
+        if let Some(error) = table.render_error {
+            tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());
+        }
+    }
+    Ok(())
 }
 
 fn describe_panic(payload: &(dyn Any + Send)) -> anyhow::Error {

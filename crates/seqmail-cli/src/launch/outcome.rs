@@ -3,10 +3,11 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use super::history::find_latest_launch;
 use super::records::{LaunchDirectory, Outcome, Status};
+use crate::write_output;
 
 #[derive(Debug, clap::Args)]
 pub struct OutcomeArguments {
@@ -16,19 +17,35 @@ pub struct OutcomeArguments {
 }
 
 impl OutcomeArguments {
-    /// Returns the exit status of the latest launch.
+    /// Returns the exit status of the latest launch, or 3 if it has none.
     pub(crate) fn run(self) -> Result<u8> {
-        let (launch, _) = find_latest_launch(&self.run_directory)?
-            .with_context(|| format!("{} has no launch", self.run_directory.display()))?;
-        let outcome = launch.read()?.with_context(|| {
-            format!("launch {} is still running, or all of its hosts were killed", launch.number)
-        })?;
-        Ok(report_outcome(&launch, &outcome))
+        let latest = self.run_directory.exists().then(|| find_latest_launch(&self.run_directory));
+        let Some((launch, _)) = latest.transpose()?.flatten() else {
+            write_output(format_args!("{} has no launch.\n", self.run_directory.display()))?;
+            return Ok(NO_OUTCOME_STATUS);
+        };
+        let Some(outcome) = launch.read()? else {
+            let number = launch.number;
+            write_output(format_args!(
+                "Launch {number} is still running, or all of its hosts were killed.\n"
+            ))?;
+            return Ok(NO_OUTCOME_STATUS);
+        };
+        write_output(format_outcome(&launch, &outcome))?;
+        Ok(outcome.status.get_exit_status())
     }
 }
 
+const NO_OUTCOME_STATUS: u8 = 3;
+
 /// Returns the exit status.
 pub fn report_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> u8 {
+    // The status must not depend on a pipe to `srun`, which dies with its host.
+    let _ = io::stderr().write_all(format_outcome(launch, outcome).as_bytes());
+    outcome.status.get_exit_status()
+}
+
+fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
     let (number, message) = (launch.number, &outcome.message);
     let mut text = match outcome.status {
         Status::Finished => format!("The run has finished. {message}\n"),
@@ -38,7 +55,5 @@ pub fn report_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> u8 {
     if outcome.is_cluster_needed {
         text += "The run's data is on the hosts' disks. The same command on the same hosts continues it.\n";
     }
-    // The status must not depend on a pipe to `srun`, which dies with its host.
-    let _ = io::stderr().write_all(text.as_bytes());
-    outcome.status.get_exit_status()
+    text
 }

@@ -58,12 +58,8 @@ impl Registration {
     /// Takes the ports again, after a restart of the launcher.
     pub fn reserve_ports(&self) -> Result<Vec<PortReservation>> {
         let reserve = |&NodeEntry { port, .. }: &NodeEntry| {
-            PortReservation::try_reserve(&self.address, port).with_context(|| {
-                format!(
-                    "cannot listen on {}, the address of one of this host's nodes; is the run's \
-                     launcher already running here?",
-                    join_host_and_port(&self.address, port)
-                )
+            PortReservation::try_lock(port).with_context(|| {
+                format!("port {port} of this host's node is taken; is the run's launcher already running here?")
             })
         };
         self.nodes.iter().map(reserve).collect()

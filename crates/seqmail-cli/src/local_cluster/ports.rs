@@ -15,20 +15,23 @@ pub struct PortReservation {
 }
 
 impl PortReservation {
-    /// `host` is a name or an IP address of this host.
-    pub fn try_reserve(host: &str, port: u16) -> Option<Self> {
-        let lock = UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok()?;
-        // A node that has a host name for its address listens on every interface.
-        let address = host.parse::<IpAddr>().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
-        TcpListener::bind((address, port)).ok()?;
-        Some(Self { port, _lock: lock })
+    /// Ignores a TCP listener, which may be a killed node that has not ended yet.
+    pub fn try_lock(port: u16) -> Option<Self> {
+        UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok().map(|lock| Self { port, _lock: lock })
     }
 
     pub fn get_port(&self) -> u16 {
         self.port
     }
+
+    fn try_reserve(host: &str, port: u16) -> Option<Self> {
+        // A node that has a host name for its address listens on every interface.
+        let address = host.parse::<IpAddr>().unwrap_or(Ipv4Addr::UNSPECIFIED.into());
+        Self::try_lock(port).filter(|_| TcpListener::bind((address, port)).is_ok())
+    }
 }
 
+/// `host` is a name or an IP address of this host.
 pub fn reserve_ports(
     host: &str,
     range: Option<RangeInclusive<u16>>,

@@ -31,6 +31,8 @@ pub fn paused_driver_is_replaced_and_does_no_harm() {
 
 pub fn killed_node_and_killed_launcher_return() {
     let workspace = Workspace::new();
+    // Below the default range, so that no other test takes a port while its launcher is down.
+    workspace.write_config("ports = '11000-11399'");
     let mut launchers = workspace.start_held_run(&HOSTS);
     workspace.start_host(&HOSTS, HOSTS[0], "").expect_exit(1, "already running here");
 
@@ -71,9 +73,9 @@ pub fn signal_writes_a_checkpoint_that_resumes_on_other_hosts() {
 
 pub fn killed_run_continues_only_on_its_own_disks() {
     let workspace = Workspace::new();
-    workspace.write_config("checkpoint_interval = 0.2");
+    workspace.write_config("checkpoint_interval = 0.2\nports = '11400-11799'");
     drop(workspace.start_held_run(&HOSTS));
-    workspace.start_command("outcome --run-dir run").expect_exit(1, "hosts were killed");
+    workspace.start_command("outcome --run-dir run").expect_exit(3, "hosts were killed");
     expect_exits(workspace.start_hosts(&OTHER_HOSTS, ""), 1, "--abandon 1");
 
     let launchers = workspace.start_hosts(&HOSTS, "");

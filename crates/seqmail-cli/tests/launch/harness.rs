@@ -13,7 +13,7 @@ use tempfile::{NamedTempFile, TempDir};
 
 use crate::application::{ACTOR_COUNT, HALFWAY_FILE, HOLD_FILE, MESSAGE_COUNT, RESULT_FILE};
 
-/// Makes this program act as the application.
+/// Makes this program act as the application that it names.
 pub const APPLICATION_VARIABLE: &str = "SEQMAIL_TEST_APPLICATION";
 pub const HOSTS: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
 pub const OTHER_HOSTS: [&str; 4] = ["127.0.0.5", "127.0.0.6", "127.0.0.7", "127.0.0.8"];
@@ -63,7 +63,10 @@ impl Workspace {
     pub fn start_command(&self, arguments: &str) -> Launcher {
         let mut command = Command::new(std::env::current_exe().unwrap());
         command.args(arguments.split_whitespace()).current_dir(&self.0);
-        command.env(APPLICATION_VARIABLE, "1").env_remove("SLURM_JOB_ID").env_remove("SEQMAIL_LOG");
+        command
+            .env(APPLICATION_VARIABLE, "recorder")
+            .env_remove("SLURM_JOB_ID")
+            .env_remove("SEQMAIL_LOG");
         let log = NamedTempFile::new().unwrap();
         let output = File::options().append(true).open(&log).unwrap();
         Launcher { process: ChildProcess::spawn(command, output).unwrap(), log }

@@ -1,9 +1,12 @@
 //! `launch` on real processes. This program is also the application, so it has its own `main`.
 
 mod application;
+#[path = "../../examples/diffusion.rs"]
+mod diffusion;
 mod failures;
 mod harness;
 mod refusals;
+mod tutorial;
 
 use std::process::ExitCode;
 
@@ -19,8 +22,10 @@ macro_rules! list_tests {
 }
 
 fn main() -> ExitCode {
-    if std::env::var_os(harness::APPLICATION_VARIABLE).is_some() {
-        return seqmail_cli::run(application::build_program());
+    match std::env::var(harness::APPLICATION_VARIABLE).as_deref() {
+        Ok("diffusion") => return diffusion::main(),
+        Ok(_) => return seqmail_cli::run(application::build_program()),
+        Err(_) => {}
     }
     let tests = list_tests![
         failures::input_is_exactly_once_when_the_driver_host_dies,
@@ -35,6 +40,7 @@ fn main() -> ExitCode {
         refusals::missing_host_is_named,
         refusals::changed_input_is_refused,
         refusals::bad_arguments_are_named,
+        tutorial::commands_of_the_tutorial_give_its_results,
     ];
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
 }
