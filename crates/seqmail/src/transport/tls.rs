@@ -59,7 +59,7 @@ impl TlsConfig {
     /// Both arguments are in PEM format.
     pub fn new(certificate: &str, private_key: &str) -> Result<Self, CredentialError> {
         let cipher_suites = vec![
-            cipher_suite::TLS13_AES_128_GCM_SHA256,
+            choose_aes_implementation(),
             cipher_suite::TLS13_AES_256_GCM_SHA384,
             cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
         ];
@@ -195,6 +195,16 @@ impl Session {
 /// The most output for `plaintext_bytes` in one `Session::encrypt` call, key updates included.
 pub const fn get_ciphertext_bound(plaintext_bytes: usize) -> usize {
     plaintext_bytes + plaintext_bytes.div_ceil(RECORD_BYTES) * 32 + 256
+}
+
+/// Both implement the same suite. AWS-LC uses vector AES instructions only with AVX-512, and ring
+/// also with AVX2, as on AMD Zen 3. See `journal/transport.md`.
+fn choose_aes_implementation() -> SupportedCipherSuite {
+    #[cfg(target_arch = "x86_64")]
+    if is_x86_feature_detected!("vaes") && !is_x86_feature_detected!("avx512f") {
+        return rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256;
+    }
+    cipher_suite::TLS13_AES_128_GCM_SHA256
 }
 
 /// Certificates are checked against a constant time, so no clock step can break a handshake.
