@@ -67,7 +67,7 @@ impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
     }
 
     fn handle(&mut self, context: &mut Context, sender: ActorId, message: &[u8]) {
-        self.handle_messages(context, std::iter::once((sender, message)));
+        self.handle_messages(context, &mut std::iter::once((sender, message)));
     }
 
     fn handle_batch(&mut self, context: &mut Context, batch: &mut Batch<'_, [u8]>) {
@@ -133,7 +133,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     fn handle_messages<'a>(
         &mut self,
         context: &mut Context,
-        messages: impl Iterator<Item = (ActorId, &'a [u8])>,
+        messages: &mut impl Iterator<Item = (ActorId, &'a [u8])>,
     ) {
         SCRATCH.with_borrow_mut(|scratch| {
             scratch.due_runs.clear();
@@ -141,7 +141,8 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
             scratch.traced_votes.clear();
             let is_slow = self.0.header.workload.is_slow(self.0.header.key);
             let mut vote_count = 0;
-            for (sender, message) in messages {
+            #[expect(clippy::while_let_on_iterator, reason = "`&mut I` does not inline `next`")]
+            while let Some((sender, message)) = messages.next() {
                 let vote = match self.0.header.workload.is_typed {
                     0 => self.0.receive_vote(sender.key, message),
                     _ => None,

@@ -9,7 +9,6 @@
 //! | 13 | Nonce: random bytes to the end |
 
 use fastrand::Rng;
-use rapidhash::v3::{DEFAULT_RAPID_SECRETS, rapidhash_v3_micro_inline};
 
 pub const MIN_VOTE_BYTES: usize = 16;
 
@@ -25,19 +24,19 @@ impl VoteHeader {
     /// Fills `vote`, which has at least `MIN_VOTE_BYTES`, and returns its checksum.
     #[inline(always)]
     pub fn write_vote(self, vote: &mut [u8], rng: &mut Rng) -> u32 {
-        let (words, tail) = vote[8..].as_chunks_mut();
+        let (words, tail) = vote.as_chunks_mut();
         // A copy stays in a register, where `Rng::fill` would store the generator for each word.
         let mut local_rng = rng.clone();
-        for word in words {
+        let fields = u64::from(self.tick) | u64::from(self.witness_tag) << 32;
+        words[1] = (local_rng.u64(..) << 40 | fields).to_le_bytes();
+        for word in &mut words[2..] {
             *word = local_rng.u64(..).to_le_bytes();
         }
         local_rng.fill(tail);
         *rng = local_rng;
-        vote[4..8].copy_from_slice(&self.sender.to_le_bytes());
-        vote[8..12].copy_from_slice(&self.tick.to_le_bytes());
-        vote[12] = self.witness_tag;
-        let checksum = compute_checksum(vote);
+        let checksum = compute_checksum(self.sender, &vote[8..]);
         vote[..4].copy_from_slice(&checksum.to_le_bytes());
+        vote[4..8].copy_from_slice(&self.sender.to_le_bytes());
         checksum
     }
 
@@ -48,13 +47,27 @@ impl VoteHeader {
         let read_word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
         let checksum = read_word(0);
         let header = Self { sender: read_word(1), tick: read_word(2), witness_tag: header[12] };
-        (compute_checksum(vote) == checksum).then_some((header, checksum))
+        (compute_checksum(header.sender, &vote[8..]) == checksum).then_some((header, checksum))
     }
 }
 
+/// Fletcher's two sums over 64-bit words, mixed down to 32 bits. The second sum depends on each
+/// word's position.
 #[inline(always)]
-fn compute_checksum(vote: &[u8]) -> u32 {
-    rapidhash_v3_micro_inline::<true, false>(&vote[4..], &DEFAULT_RAPID_SECRETS) as u32
+fn compute_checksum(sender: u32, body: &[u8]) -> u32 {
+    let (mut sum, mut weighted_sum) = (u64::from(sender), body.len() as u64);
+    let mut add_word = |word: &[u8; 8]| {
+        sum = sum.wrapping_add(u64::from_le_bytes(*word));
+        weighted_sum = weighted_sum.wrapping_add(sum);
+    };
+    let (words, tail) = body.as_chunks();
+    words.iter().for_each(&mut add_word);
+    if !tail.is_empty() {
+        body.last_chunk().into_iter().for_each(add_word);
+    }
+    let product = u128::from(sum ^ 0x9e37_79b9_7f4a_7c15) * u128::from(weighted_sum ^ 0xbf58_476d_1ce4_e5b9);
+    let folded = product as u64 ^ (product >> 64) as u64;
+    (folded ^ folded >> 32) as u32
 }
 
 #[cfg(test)]
@@ -74,6 +87,18 @@ mod tests {
                 assert_eq!(VoteHeader::read_vote(&damaged), None);
                 assert_eq!(VoteHeader::read_vote(&vote[..bit / 8]), None);
             }
+        }
+    }
+
+    #[test]
+    fn every_swap_of_two_words_is_detected() {
+        let mut vote = [0; 200];
+        let header = VoteHeader { sender: 3, tick: 9, witness_tag: 200 };
+        header.write_vote(&mut vote, &mut Rng::with_seed(1));
+        for (first, second) in (0..25).flat_map(|second| (0..second).map(move |i| (i, second))) {
+            let mut damaged = vote;
+            damaged.as_chunks_mut::<8>().0.swap(first, second);
+            assert_eq!(VoteHeader::read_vote(&damaged), None);
         }
     }
 }
