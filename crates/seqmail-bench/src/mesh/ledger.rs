@@ -3,6 +3,8 @@
 use bytemuck::{Pod, Zeroable};
 use smallvec::SmallVec;
 
+const MAX_COUNTED_KEYS: usize = 64;
+
 /// A count and an order-sensitive digest. Both ends of a pair are equal once it has drained.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
@@ -38,7 +40,17 @@ impl<V: Copy + Default, const INLINE_LENGTH: usize> PeerMap<V, INLINE_LENGTH> {
 
     #[inline]
     pub fn get_or_insert(&mut self, key: u32) -> &mut V {
-        let index = self.keys.binary_search(&key).unwrap_or_else(|index| self.insert(index, key));
+        let keys = &self.keys[..];
+        // Counting is vectorized, while each step of a binary search waits for the one before.
+        let index = match keys.len() {
+            ..=MAX_COUNTED_KEYS => {
+                keys.iter().map(|other| u32::from(*other < key)).sum::<u32>() as usize
+            }
+            _ => keys.partition_point(|other| *other < key),
+        };
+        if keys.get(index) != Some(&key) {
+            self.insert(index, key);
+        }
         &mut self.values[index]
     }
 
@@ -47,10 +59,9 @@ impl<V: Copy + Default, const INLINE_LENGTH: usize> PeerMap<V, INLINE_LENGTH> {
     }
 
     #[cold]
-    fn insert(&mut self, index: usize, key: u32) -> usize {
+    fn insert(&mut self, index: usize, key: u32) {
         self.keys.insert(index, key);
         self.values.insert(index, V::default());
-        index
     }
 }
 

@@ -65,7 +65,8 @@ fn compute_checksum(sender: u32, body: &[u8]) -> u32 {
     if !tail.is_empty() {
         body.last_chunk().into_iter().for_each(add_word);
     }
-    let product = u128::from(sum ^ 0x9e37_79b9_7f4a_7c15) * u128::from(weighted_sum ^ 0xbf58_476d_1ce4_e5b9);
+    let product =
+        u128::from(sum ^ 0x9e37_79b9_7f4a_7c15) * u128::from(weighted_sum ^ 0xbf58_476d_1ce4_e5b9);
     let folded = product as u64 ^ (product >> 64) as u64;
     (folded ^ folded >> 32) as u32
 }
