@@ -129,24 +129,30 @@ fn find_difference(old: &[u8], new: &[u8], mut offset: usize) -> Option<usize> {
         offset += WORD_BYTES;
     }
     let tail = new.get(offset..).filter(|tail| !tail.is_empty())?;
-    (tail.len() >= WORD_BYTES || old.get(offset..new.len()) != Some(tail)).then_some(offset)
+    let is_changed = tail.len() >= WORD_BYTES
+        || old.get(offset..new.len()).is_none_or(|old_tail| !old_tail.iter().eq(tail));
+    is_changed.then_some(offset)
 }
 
 #[inline]
-fn find_equal_word(old: &[u8], new: &[u8], mut offset: usize) -> usize {
-    while offset < old.len().min(new.len()) {
-        if is_equal::<WORD_BYTES>(old, new, offset) {
-            return offset;
-        }
-        offset += WORD_BYTES;
+fn find_equal_word(old: &[u8], new: &[u8], offset: usize) -> usize {
+    let common_length = old.len().min(new.len());
+    if offset >= common_length {
+        return new.len();
     }
-    new.len()
+    let [old_words, new_words] =
+        [old, new].map(|bytes| bytes[offset..common_length].as_chunks::<WORD_BYTES>().0);
+    let index = old_words.iter().zip(new_words).position(|(old, new)| old == new);
+    index.map_or(new.len(), |index| offset + index * WORD_BYTES)
 }
 
 #[inline(always)]
 fn is_equal<const LENGTH: usize>(old: &[u8], new: &[u8], offset: usize) -> bool {
     match (old.get(offset..offset + LENGTH), new.get(offset..offset + LENGTH)) {
-        (Some(old), Some(new)) => old == new,
+        // Comparing the slices would call `memcmp`.
+        (Some(old), Some(new)) => {
+            old.iter().zip(new).fold(0, |bits, (old, new)| bits | (old ^ new)) == 0
+        }
         _ => false,
     }
 }
