@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::DecodeError;
-use super::codec::{Reader, Writer};
+use super::codec::{Reader, Writer, write_varints};
 use super::message::Message;
 use crate::id::ActorId;
 
@@ -68,9 +68,15 @@ impl DeliveryTag {
     /// Writes three varints: the group with the kind, the key and the sequence number.
     #[inline(always)]
     pub fn write(self, buffer: &mut Vec<u8>) {
-        buffer.write_varint(self.fields & Self::GROUP_AND_KIND_MASK);
-        buffer.write_varint(self.key);
-        buffer.write_varint(self.get_sequence());
+        let fields = [self.fields & Self::GROUP_AND_KIND_MASK, self.key, self.get_sequence()];
+        write_varints(buffer, fields);
+    }
+
+    /// Writes the tag and then `offset`, which is how a delivery crosses a link.
+    #[inline(always)]
+    pub fn write_with_offset(self, buffer: &mut Vec<u8>, offset: usize) {
+        let group_and_kind = self.fields & Self::GROUP_AND_KIND_MASK;
+        write_varints(buffer, [group_and_kind, self.key, self.get_sequence(), offset as u64]);
     }
 
     #[inline(always)]

@@ -49,6 +49,32 @@ impl Writer for Vec<u8> {
     }
 }
 
+/// Writes up to four varints with one capacity check.
+#[inline(always)]
+pub(crate) fn write_varints<const COUNT: usize>(buffer: &mut Vec<u8>, values: [u64; COUNT]) {
+    const { assert!(COUNT <= 4) };
+    if values.iter().fold(0, |bits, value| bits | value) >= 1 << 28 {
+        return values.into_iter().for_each(|value| write_long_varint(buffer, value));
+    }
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; 16]);
+    let window: &mut [u8; 16] = buffer.last_chunk_mut().expect("the window was just added");
+    let mut length = 0;
+    for value in values {
+        let value = value as u32;
+        let spread = |count: u32| (0..count).map(|i| (value << i) & (0x7f << (8 * i))).sum::<u32>();
+        let (word, word_length) = match value {
+            ..0x80 => (value, 1),
+            0x80..0x4000 => (spread(2) | 0x80, 2),
+            0x4000..0x20_0000 => (spread(3) | 0x8080, 3),
+            _ => (spread(4) | 0x80_8080, 4),
+        };
+        window[length..length + 4].copy_from_slice(&word.to_le_bytes());
+        length += word_length;
+    }
+    buffer.truncate(start + length);
+}
+
 fn write_long_varint(buffer: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
         buffer.push(value as u8 | 0x80);
@@ -161,5 +187,22 @@ impl<'a> Reader<'a> {
             .map_err(|_| DecodeError("invalid control value"))?;
         self.offset = self.bytes.len() - remainder.len();
         Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn grouped_varints_equal_single_ones_at_every_length() {
+        let values: Vec<u64> = (0..64).flat_map(|shift| [(1 << shift) - 1, 1 << shift]).collect();
+        for (&first, &second) in values.iter().flat_map(|a| values.iter().map(move |b| (a, b))) {
+            let group = [first, second, second, first];
+            let (mut actual, mut expected) = (vec![7], vec![7]);
+            write_varints(&mut actual, group);
+            group.into_iter().for_each(|value| expected.write_varint(value));
+            assert_eq!(actual, expected, "{group:?}");
+        }
     }
 }

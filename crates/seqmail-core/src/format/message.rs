@@ -4,7 +4,7 @@
 //! once and then only copied.
 
 use super::DecodeError;
-use super::codec::{Reader, Writer};
+use super::codec::{Reader, write_varints};
 use crate::id::ActorId;
 
 /// What a delivery is charged against windows and queue limits, beyond its payload.
@@ -27,8 +27,7 @@ impl<'a> Message<'a> {
     /// The payload must follow.
     #[inline(always)]
     pub(crate) fn write_header(buffer: &mut Vec<u8>, actor: ActorId, payload_length: usize) {
-        buffer.write_actor(actor);
-        buffer.write_length(payload_length);
+        write_varints(buffer, [actor.group.into(), actor.key, payload_length as u64]);
     }
 
     #[inline(always)]

@@ -1,6 +1,8 @@
 //! The outbox chunks that lanes refer to. A chunk is released when its last delivery is.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
+use std::ptr;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,11 +13,13 @@ use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, ShardId};
 use crate::image::ChunkId;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::time::Instant;
 
 /// How many messages ahead of the copy their bytes are loaded.
 const PREFETCH_DISTANCE: usize = 8;
+/// How many deliveries ahead of the encoder the positions of their messages are loaded.
+const POSITION_PREFETCH_DISTANCE: usize = 16;
 
 pub(super) type ChunkKey = u32;
 
@@ -33,23 +37,15 @@ impl Delivery {
     const SHARED_FLAG: u32 = 1 << 31;
 
     #[inline(always)]
-    pub fn new(
-        tag: DeliveryTag,
-        chunk: ChunkKey,
-        message_index: u32,
-        previous: Option<&Self>,
-    ) -> Self {
-        let is_shared = previous.is_some_and(|previous| {
-            (previous.chunk, previous.get_message_index()) == (chunk, message_index as usize)
-        });
+    pub fn new(tag: DeliveryTag, chunk: ChunkKey, message_index: u32, is_shared: bool) -> Self {
         Self { tag, chunk, message: message_index | if is_shared { Self::SHARED_FLAG } else { 0 } }
     }
 
     /// Returns what the delivery is charged, if its encoded message is at `start..end`.
     #[inline(always)]
     pub fn get_cost(&self, start: u32, end: u32) -> usize {
-        DELIVERY_OVERHEAD_BYTES
-            + if self.message & Self::SHARED_FLAG == 0 { (end - start) as usize } else { 0 }
+        let is_shared = self.message & Self::SHARED_FLAG != 0;
+        DELIVERY_OVERHEAD_BYTES + select_unpredictable(is_shared, 0, (end - start) as usize)
     }
 
     #[inline(always)]
@@ -75,11 +71,11 @@ struct MessageLayout {
     ranges: Vec<(ChunkKey, u32, u32)>,
 }
 
-/// Gives one chunk's messages their offsets in the current data message.
-pub(super) struct MessagePlacer<'a> {
-    chunk: ChunkKey,
-    messages: &'a mut [StoredMessage],
-    layout: &'a mut MessageLayout,
+/// What a run of deliveries may take. The last delivery may overshoot either limit.
+pub(super) struct Room {
+    pub cost: usize,
+    /// The most bytes of sections and messages together.
+    pub end: usize,
 }
 
 struct Chunk {
@@ -104,30 +100,6 @@ impl MessageLayout {
     #[inline(always)]
     fn get_length(&self) -> usize {
         (self.end_offset - self.start_offset) as usize
-    }
-}
-
-impl MessagePlacer<'_> {
-    #[inline(always)]
-    pub fn get_message_bytes(&self) -> usize {
-        self.layout.get_length()
-    }
-
-    /// Adds the message unless it is there already. Returns its offset and the delivery's cost.
-    #[inline(always)]
-    pub fn place_message(&mut self, delivery: &Delivery) -> (usize, usize) {
-        let (message, layout) =
-            (&mut self.messages[delivery.get_message_index()], &mut *self.layout);
-        let length = u64::from(message.end - message.start);
-        if message.end_offset <= layout.start_offset {
-            layout.end_offset += length;
-            layout.ranges.push((self.chunk, message.start, message.end));
-            message.end_offset = layout.end_offset;
-        }
-        (
-            (message.end_offset - length - layout.start_offset) as usize,
-            delivery.get_cost(message.start, message.end),
-        )
     }
 }
 
@@ -186,13 +158,49 @@ impl ChunkSet {
         self.layout.get_length()
     }
 
-    #[inline]
-    pub fn start_run(&mut self, chunk: ChunkKey) -> MessagePlacer<'_> {
-        MessagePlacer {
-            chunk,
-            messages: &mut self.chunks[chunk as usize].messages,
-            layout: &mut self.layout,
+    /// Appends the first of `deliveries`, and those after it from the same chunk, to `sections`.
+    /// Adds their messages to the current data message. Returns their number and their cost.
+    pub fn write_run(
+        &mut self,
+        deliveries: &[Delivery],
+        sections: &mut Vec<u8>,
+        room: Room,
+    ) -> (usize, usize) {
+        let chunk = deliveries[0].chunk;
+        let messages = &mut self.chunks[chunk as usize].messages[..];
+        let MessageLayout { start_offset, mut end_offset, ref mut ranges } = self.layout;
+        let base = messages.as_ptr();
+        let prefetch_message = |delivery: &Delivery| {
+            prefetch_line(base.wrapping_add(delivery.get_message_index()).cast());
+        };
+        let run = deliveries.iter().take_while(|delivery| delivery.chunk == chunk);
+        run.clone().take(POSITION_PREFETCH_DISTANCE).for_each(prefetch_message);
+        let (mut count, mut cost) = (0, 0);
+        for delivery in run {
+            prefetch_line(ptr::from_ref(delivery).wrapping_add(48).cast());
+            if let Some(next) = deliveries.get(count + POSITION_PREFETCH_DISTANCE) {
+                prefetch_message(next);
+            }
+            let message = &mut messages[delivery.get_message_index()];
+            let length = u64::from(message.end - message.start);
+            // Whether a multicast message is there already is not predictable, so nothing branches on it.
+            let is_new = message.end_offset <= start_offset;
+            ranges.push((chunk, message.start, message.end));
+            ranges.truncate(ranges.len() - usize::from(!is_new));
+            end_offset += select_unpredictable(is_new, length, 0);
+            message.end_offset = select_unpredictable(is_new, end_offset, message.end_offset);
+            let offset = message.end_offset - length - start_offset;
+            delivery.tag.write_with_offset(sections, offset as usize);
+            cost += delivery.get_cost(message.start, message.end);
+            count += 1;
+            if cost >= room.cost
+                || sections.len() + (end_offset - start_offset) as usize >= room.end
+            {
+                break;
+            }
         }
+        self.layout.end_offset = end_offset;
+        (count, cost)
     }
 
     /// Returns `sections` followed by the messages that they refer to, if there are any.

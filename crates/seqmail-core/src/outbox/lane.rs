@@ -6,12 +6,11 @@
 use std::collections::VecDeque;
 use std::{mem, ptr};
 
-use super::chunks::{ChunkKey, ChunkSet, Delivery};
-use crate::format::codec::Writer;
+use super::chunks::{ChunkKey, ChunkSet, Delivery, Room};
 use crate::format::data::{finish_section, start_section};
 use crate::format::peer::LaneId;
 use crate::id::{Epoch, NodeId, ShardId};
-use crate::prefetch::prefetch_line;
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -28,6 +27,8 @@ pub(super) struct Lane {
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
     pub acked_at: Instant,
+    /// The number of the last message that was routed here, among all that the outbox has routed.
+    pub last_message_number: u64,
     sent_count: usize,
     sections: VecDeque<Section>,
     /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.
@@ -112,31 +113,19 @@ impl Lane {
             front.get(self.sent_count..).unwrap_or_default(),
             &back[self.sent_count.saturating_sub(front.len())..],
         ];
-        for run in unsent
-            .into_iter()
-            .flat_map(|part| part.chunk_by(|left, right| left.chunk == right.chunk))
-        {
-            let mut placer = chunks.start_run(run[0].chunk);
-            let mut is_full = false;
-            let mut count = 0;
-            for delivery in run {
-                prefetch_line(ptr::from_ref(delivery).wrapping_add(32).cast());
-                let (offset, cost) = placer.place_message(delivery);
-                delivery.tag.write(data);
-                data.write_length(offset);
+        prefetch(unsent[0]);
+        let mut is_full = false;
+        for mut deliveries in unsent {
+            while let Some(first) = deliveries.first().filter(|_| !is_full) {
+                let room = Room { cost: max_cost - section.cost, end: max_end };
+                let (count, cost) = chunks.write_run(deliveries, data, room);
+                self.chunk_runs.push_back((first.chunk, count as u32));
+                section.run_count += 1;
+                section.delivery_count += count;
                 section.cost += cost;
-                count += 1;
                 is_full =
-                    section.cost >= max_cost || data.len() + placer.get_message_bytes() >= max_end;
-                if is_full {
-                    break;
-                }
-            }
-            self.chunk_runs.push_back((run[0].chunk, count));
-            section.run_count += 1;
-            section.delivery_count += count as usize;
-            if is_full {
-                break;
+                    section.cost >= max_cost || data.len() + chunks.get_message_bytes() >= max_end;
+                deliveries = &deliveries[count..];
             }
         }
         finish_section(data, start, section.delivery_count, section.cost);

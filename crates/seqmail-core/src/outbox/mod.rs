@@ -25,7 +25,7 @@ use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::link::Links;
-use crate::placement::{ShardMap, Table};
+use crate::placement::{ShardLookup, ShardMap, Table};
 use crate::time::Instant;
 
 /// A change to a shard's outbox chunks, for that shard's next record.
@@ -47,6 +47,7 @@ pub(crate) struct Outbox {
     next_lane_id: LaneId,
     table_version: u64,
     section_buffer: Vec<u8>,
+    shard_buffer: Vec<ShardId>,
     next_compaction_at: Instant,
     limits: Limits,
     backlogged_shards: FxHashSet<ShardId>,
@@ -69,6 +70,7 @@ impl Outbox {
             next_lane_id: 0,
             table_version: 0,
             section_buffer: Vec::new(),
+            shard_buffer: Vec::new(),
             next_compaction_at: Instant(0),
             limits,
             backlogged_shards: FxHashSet::default(),
@@ -131,27 +133,30 @@ impl Outbox {
         shard_map: &ShardMap,
     ) {
         let chunk = self.chunks.insert(now, source, id, bytes, index);
-        self.routed_count += index.tags.len() as u64;
-        let mut tags = index.tags.iter();
+        let mut shard_lookup = ShardLookup::new(shard_map);
+        // With the shards known in advance, a lane's fields are loaded while earlier stores finish.
+        let mut shard_buffer = mem::take(&mut self.shard_buffer);
+        shard_buffer.clear();
+        shard_buffer
+            .extend(index.tags.iter().map(|tag| shard_lookup.get_shard(tag.get_recipient())));
+        let mut routes = index.tags.iter().zip(&shard_buffer);
         for (message, (&(start, end), &delivery_count)) in
             (0..).zip(index.messages.iter().zip(&index.delivery_counts))
         {
-            for &tag in tags.by_ref().take(delivery_count as usize) {
-                let shard = shard_map.get_shard(tag.get_recipient());
+            self.routed_count += u64::from(delivery_count);
+            let number = self.routed_count;
+            for _ in 0..delivery_count {
+                let Some((&tag, &shard)) = routes.next() else { break };
                 if !self.holds.queues.is_empty()
-                    && let delivery = Delivery::new(tag, chunk, message, None)
+                    && let delivery = Delivery::new(tag, chunk, message, false)
                     && let Some(queue) = self.holds.find_queue(shard, &delivery, &self.chunks)
                 {
                     queue.push(delivery);
                     continue;
                 }
                 let lane = &mut self.lanes[shard.to_index()];
-                let delivery = Delivery::new(
-                    tag,
-                    chunk,
-                    message,
-                    lane.queue.back().filter(|_| delivery_count > 1),
-                );
+                let is_shared = mem::replace(&mut lane.last_message_number, number) == number;
+                let delivery = Delivery::new(tag, chunk, message, is_shared);
                 lane.push(delivery, delivery.get_cost(start, end));
                 if !lane.is_ready {
                     lane.is_ready = true;
@@ -165,6 +170,7 @@ impl Outbox {
                 }
             }
         }
+        self.shard_buffer = shard_buffer;
     }
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.

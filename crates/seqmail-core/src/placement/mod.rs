@@ -3,12 +3,14 @@
 mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
+mod lookup;
 pub(crate) mod ring;
 mod run_state;
 mod table;
 
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
+pub(crate) use lookup::ShardLookup;
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
 pub use table::{Assignment, Member, ShardHealth, ShardMap, Table, TableDelta};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GraphMap, RunState};
+use super::{GraphMap, RunState, ShardLookup};
 use crate::format::DecodeError;
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
@@ -214,19 +214,9 @@ impl Assignment {
 }
 
 impl ShardMap {
-    /// The hash (the SplitMix64 finalizer) is part of the stored format.
     #[inline]
     pub fn get_shard(&self, actor: ActorId) -> ShardId {
-        if let Some(graph) = self.graphs.get(&actor.group)
-            && let Some(shard) = usize::try_from(actor.key).ok().and_then(|key| graph.get(key))
-        {
-            return *shard;
-        }
-        let mut hash =
-            actor.key.wrapping_add(u64::from(actor.group).wrapping_mul(0x9e37_79b9_7f4a_7c15));
-        hash = (hash ^ (hash >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-        hash = (hash ^ (hash >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-        ShardId((((hash >> 32) * u64::from(self.shard_count)) >> 32) as u16)
+        ShardLookup::new(self).get_shard(actor)
     }
 
     pub(crate) fn is_valid_graph(&self, graph: &GraphMap) -> bool {
