@@ -4,13 +4,14 @@
 //! buffer or acknowledgement of its own.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use hashbrown::HashTable;
 use rustc_hash::FxBuildHasher;
 use wide::u8x32;
 
 use crate::id::ActorId;
-use crate::prefetch::prefetch;
+use crate::prefetch::{prefetch, prefetch_line};
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
@@ -78,8 +79,10 @@ impl<T: Copy + Default> PairTable<T> {
 
     #[inline(always)]
     pub fn get_peer(&self, index: usize) -> ActorId {
-        let high_keys = self.extension.as_ref().map_or(&[][..], |extension| &extension.high_keys);
-        get_peer(&self.entries, high_keys, index)
+        match &self.extension {
+            None => get_peer(&self.entries, &[], index),
+            Some(extension) => get_peer(&self.entries, &extension.high_keys, index),
+        }
     }
 
     /// Returns the sequence number of the pair's last recorded message.
@@ -95,9 +98,32 @@ impl<T: Copy + Default> PairTable<T> {
     /// Returns the new count, which is the sequence number of the message just counted.
     #[inline(always)]
     pub fn increment(&mut self, index: usize) -> u64 {
-        let entry = &mut self.entries[index];
-        entry.count_and_group = (entry.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
-        entry.count_and_group >> COUNT_SHIFT
+        self.entries[index].increment()
+    }
+
+    #[inline(always)]
+    pub fn increment_range(&mut self, indexes: Range<usize>) {
+        for entry in &mut self.entries[indexes] {
+            entry.increment();
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_peer_at(&self, index: usize, peer: ActorId) -> bool {
+        index < self.entries.len() && self.get_peer(index) == peer
+    }
+
+    /// Returns the index that `peer` most likely has, and starts to load that pair.
+    #[inline(always)]
+    pub fn predict_index(&self, peer: ActorId) -> u32 {
+        let index = match self.extension.as_deref() {
+            Some(Extension { indexes, .. }) if !indexes.is_empty() => {
+                indexes.find(FxBuildHasher.hash_one(peer), |_| true).copied().unwrap_or_default()
+            }
+            _ => self.match_tags(peer.key as u32).trailing_zeros(),
+        };
+        prefetch_line(self.entries.as_ptr().wrapping_add(index as usize).cast());
+        index
     }
 
     pub fn set_count(&mut self, index: usize, count: u64) {
@@ -123,8 +149,7 @@ impl<T: Copy + Default> PairTable<T> {
         let is_match = |entry: &Entry<T>| {
             entry.low_key == low_key && entry.count_and_group as u16 == peer.group
         };
-        let mut candidates =
-            u8x32::from(self.tags).simd_eq(u8x32::splat(compute_tag(low_key))).to_bitmask();
+        let mut candidates = self.match_tags(low_key);
         while candidates != 0 {
             let index = candidates.trailing_zeros() as usize;
             if is_match(self.entries.get(index)?) {
@@ -205,6 +230,12 @@ impl<T: Copy + Default> PairTable<T> {
         self.extension = None;
     }
 
+    /// Returns a bit for each of the first entries that may have `low_key`.
+    #[inline(always)]
+    fn match_tags(&self, low_key: u32) -> u32 {
+        u8x32::from(self.tags).simd_eq(u8x32::splat(compute_tag(low_key))).to_bitmask()
+    }
+
     fn update_tag(&mut self, index: usize) {
         if let Some((tag, entry)) = self.tags.get_mut(index).zip(self.entries.get(index)) {
             *tag = compute_tag(entry.low_key);
@@ -222,6 +253,14 @@ impl<T: Copy + Default> PairTable<T> {
     }
 }
 
+impl<T> Entry<T> {
+    #[inline(always)]
+    fn increment(&mut self) -> u64 {
+        self.count_and_group = (self.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
+        self.count_and_group >> COUNT_SHIFT
+    }
+}
+
 impl InboundPairs {
     /// Returns how many of the pair's messages are in the mailbox. That is far below 2^32, so the
     /// low bits of the two marks decide it.
@@ -232,6 +271,18 @@ impl InboundPairs {
 
     pub fn set_pending_count(&mut self, index: usize, pending_count: u32) {
         self.entries[index].received = (self.get_count(index) as u32).wrapping_add(pending_count);
+    }
+
+    /// Returns the pair's index, and counts `sequence` as pending, if it is `sender`'s next one.
+    /// Any `hint` is correct, and one from `predict_index` is fast.
+    #[inline(always)]
+    pub fn accept_if_next(&mut self, hint: u32, sender: ActorId, sequence: u64) -> Option<u32> {
+        let index = if self.has_peer_at(hint as usize, sender) {
+            hint as usize
+        } else {
+            self.find_index(sender)?
+        };
+        (self.classify_arrival(index, sequence) == Arrival::Next).then_some(index as u32)
     }
 
     /// Classifies `sequence`, and counts it as pending if it is the next one.

@@ -1,6 +1,7 @@
 //! The operations of an update: their encoding, and how a replica applies them.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 
@@ -76,18 +77,45 @@ pub(super) fn write_pairs<T: Copy + Default>(
     }
 }
 
-/// Writes each run of consecutive indexes as its start plus one, shifted left by a bit that tells
-/// whether a length follows. A multicast to an actor's usual neighbors is one run.
-#[inline]
-pub(super) fn write_increments(buffer: &mut Vec<u8>, tag: u8, slot: Slot, indexes: &[u32]) {
-    write_tag(buffer, tag, slot);
-    for run in indexes.chunk_by(|left, right| left + 1 == *right) {
-        buffer.write_varint((u64::from(run[0]) + 1) << 1 | u64::from(run.len() > 1));
-        if run.len() > 1 {
-            buffer.write_length(run.len());
+/// Writes each run of consecutive pair indexes as its start plus one, shifted left by a bit that
+/// tells whether a length follows. A multicast to an actor's usual neighbors is one run.
+pub(super) struct IncrementWriter<'a> {
+    buffer: &'a mut Vec<u8>,
+    run: Range<u32>,
+}
+
+impl<'a> IncrementWriter<'a> {
+    #[inline]
+    pub fn new(buffer: &'a mut Vec<u8>, tag: u8, slot: Slot) -> Self {
+        write_tag(buffer, tag, slot);
+        Self { buffer, run: 0..0 }
+    }
+
+    #[inline(always)]
+    pub fn add_range(&mut self, indexes: Range<u32>) {
+        if indexes.start != self.run.end {
+            self.write_run();
+            self.run.start = indexes.start;
+        }
+        self.run.end = indexes.end;
+    }
+
+    #[inline]
+    pub fn finish(mut self) {
+        self.write_run();
+        self.buffer.push(0);
+    }
+
+    #[inline]
+    fn write_run(&mut self) {
+        let length = self.run.len();
+        if length > 0 {
+            self.buffer.write_varint((u64::from(self.run.start) + 1) << 1 | u64::from(length > 1));
+        }
+        if length > 1 {
+            self.buffer.write_length(length);
         }
     }
-    buffer.push(0);
 }
 
 pub(super) fn write_list(
@@ -294,8 +322,6 @@ fn apply_increments<T: Copy + Default>(
             return Err(UNKNOWN_PAIR);
         }
         *total = total.wrapping_add((end - start) as u64);
-        for index in start..end {
-            table.increment(index);
-        }
+        table.increment_range(start..end);
     }
 }

@@ -5,12 +5,13 @@
 
 use std::collections::VecDeque;
 use std::mem;
+use std::ops::Range;
 
 use bytes::Bytes;
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS, SET_INBOUND,
-    STATE, TIMERS, VOTERS, write_increments, write_list, write_pairs, write_put_chunk,
+    ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
+    SET_INBOUND, STATE, TIMERS, VOTERS, write_list, write_pairs, write_put_chunk,
     write_remove_chunk, write_reset_actor, write_tag,
 };
 use super::state::IndexRange;
@@ -43,6 +44,7 @@ pub(crate) struct ShardLog {
     /// The last record's sizes, so that the next one's buffers rarely grow.
     size_hints: SizeHints,
     pair_indexes: Vec<u32>,
+    pair_runs: Vec<Range<u32>>,
 }
 
 #[derive(Default)]
@@ -174,12 +176,31 @@ impl ShardLog {
     pub fn record_receipts(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
         self.request_commit();
         let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
+        // The order of receipts is not recorded. As a set, those of a round of votes are one run.
+        let mut first_pairs = 0_u64;
         self.pair_indexes.clear();
-        self.pair_indexes.extend(pair_indexes.inspect(|index| {
-            inbound.increment(*index as usize);
-        }));
+        for index in pair_indexes {
+            let bit = 1_u64.unbounded_shl(index) & !first_pairs;
+            first_pairs |= bit;
+            if bit == 0 {
+                self.pair_indexes.push(index);
+            }
+        }
+        let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
+        while first_pairs != 0 {
+            let start = first_pairs.trailing_zeros();
+            let end = start + (first_pairs >> start).trailing_ones();
+            first_pairs &= u64::MAX.unbounded_shl(end);
+            inbound.increment_range(start as usize..end as usize);
+            increments.add_range(start..end);
+            *handled_total += u64::from(end - start);
+        }
+        for &index in &self.pair_indexes {
+            inbound.increment(index as usize);
+            increments.add_range(index..index + 1);
+        }
         *handled_total += self.pair_indexes.len() as u64;
-        write_increments(&mut self.operations, RECEIPTS, slot, &self.pair_indexes);
+        increments.finish();
     }
 
     /// Gives each of the turn's deliveries its pair's next sequence number.
@@ -195,16 +216,12 @@ impl ShardLog {
             index.delivery_counts.reserve(self.size_hints.message_count);
             index.tags.reserve(self.size_hints.delivery_count);
         }
-        // Stores to new memory stall less when its lines are requested together.
-        prefetch_range(bytes.as_ptr_range().end, context.messages.len());
-        prefetch_range(index.tags.as_ptr_range().end.cast(), size_of_val(&context.recipients[..]));
         let ActorImage { outbound, sequence_floor, accepted_total, .. } =
             self.image.modify_actor(slot);
         *accepted_total += context.recipients.len() as u64;
-        self.pair_indexes.clear();
         let (mut message_start, mut recipient_start) = (0, 0);
         // Actors usually send to their neighbors in the same order every time.
-        let mut index = usize::MAX;
+        let mut run = 0..0;
         for &(message_end, recipient_end) in &context.send_ends {
             let message = &context.messages[message_start..message_end as usize];
             let recipients = &context.recipients[recipient_start..recipient_end as usize];
@@ -212,9 +229,8 @@ impl ShardLog {
             self.outbox_chunk.write_item(message, recipients.len());
             for &recipient in recipients {
                 let mut kind = DeliveryKind::Next;
-                index = index.wrapping_add(1);
-                if index >= outbound.get_length() || outbound.get_peer(index) != recipient {
-                    index = outbound.find_index(recipient).unwrap_or_else(|| {
+                if !outbound.has_peer_at(run.end as usize, recipient) {
+                    let index = outbound.find_index(recipient).unwrap_or_else(|| {
                         kind = DeliveryKind::First;
                         let count =
                             if context.is_reclaimable(recipient) { *sequence_floor } else { 0 };
@@ -222,16 +238,21 @@ impl ShardLog {
                         write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, index);
                         index
                     });
+                    self.pair_runs.push(mem::replace(&mut run, index as u32..index as u32));
                 }
-                self.outbox_chunk.write_tag(DeliveryTag::new(
-                    recipient,
-                    outbound.increment(index),
-                    kind,
-                ));
-                self.pair_indexes.push(index as u32);
+                let sequence = outbound.increment(run.end as usize);
+                run.end += 1;
+                self.outbox_chunk.write_tag(DeliveryTag::new(recipient, sequence, kind));
             }
         }
-        write_increments(&mut self.operations, SENDS, slot, &self.pair_indexes);
+        let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
+        self.pair_runs.drain(..).chain([run]).for_each(|run| increments.add_range(run));
+        increments.finish();
+        // The next turn's sends are likely as long. A store that misses the cache would hold up the
+        // next atomic operation, which is the release of the node's lock.
+        let ChunkWriter { bytes, index } = &self.outbox_chunk;
+        prefetch_range(bytes.as_ptr_range().end, context.messages.len() + 128);
+        prefetch_range(index.tags.as_ptr_range().end.cast(), size_of_val(&context.recipients[..]));
     }
 
     /// Records the byte ranges in which `state` differs from the last appended state.
@@ -269,6 +290,8 @@ impl ShardLog {
             .get_or_insert_default()
             .patch(range, slot, &mut reader)
             .expect("the patches are valid");
+        // The next turn's operations are likely as long.
+        prefetch_range(self.operations.as_ptr_range().end, self.operations.len() - start + 64);
     }
 
     pub fn record_timers(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Timer>)) {
@@ -394,5 +417,5 @@ fn take_buffer(buffer: &mut Vec<u8>, size_hint: &mut usize) -> Bytes {
 }
 
 fn update_size_hint(size_hint: &mut usize, size: usize) {
-    *size_hint = (size + size / 16).max(*size_hint - *size_hint / 8);
+    *size_hint = (size + size / 16).max(*size_hint - *size_hint / 32);
 }

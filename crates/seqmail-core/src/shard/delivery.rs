@@ -7,20 +7,20 @@ use std::mem;
 
 use bytes::Bytes;
 
-use super::ShardHost;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
 use super::scheduler::RunState;
+use super::{Cell, ShardHost};
 use crate::format::DecodeError;
 use crate::format::chunk::{DeliveryKind, DeliveryTag};
 use crate::format::codec::Reader;
 use crate::format::data::DataSection;
 use crate::format::message::Message;
 use crate::id::{ActorId, CLIENT_GROUP, NodeId};
-use crate::image::{ShardLog, Slot};
+use crate::image::{ActorImage, ShardLog, Slot};
 use crate::pair::Arrival;
-use crate::prefetch::{prefetch, prefetch_line, prefetch_range};
+use crate::prefetch::{prefetch, prefetch_all, prefetch_line};
 use crate::status::ActorFault;
 use crate::time::Instant;
 
@@ -49,9 +49,12 @@ struct ArrivedSection {
 #[derive(Clone, Copy, Default)]
 struct DecodedDelivery {
     tag: DeliveryTag,
+    sender: ActorId,
     offset: u32,
     /// `Slot::MAX` if the recipient did not exist yet.
     slot: Slot,
+    /// The likely index of the sender's pair.
+    pair_hint: u32,
 }
 
 enum Outcome {
@@ -109,9 +112,9 @@ impl ShardHost {
         let queued_count = self.scheduler.get_ready_count();
         let delivery_count: usize =
             sections.iter().map(|section| section.delivery_count as usize).sum();
-        if (self.cells.len() * 4..).contains(&delivery_count)
-            && self.cells.len() <= MAX_PRELOADED_ACTORS
-        {
+        let is_preloaded = (self.cells.len() * 4..).contains(&delivery_count)
+            && self.cells.len() <= MAX_PRELOADED_ACTORS;
+        if is_preloaded {
             self.preload_actors(log);
         }
         for (index, section) in sections.iter().enumerate() {
@@ -121,7 +124,7 @@ impl ShardHost {
             if self.inbox.is_awaiting_ack(section.lane) {
                 if section.table_version < self.reclamation.min_table_version {
                     self.rewind_lane(peer, Vec::new());
-                } else if let Err(error) = self.deliver_section(section, log) {
+                } else if let Err(error) = self.deliver_section(section, is_preloaded, log) {
                     self.close_lane(peer);
                     self.flow.reject_peer(peer, error);
                 }
@@ -135,83 +138,133 @@ impl ShardHost {
     /// When nearly every actor gets a delivery, loading them in order is faster than on demand.
     fn preload_actors(&self, log: &ShardLog) {
         self.slots.values().for_each(prefetch);
+        prefetch_all(&self.cells);
+        log.image.actors.iter().for_each(|actor| prefetch(&actor.inbound));
         for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
             actor.inbound.prefetch();
-            prefetch_range(cell.mailbox.get_tail_address(), 256);
+            cell.mailbox.prefetch_tail();
         }
     }
 
     fn deliver_section(
         &mut self,
         section: &ArrivedSection,
+        is_preloaded: bool,
         log: &mut ShardLog,
     ) -> Result<(), DecodeError> {
-        let messages = self.inbox.sections[section.key as usize].bytes.clone();
+        let buffer = self.inbox.sections[section.key as usize].bytes.clone();
+        let messages = &buffer[..];
         let mut reader = Reader::new(&section.deliveries);
         let mut block = [DecodedDelivery::default(); BLOCK_LENGTH];
         while !reader.is_empty() {
-            let mut length = 0;
-            while length < BLOCK_LENGTH && !reader.is_empty() {
-                let (tag, offset) =
-                    (DeliveryTag::read(&mut reader)?, reader.read_integer::<u32>()?);
-                let slot = self.slots.get(&tag.get_recipient()).copied().unwrap_or(Slot::MAX);
-                prefetch_line(messages.as_ptr().wrapping_add(offset as usize));
-                if let Some((cell, actor)) =
-                    self.cells.get(slot as usize).zip(log.image.actors.get(slot as usize))
-                {
-                    prefetch(cell);
-                    prefetch(&actor.inbound);
-                }
-                block[length] = DecodedDelivery { tag, offset, slot };
-                length += 1;
+            let length = self.decode_block(&mut reader, messages, &mut block)?;
+            let mut deliveries = &mut block[..length];
+            if !is_preloaded {
+                self.prefetch_recipients(deliveries, log);
             }
-            for delivery in &block[..length] {
-                // An actor that an earlier delivery has queued is in the cache already.
-                if let Some(cell) = self
-                    .cells
-                    .get(delivery.slot as usize)
-                    .filter(|cell| cell.schedule.state == RunState::Idle)
-                {
-                    log.image.actors[delivery.slot as usize].inbound.prefetch();
-                    prefetch_range(cell.mailbox.get_tail_address(), 256);
-                }
-            }
-            for &DecodedDelivery { tag, offset, slot } in &block[..length] {
-                let message = Message::read(&mut Reader::with_offset(&messages, offset as usize))?;
-                let slot = if slot == Slot::MAX {
-                    self.find_or_create_actor(tag.get_recipient(), log)
-                } else {
-                    slot
+            read_senders(deliveries, messages, &log.image.actors)?;
+            loop {
+                let accepted_count = self.accept_deliveries(deliveries, section.key, log);
+                self.inbox.sections[section.key as usize].reference_count += accepted_count as u32;
+                let Some((delivery, others)) = deliveries[accepted_count..].split_first_mut()
+                else {
+                    break;
                 };
+                let DecodedDelivery { tag, offset, .. } = *delivery;
+                let slot = self.find_or_create_actor(tag.get_recipient(), log);
+                let message = Message::read_validated(messages, offset);
                 match self.deliver(slot, tag, message, (section.key, offset), log) {
                     Outcome::Referenced => {
                         self.inbox.sections[section.key as usize].reference_count += 1
                     }
                     Outcome::Done => {}
                 }
+                deliveries = others;
             }
         }
         Ok(())
     }
 
+    /// Fills `block`, apart from the senders, and returns its length.
+    #[inline(never)]
+    fn decode_block(
+        &self,
+        input: &mut Reader<'_>,
+        messages: &[u8],
+        block: &mut [DecodedDelivery],
+    ) -> Result<usize, DecodeError> {
+        // A copy stays in registers.
+        let (mut reader, mut length) = (input.clone(), 0);
+        while length < block.len() && !reader.is_empty() {
+            let delivery = &mut block[length];
+            let tag = DeliveryTag::read(&mut reader)?;
+            (delivery.tag, delivery.offset) = (tag, reader.read_integer()?);
+            prefetch_line(messages.as_ptr().wrapping_add(delivery.offset as usize));
+            delivery.slot = self.slots.get(&tag.get_recipient()).copied().unwrap_or(Slot::MAX);
+            length += 1;
+        }
+        *input = reader;
+        Ok(length)
+    }
+
+    #[inline(never)]
+    fn prefetch_recipients(&self, deliveries: &[DecodedDelivery], log: &ShardLog) {
+        let recipients = deliveries.iter().filter_map(|delivery| {
+            self.cells.get(delivery.slot as usize).zip(log.image.actors.get(delivery.slot as usize))
+        });
+        for (cell, actor) in recipients.clone() {
+            prefetch(cell);
+            prefetch(&actor.inbound);
+        }
+        // An actor that an earlier delivery has queued is in the cache already.
+        for (cell, actor) in recipients.filter(|(cell, _)| cell.schedule.state == RunState::Idle) {
+            actor.inbound.prefetch();
+            cell.mailbox.prefetch_tail();
+        }
+    }
+
+    /// Takes deliveries for as long as each is the next message of a known pair to an actor, and
+    /// returns their number. Each needs a reference to `section`.
+    #[inline(never)]
+    fn accept_deliveries(
+        &mut self,
+        deliveries: &[DecodedDelivery],
+        section: SectionKey,
+        log: &mut ShardLog,
+    ) -> usize {
+        let (cells, actors) = (&mut self.cells[..], &mut log.image.actors[..]);
+        let mut accept =
+            |&DecodedDelivery { tag, sender, offset, slot, pair_hint }: &DecodedDelivery| {
+                let (cell, actor) = (cells.get_mut(slot as usize)?, actors.get_mut(slot as usize)?);
+                if tag.get_kind() != DeliveryKind::Next || tag.get_recipient().group == CLIENT_GROUP
+                {
+                    return None;
+                }
+                let pair_index =
+                    actor.inbound.accept_if_next(pair_hint, sender, tag.get_sequence())?;
+                if cell.push_envelope(Envelope { section, offset, pair_index }, actor) {
+                    self.scheduler.wake_actor(slot, &mut cell.schedule);
+                }
+                Some(())
+            };
+        deliveries
+            .iter()
+            .position(|delivery| accept(delivery).is_none())
+            .unwrap_or(deliveries.len())
+    }
+
     #[inline(always)]
     pub(super) fn push_envelope(&mut self, slot: Slot, envelope: Envelope, log: &ShardLog) {
         let cell = &mut self.cells[slot as usize];
-        cell.mailbox.envelopes.push_back(envelope);
         if cell.schedule.id.group == CLIENT_GROUP {
+            cell.mailbox.envelopes.push_back(envelope);
             self.unparked_clients.insert(slot);
-            return;
-        }
-        let actor = &log.image.actors[slot as usize];
-        if let Some(step) = &mut cell.step {
-            step.count_arrival(envelope.pair_index, actor);
-        }
-        if cell.has_runnable_message(actor) {
+        } else if cell.push_envelope(envelope, &log.image.actors[slot as usize]) {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn deliver(
         &mut self,
         slot: Slot,
@@ -294,4 +347,33 @@ impl ShardHost {
         });
         Outcome::Referenced
     }
+}
+
+impl Cell {
+    /// Returns whether the actor has a runnable message.
+    #[inline(always)]
+    fn push_envelope(&mut self, envelope: Envelope, actor: &ActorImage) -> bool {
+        self.mailbox.envelopes.push_back(envelope);
+        let Some(step) = &mut self.step else { return true };
+        step.count_arrival(envelope.pair_index, actor);
+        self.has_runnable_message(actor)
+    }
+}
+
+/// Also validates the messages, which are read without checks from then on. This loop changes no
+/// pair, so the processor overlaps its iterations.
+#[inline(never)]
+fn read_senders(
+    deliveries: &mut [DecodedDelivery],
+    messages: &[u8],
+    actors: &[ActorImage],
+) -> Result<(), DecodeError> {
+    for delivery in deliveries {
+        let mut reader = Reader::with_offset(messages, delivery.offset as usize);
+        delivery.sender = Message::read(&mut reader)?.actor;
+        if let Some(actor) = actors.get(delivery.slot as usize) {
+            delivery.pair_hint = actor.inbound.predict_index(delivery.sender);
+        }
+    }
+    Ok(())
 }

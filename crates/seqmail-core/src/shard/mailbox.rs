@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use crate::prefetch::prefetch_range;
+
 /// The index of a section in the shard's inbox.
 pub(super) type SectionKey = u32;
 
@@ -42,15 +44,13 @@ impl Mailbox {
         self.envelopes.len() > self.handled_count as usize
     }
 
-    /// Returns roughly where the next envelope goes.
+    /// Loads roughly the memory that the next envelopes go to.
     #[inline(always)]
-    pub fn get_tail_address(&self) -> *const u8 {
+    pub fn prefetch_tail(&self) {
         let (front, back) = self.envelopes.as_slices();
-        if back.is_empty() {
-            front.as_ptr_range().end.cast()
-        } else {
-            back.as_ptr_range().end.cast()
-        }
+        let tail = if back.is_empty() { front } else { back }.as_ptr_range().end;
+        let free_count = (self.envelopes.capacity() - self.envelopes.len()).min(32);
+        prefetch_range(tail.cast(), free_count * size_of::<Envelope>());
     }
 
     pub fn get_first_unparked(&self) -> Option<&Envelope> {
