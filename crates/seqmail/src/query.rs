@@ -14,6 +14,8 @@ pub struct Usage {
     /// Of the whole process.
     pub peak_rss_bytes: u64,
     pub network_bytes_sent: u64,
+    /// Frames queued on any socket.
+    pub frames_sent: u64,
     pub disk_bytes_written: u64,
 }
 

@@ -31,6 +31,7 @@ pub struct Report {
     max_stall_ms: Option<f64>,
     redundancy_recovery_ms: Option<f64>,
     network_bytes_per_vote: Option<f64>,
+    frames_sent: f64,
     disk_bytes_per_vote: Option<f64>,
     ack_share: Option<f64>,
     peak_rss_bytes: u64,
@@ -53,6 +54,7 @@ pub struct Report {
 #[derive(Debug, Serialize)]
 struct Latency {
     p50: Option<f64>,
+    p90: Option<f64>,
     p99: Option<f64>,
     p9999: Option<f64>,
     worst_second_p99: Option<f64>,
@@ -94,6 +96,7 @@ impl Report {
             votes_per_cpu_second: compute_ratio(measured_votes, usage.cpu_seconds),
             latency_ms: Latency {
                 p50: samples.latency.get_quantile_millis(0.5),
+                p90: samples.latency.get_quantile_millis(0.9),
                 p99: samples.latency.get_quantile_millis(0.99),
                 p9999: samples.latency.get_quantile_millis(0.9999),
                 worst_second_p99: second_p99s.reduce(f64::max),
@@ -107,6 +110,7 @@ impl Report {
                 .then_some(totals.max_vote_gap as f64 / 1000.0),
             redundancy_recovery_ms: (metrics.redundancy.get_longest_outage())
                 .map(|micros| micros as f64 / 1000.0),
+            frames_sent: usage.frame_count,
             network_bytes_per_vote: compute_ratio(usage.network_bytes, measured_votes),
             disk_bytes_per_vote: compute_ratio(usage.disk_bytes, measured_votes),
             ack_share: compute_ratio(

@@ -20,6 +20,7 @@ pub struct UsageMeter {
 pub struct UsageTotals {
     pub cpu_seconds: f64,
     pub network_bytes: f64,
+    pub frame_count: f64,
     pub disk_bytes: f64,
     /// Of the largest process, over its whole life.
     pub peak_rss_bytes: u64,
@@ -35,6 +36,7 @@ impl UsageMeter {
         };
         let has_restarted = usage.cpu_time < previous.cpu_time
             || usage.network_bytes_sent < previous.network_bytes_sent
+            || usage.frames_sent < previous.frames_sent
             || usage.disk_bytes_written < previous.disk_bytes_written;
         if has_restarted {
             previous = Usage::default();
@@ -48,6 +50,7 @@ impl UsageMeter {
         *self.node_cpu_seconds.entry(address.to_owned()).or_default() += cpu_seconds;
         totals.network_bytes +=
             weight * (usage.network_bytes_sent - previous.network_bytes_sent) as f64;
+        totals.frame_count += weight * (usage.frames_sent - previous.frames_sent) as f64;
         totals.disk_bytes +=
             weight * (usage.disk_bytes_written - previous.disk_bytes_written) as f64;
     }
@@ -71,13 +74,20 @@ mod tests {
                 rss_bytes: count,
                 peak_rss_bytes: count,
                 network_bytes_sent: 2 * count,
+                frames_sent: count,
                 disk_bytes_written: 3 * count,
             };
             meter.add_sample(address, time, usage, &(10..40));
         }
         let cpu_seconds = 10.0 + (10.0 + 7.0 + 10.0);
         let (network_bytes, disk_bytes) = (2.0 * cpu_seconds, 3.0 * cpu_seconds);
-        let expected = UsageTotals { cpu_seconds, network_bytes, disk_bytes, peak_rss_bytes: 120 };
+        let expected = UsageTotals {
+            cpu_seconds,
+            network_bytes,
+            frame_count: cpu_seconds,
+            disk_bytes,
+            peak_rss_bytes: 120,
+        };
         assert_eq!(meter.totals, expected);
     }
 }

@@ -114,8 +114,11 @@ impl Io {
     fn handle_query(&mut self, connection: ConnectionId, request_id: RequestId, body: &[u8]) {
         match decode_value(body) {
             Ok(Query::Usage) => {
-                let usage =
-                    measure_usage(self.transport.get_bytes_sent(), self.disk.get_bytes_written());
+                let usage = measure_usage(
+                    self.transport.get_bytes_sent(),
+                    self.transport.get_frames_sent(),
+                    self.disk.get_bytes_written(),
+                );
                 self.answers.push((connection, request_id, encode_value(&usage).into()));
             }
             Ok(Query::Application(body)) => {

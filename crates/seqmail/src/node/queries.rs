@@ -43,7 +43,11 @@ pub(super) fn serve_queries(
     Ok(())
 }
 
-pub(super) fn measure_usage(network_bytes_sent: u64, disk_bytes_written: u64) -> Usage {
+pub(super) fn measure_usage(
+    network_bytes_sent: u64,
+    frames_sent: u64,
+    disk_bytes_written: u64,
+) -> Usage {
     // `getrusage` would report the launcher's peak if that is higher, because it survives `exec`.
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
     Usage {
@@ -51,6 +55,7 @@ pub(super) fn measure_usage(network_bytes_sent: u64, disk_bytes_written: u64) ->
         rss_bytes: parse_bytes(&status, "VmRSS:").unwrap_or(0),
         peak_rss_bytes: parse_bytes(&status, "VmHWM:").unwrap_or(0),
         network_bytes_sent,
+        frames_sent,
         disk_bytes_written,
     }
 }

@@ -66,6 +66,7 @@ pub struct Transport {
     unadopted: Vec<usize>,
     scratch: Scratch,
     bytes_sent: u64,
+    frames_sent: u64,
 }
 
 impl Transport {
@@ -95,6 +96,7 @@ impl Transport {
             unadopted: Vec::new(),
             scratch: Scratch::new(),
             bytes_sent: 0,
+            frames_sent: 0,
         })
     }
 
@@ -108,6 +110,10 @@ impl Transport {
         self.bytes_sent
     }
 
+    pub fn get_frames_sent(&self) -> u64 {
+        self.frames_sent
+    }
+
     /// `Close` takes effect at once. Other commands are queued for the next `flush` or `poll`.
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
@@ -117,6 +123,7 @@ impl Transport {
             NetworkCommand::Send { connection, frame } => {
                 if let Some(&index) = self.indexes.get(&connection) {
                     self.connections[index].outgoing.push_frame(frame);
+                    self.frames_sent += 1;
                     self.schedule_connection(index);
                 }
             }
