@@ -53,6 +53,9 @@ pub struct Limits {
     pub journal_target_bytes: usize,
     /// The size of one journal file. A multiple of 4,096.
     pub journal_segment_bytes: usize,
+    /// A record with at least this many bytes of sends, none of them a multicast, has its second
+    /// copy of them at their receivers.
+    pub min_staged_bytes: usize,
 }
 
 impl Default for Limits {
@@ -69,6 +72,7 @@ impl Default for Limits {
             repair_bytes_per_second: 48 << 20,
             journal_target_bytes: 256 << 20,
             journal_segment_bytes: 32 << 20,
+            min_staged_bytes: 16 << 10,
         }
     }
 }

@@ -29,4 +29,5 @@ mod prefetch;
 mod rate_limit;
 mod replication;
 mod shard;
+mod staging;
 mod storage;

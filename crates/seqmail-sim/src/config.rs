@@ -72,6 +72,7 @@ impl WorldConfig {
             limits: Limits {
                 journal_target_bytes: 1 << 20,
                 journal_segment_bytes: 256 << 10,
+                min_staged_bytes: 1,
                 ..Limits::default()
             },
             timeouts: Timeouts::default(),
@@ -168,6 +169,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
         journal_target_bytes,
         journal_segment_bytes,
+        min_staged_bytes: 1,
     }
 }
 

@@ -7,6 +7,7 @@ use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
 use crate::id::ActorId;
+use crate::staging::StagedLayout;
 
 /// A delivery's recipient, sequence number and kind, in 16 bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -87,6 +88,7 @@ pub(crate) struct ChunkIndex {
     /// The number of deliveries of each message.
     pub delivery_counts: Vec<u32>,
     pub tags: Vec<DeliveryTag>,
+    pub staged: Option<StagedLayout>,
 }
 
 /// Builds a chunk and its index together.

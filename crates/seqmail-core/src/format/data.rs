@@ -7,9 +7,10 @@
 use bytes::Bytes;
 
 use super::DecodeError;
+use super::append_value;
 use super::codec::{Reader, Writer};
 use super::peer::LaneId;
-use crate::id::ShardId;
+use crate::id::{Position, ShardId};
 
 /// One lane's part of a data message.
 pub(crate) struct DataSection {
@@ -21,6 +22,8 @@ pub(crate) struct DataSection {
     pub deliveries: Bytes,
     /// All messages of the data message.
     pub messages: Bytes,
+    /// The offsets refer to the batch that carried this share, and not to `messages`.
+    pub share: Option<(ShardId, Position)>,
 }
 
 /// The fields of a section that are known only at its end.
@@ -36,9 +39,15 @@ pub(crate) fn finish_sections(data: &mut [u8]) {
     length.copy_from_slice(&(sections.len() as u32).to_le_bytes());
 }
 
-pub(crate) fn start_section(data: &mut Vec<u8>, shard: ShardId, lane_id: LaneId) -> SectionStart {
+pub(crate) fn start_section(
+    data: &mut Vec<u8>,
+    shard: ShardId,
+    lane_id: LaneId,
+    share: Option<(ShardId, Position)>,
+) -> SectionStart {
     data.write_varint(shard.0.into());
     data.write_varint(lane_id);
+    append_value(data, &share);
     data.extend_from_slice(&[0; 12]);
     SectionStart(data.len())
 }
@@ -62,6 +71,7 @@ pub(crate) fn read_sections(data: &Bytes) -> Result<Vec<DataSection>, DecodeErro
     let mut sections = Vec::new();
     while !reader.is_empty() {
         let (shard, lane_id) = (ShardId(reader.read_integer()?), reader.read_varint()?);
+        let share = reader.read_value()?;
         let (delivery_count, cost, length) =
             (reader.read_u32()?, reader.read_u32()?, reader.read_u32()?);
         let deliveries = data.slice_ref(reader.read_exact(length as usize)?);
@@ -72,6 +82,7 @@ pub(crate) fn read_sections(data: &Bytes) -> Result<Vec<DataSection>, DecodeErro
             cost,
             deliveries,
             messages: messages.clone(),
+            share,
         });
     }
     Ok(sections)

@@ -50,6 +50,40 @@ pub enum PeerMessage {
     Consensus,
     Report(Box<ControlReport>),
     Administer(Administration),
+    Staging(StagingMessage),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum StagingMessage {
+    /// The body is a list of shares, each after its header and length.
+    Stage {
+        batch: u64,
+    },
+    /// The batch is fsynced.
+    Staged {
+        batch: u64,
+    },
+    /// Answered by a node that has the whole chunk of that record, or its share of it.
+    Fetch {
+        shard: ShardId,
+        position: Position,
+    },
+    Share {
+        shard: ShardId,
+        position: Position,
+    },
+    Chunk {
+        shard: ShardId,
+        position: Position,
+    },
+    QueryFloor {
+        shard: ShardId,
+    },
+    /// The shard's shares before `floor` are no longer needed.
+    Floor {
+        shard: ShardId,
+        floor: Position,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -23,6 +23,7 @@ use crate::format::chunk::visit_deliveries;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
 use crate::prefetch::prefetch;
+use crate::staging::Manifest;
 use crate::turn::Timer;
 
 /// An actor's index in its shard. The same on every replica.
@@ -120,6 +121,23 @@ impl ShardImage {
     pub fn iter_chunks(&self, first_index: u64) -> impl Iterator<Item = (ChunkId, &Bytes)> {
         let first = ChunkId { index: first_index, ordinal: 0 };
         self.chunks.range(first..).map(|(id, chunk)| (*id, &chunk.bytes))
+    }
+
+    /// Returns the chunk unless a later record has removed or rewritten it.
+    pub fn get_original_chunk(&self, id: ChunkId) -> Option<&Bytes> {
+        let chunk = self.chunks.get(&id).filter(|chunk| chunk.modified_index == id.index)?;
+        Some(&chunk.bytes)
+    }
+
+    /// Returns the chunk if it is no manifest and the record at `position` created it.
+    pub fn get_whole_chunk(&self, id: ChunkId, position: Position) -> Option<&Bytes> {
+        let bytes = &self.chunks.get(&id)?.bytes;
+        (self.has_ancestor(position) && !Manifest::is_manifest(bytes)).then_some(bytes)
+    }
+
+    /// `bytes` are the deliveries that the manifest stands for, so the position does not change.
+    pub fn replace_manifest(&mut self, id: ChunkId, bytes: Bytes) {
+        self.put_chunk(id, bytes, self.chunks[&id].modified_index);
     }
 
     /// Followers store chunks without reading them, so a new primary checks those it inherits.

@@ -317,6 +317,12 @@ impl ShardLog {
         }
     }
 
+    /// Returns the index of the chunk of an uncommitted record that this primary has sealed.
+    pub fn get_chunk_index_mut(&mut self, record_index: u64) -> Option<&mut ChunkIndex> {
+        let mut indexes = self.chunk_indexes.iter_mut().rev();
+        indexes.find(|(id, _)| id.index == record_index).map(|(_, index)| index)
+    }
+
     /// Forgets what only the previous primary needed.
     pub fn reset_primary_state(&mut self) {
         self.commit_index = 0;

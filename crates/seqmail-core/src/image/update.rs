@@ -5,6 +5,8 @@ use std::mem;
 
 use bytes::Bytes;
 
+use super::ChunkId;
+use super::operation::write_put_chunk;
 use crate::format::peer::FragmentHeader;
 use crate::id::Position;
 
@@ -29,6 +31,18 @@ impl Update {
     /// Returns the bytes that have not been taken yet.
     pub fn get_length(&self) -> usize {
         self.length
+    }
+
+    /// Replaces the chunk of `chunk_length` bytes that ends this record.
+    pub fn replace_outbox_chunk(mut self, chunk_length: usize, chunk: Vec<Bytes>) -> Self {
+        let id = ChunkId { index: self.end.index, ordinal: 0 };
+        let (mut old_header, mut header) = (Vec::new(), Vec::new());
+        write_put_chunk(&mut old_header, id, chunk_length);
+        write_put_chunk(&mut header, id, chunk.iter().map(Bytes::len).sum());
+        let (_, mut parts) = self.take_fragment(self.length - chunk_length - old_header.len());
+        parts.push(header.into());
+        parts.extend(chunk);
+        Self::new(self.base, self.end, parts)
     }
 
     /// Removes and returns the next fragment, of at most `max_bytes`.

@@ -35,8 +35,10 @@ impl Node {
             self.apply_table();
             self.answer_probes();
             self.record_chunk_changes();
+            self.release_staged_chunks();
             self.flush_shards();
             self.handle_link_events();
+            self.stage_records();
             self.transmit_data();
             self.send_report();
             if self.environment.links.loopback.is_empty() {
@@ -77,6 +79,10 @@ impl Node {
             self.reporter.contact_seed(environment);
         }
         self.controller.handle_tick(now);
+        environment.storage.set_share_pin(self.shares.get_pin());
+        if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {
+            self.shares.query_floors(now, table, &mut environment.links);
+        }
         self.batching.handle_tick(now, self.received_count + self.outbox.routed_count);
         self.is_report_due = true;
         for local in self.shards.iter_mut() {
@@ -187,6 +193,7 @@ impl Node {
                 self.tables.table.iter().for_each(|table| environment.storage.append_table(table))
             }
             Some(Owner::Consensus) => self.controller.request_checkpoint(),
+            Some(Owner::Shares) => self.shares.write_checkpoint(&mut environment.storage),
             None => {}
         }
     }

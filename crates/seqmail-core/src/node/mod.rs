@@ -10,6 +10,7 @@ mod flush;
 mod load;
 mod peers;
 mod shards;
+mod staging;
 mod table;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -39,6 +40,7 @@ use crate::placement::gossip::TableCopy;
 use crate::rate_limit::RateLimit;
 use crate::replication::{Environment, Replica};
 use crate::shard::WindowBudget;
+use crate::staging::{BatchId, LaggingHolders, ShareStore};
 use crate::status::NodeStatus;
 use crate::storage::Storage;
 use crate::time::{Instant, Now, WallTime};
@@ -80,6 +82,8 @@ pub struct Node {
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
     window_budget: WindowBudget,
     outbox: Outbox,
+    shares: ShareStore,
+    batch_count: BatchId,
     batching: Batching,
     received_count: u64,
     frame_limit: RateLimit,
@@ -126,6 +130,7 @@ impl Node {
                 Duration::from_millis(100),
             ),
             next_nonce: 0,
+            lagging_holders: LaggingHolders::default(),
             config,
         };
         let replicas =
@@ -143,6 +148,8 @@ impl Node {
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(environment.config.limits.clone()),
+            shares: recovered.shares,
+            batch_count: 0,
             batching: Batching::default(),
             received_count: 0,
             frame_limit: RateLimit::new(DATA_FRAMES_PER_SECOND, Duration::from_millis(10)),
@@ -202,6 +209,7 @@ impl Node {
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
         self.environment.storage.handle_synced();
+        self.shares.handle_synced(&self.environment.storage, &mut self.environment.links);
         for local in self.shards.iter_mut() {
             local.replica.handle_synced(&mut self.environment);
         }
@@ -272,6 +280,8 @@ impl Node {
             match event {
                 LinkEvent::Reset(peer) => {
                     self.outbox.handle_link_reset(peer);
+                    self.shares.handle_link_reset(peer);
+                    self.handle_lost_holder(peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
                         local.replica.handle_link_reset(peer, &mut self.environment);

@@ -81,6 +81,7 @@ impl Node {
             PeerMessage::Report(report) => {
                 self.controller.handle_report(peer, *report, environment)
             }
+            PeerMessage::Staging(message) => self.handle_staging_message(peer, message, body)?,
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())
@@ -111,10 +112,15 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.environment.now;
         self.batching.handle_data(now, peer);
-        for section in read_sections(data)? {
+        for mut section in read_sections(data)? {
             if let Some((host, _)) = self.shards.get_host(section.shard)
                 && host.is_lane_open(peer, section.lane_id)
             {
+                if let Some((source, position)) = section.share {
+                    let batch = self.shares.get_batch(source, position);
+                    section.messages =
+                        batch.ok_or(DecodeError("a section refers to a released share"))?.clone();
+                }
                 self.received_count += u64::from(section.delivery_count);
                 host.receive_section(now, peer, table_version, section);
             }

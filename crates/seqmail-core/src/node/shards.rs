@@ -65,7 +65,7 @@ impl Shards {
         }
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &LocalShard> {
+    pub fn iter(&self) -> impl Iterator<Item = &LocalShard> + Clone {
         self.shards.iter()
     }
 

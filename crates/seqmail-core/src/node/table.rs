@@ -82,6 +82,11 @@ impl Node {
         self.controller.handle_table(table, is_joined, environment);
         self.tables.push_to_children(node_id, false, &mut environment.links);
         self.is_report_due = true;
+        let table = self.tables.table.as_ref().expect("the table has changed");
+        let peers = self.environment.links.iter_links().map(|(peer, _)| peer);
+        for peer in peers.filter(|peer| !table.is_eligible(*peer)).collect::<Vec<_>>() {
+            self.handle_lost_holder(peer);
+        }
         self.measure_load();
         self.update_admission();
     }

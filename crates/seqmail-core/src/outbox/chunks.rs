@@ -9,9 +9,10 @@ use slab::Slab;
 use super::ChunkChange;
 use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
-use crate::id::ShardId;
+use crate::id::{Position, ShardId};
 use crate::image::ChunkId;
 use crate::prefetch::prefetch;
+use crate::staging::{BatchId, StagedLayout};
 use crate::time::Instant;
 
 /// How many messages ahead of the copy their bytes are loaded.
@@ -79,6 +80,8 @@ struct MessageLayout {
 pub(super) struct MessagePlacer<'a> {
     chunk: ChunkKey,
     messages: &'a mut [StoredMessage],
+    /// Empty unless the receiver has the messages already.
+    staged_offsets: &'a [u32],
     layout: &'a mut MessageLayout,
 }
 
@@ -90,6 +93,7 @@ struct Chunk {
     delivery_count: usize,
     unacked_count: usize,
     written_at: Instant,
+    staged: Option<StagedLayout>,
 }
 
 #[derive(Clone, Copy)]
@@ -118,6 +122,9 @@ impl MessagePlacer<'_> {
     pub fn place_message(&mut self, delivery: &Delivery) -> (usize, usize) {
         let (message, layout) =
             (&mut self.messages[delivery.get_message_index()], &mut *self.layout);
+        if let Some(&offset) = self.staged_offsets.get(delivery.get_message_index()) {
+            return (offset as usize, delivery.get_cost(message.start, message.end));
+        }
         let length = u64::from(message.end - message.start);
         if message.end_offset <= layout.start_offset {
             layout.end_offset += length;
@@ -151,7 +158,7 @@ impl ChunkSet {
         source: ShardId,
         id: ChunkId,
         bytes: Bytes,
-        index: &ChunkIndex,
+        index: &mut ChunkIndex,
     ) -> ChunkKey {
         let (messages, delivery_count) = (list_messages(index), index.tags.len());
         let chunk = Chunk {
@@ -162,6 +169,7 @@ impl ChunkSet {
             delivery_count,
             unacked_count: delivery_count,
             written_at: now,
+            staged: index.staged.take(),
         };
         self.chunks.insert(chunk) as ChunkKey
     }
@@ -171,17 +179,37 @@ impl ChunkSet {
     }
 
     #[inline]
-    pub fn start_run(&mut self, chunk: ChunkKey) -> MessagePlacer<'_> {
-        MessagePlacer {
-            chunk,
-            messages: &mut self.chunks[chunk as usize].messages,
-            layout: &mut self.layout,
+    pub fn start_run(&mut self, chunk: ChunkKey, is_staged: bool) -> MessagePlacer<'_> {
+        let Chunk { messages, staged, .. } = &mut self.chunks[chunk as usize];
+        let staged_offsets =
+            staged.as_ref().filter(|_| is_staged).map_or(&[][..], |staged| &staged.offsets);
+        MessagePlacer { chunk, messages, staged_offsets, layout: &mut self.layout }
+    }
+
+    /// Returns the batch and the share in which the peer of the delivery's lane has its message.
+    #[inline]
+    pub fn find_share(
+        &self,
+        delivery: &Delivery,
+        route_version: u64,
+    ) -> Option<(BatchId, (ShardId, Position))> {
+        let chunk = &self.chunks[delivery.chunk as usize];
+        let staged =
+            chunk.staged.as_ref().filter(|staged| staged.route_version == route_version)?;
+        (staged.offsets[delivery.get_message_index()] != StagedLayout::NOT_STAGED)
+            .then_some((staged.batch, (chunk.source, staged.position)))
+    }
+
+    pub fn forget_staging(&mut self, source: ShardId, id: ChunkId) {
+        let mut chunks = self.chunks.iter_mut().map(|(_, chunk)| chunk);
+        if let Some(chunk) = chunks.find(|chunk| (chunk.source, chunk.id) == (source, id)) {
+            chunk.staged = None;
         }
     }
 
     /// Returns `sections` followed by the messages that they refer to, if there are any.
     pub fn finish_data_message(&mut self, sections: &[u8]) -> Option<Vec<u8>> {
-        if self.layout.ranges.is_empty() {
+        if sections.len() <= size_of::<u32>() {
             return None;
         }
         let mut data = Vec::with_capacity(sections.len() + self.get_message_bytes());
@@ -258,6 +286,7 @@ impl ChunkSet {
                 }
             }
             (chunk.bytes, chunk.messages) = (writer.bytes.into(), list_messages(&writer.index));
+            chunk.staged = None;
             (chunk.delivery_count, chunk.written_at) = (chunk.unacked_count, now);
             self.changes.push(ChunkChange {
                 shard: chunk.source,

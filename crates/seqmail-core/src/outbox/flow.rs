@@ -78,6 +78,7 @@ impl Outbox {
 
     /// Closes the lane and forgets what its receiver asked for. The receiver asks again if it must.
     pub(super) fn reset_lane(&mut self, shard: ShardId) {
+        self.route_version += 1;
         self.close_lane(shard);
         let paused_count = self.paused_pairs.len();
         self.paused_pairs.retain(|_, paused_shard| *paused_shard != shard);

@@ -94,16 +94,19 @@ impl Lane {
     }
 
     /// Appends unsent deliveries to `data`. The last may overshoot the window or `max_bytes`, so
-    /// that a message larger than either still moves.
+    /// that a message larger than either still moves. A section's messages are all in one buffer.
+    /// Returns true if it ended at a message in another one.
     pub fn write_section(
         &mut self,
         shard: ShardId,
         data: &mut Vec<u8>,
-        max_bytes: usize,
+        (max_bytes, route_version): (usize, u64),
         chunks: &mut ChunkSet,
-    ) {
-        let Some(id) = self.id.filter(|_| self.can_send()) else { return };
-        let start = start_section(data, shard, id);
+    ) -> bool {
+        let Some(id) = self.id.filter(|_| self.can_send()) else { return false };
+        let (batch, share) = chunks.find_share(&self.queue[self.sent_count], route_version).unzip();
+        let mut has_other_buffer = false;
+        let start = start_section(data, shard, id, share);
         let max_cost = (self.window_bytes - self.in_flight_bytes).min(i32::MAX as usize);
         let max_end = data.len() + chunks.get_message_bytes() + max_bytes;
         let mut section = Section { run_count: 0, delivery_count: 0, cost: 0 };
@@ -116,7 +119,12 @@ impl Lane {
             .into_iter()
             .flat_map(|part| part.chunk_by(|left, right| left.chunk == right.chunk))
         {
-            let mut placer = chunks.start_run(run[0].chunk);
+            has_other_buffer =
+                chunks.find_share(&run[0], route_version).map(|(batch, _)| batch) != batch;
+            if has_other_buffer {
+                break;
+            }
+            let mut placer = chunks.start_run(run[0].chunk, batch.is_some());
             let mut is_full = false;
             let mut count = 0;
             for delivery in run {
@@ -143,6 +151,7 @@ impl Lane {
         self.sent_count += section.delivery_count;
         self.in_flight_bytes += section.cost;
         self.sections.push_back(section);
+        has_other_buffer
     }
 
     pub fn handle_ack(&mut self, section_count: u64, window_bytes: usize, chunks: &mut ChunkSet) {

@@ -54,6 +54,8 @@ pub(crate) struct Outbox {
     held: BTreeMap<(ShardId, ActorId), Vec<Delivery>>,
     /// The set of refused destinations has changed.
     pub is_admission_changed: bool,
+    /// Rises whenever a lane may have lost the shares that were staged at its peer.
+    pub route_version: u64,
     pub routed_count: u64,
     pub retransmitted_count: u64,
 }
@@ -74,6 +76,7 @@ impl Outbox {
             paused_pairs: FxHashMap::default(),
             held: BTreeMap::new(),
             is_admission_changed: false,
+            route_version: 0,
             routed_count: 0,
             retransmitted_count: 0,
         }
@@ -112,6 +115,7 @@ impl Outbox {
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
+        self.route_version += 1;
         let shards = self.used.iter().chain(self.paused_pairs.values()).copied();
         let shards = shards.filter(|shard| self.lanes[shard.to_index()].get_peer() == Some(peer));
         for shard in shards.collect::<BTreeSet<_>>() {
@@ -125,7 +129,7 @@ impl Outbox {
         now: Instant,
         (source, id): (ShardId, ChunkId),
         bytes: Bytes,
-        index: &ChunkIndex,
+        index: &mut ChunkIndex,
         shard_map: &ShardMap,
     ) {
         let chunk = self.chunks.insert(now, source, id, bytes, index);
@@ -162,6 +166,11 @@ impl Outbox {
                 }
             }
         }
+    }
+
+    /// Makes lanes send the chunk's payloads, since its holders will drop them.
+    pub fn forget_staging(&mut self, source: ShardId, id: ChunkId) {
+        self.chunks.forget_staging(source, id);
     }
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
@@ -261,12 +270,12 @@ impl Outbox {
                 let open = LaneMessage::Open { shard, primary_epoch, lane_id: self.next_lane_id };
                 links.send(peer, PeerMessage::Lane(open), vec![]);
             }
-            lane.write_section(
+            while lane.write_section(
                 shard,
                 &mut self.section_buffer,
-                self.limits.part_bytes,
+                (self.limits.part_bytes, self.route_version),
                 &mut self.chunks,
-            );
+            ) {}
         }
         finish_sections(&mut self.section_buffer);
         let Some(data) = self.chunks.finish_data_message(&self.section_buffer) else {

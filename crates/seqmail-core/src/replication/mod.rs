@@ -4,8 +4,10 @@
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
 
+mod collection;
 mod feed;
 mod primary;
+mod staged;
 mod takeover;
 
 use std::collections::VecDeque;
@@ -13,17 +15,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::collection::Collection;
 use self::primary::Primary;
+use self::staged::StagedRecords;
 use self::takeover::Takeover;
 use crate::config::NodeConfig;
 use crate::format::DecodeError;
 use crate::format::peer::{FragmentHeader, PeerMessage, ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position, ShardId};
-use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
+use crate::image::{ChunkId, FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
 use crate::link::Links;
 use crate::placement::{Assignment, Table};
 use crate::rate_limit::RateLimit;
+use crate::staging::LaggingHolders;
 use crate::storage::Storage;
 use crate::time::Instant;
 
@@ -35,6 +40,7 @@ pub(crate) struct Environment {
     pub storage: Storage,
     pub repair_limit: RateLimit,
     pub next_nonce: u64,
+    pub lagging_holders: LaggingHolders,
 }
 
 pub(crate) struct Replica {
@@ -105,6 +111,49 @@ impl Replica {
         match &self.role {
             Role::Primary(primary) => primary.get_uncommitted_since(),
             _ => None,
+        }
+    }
+
+    pub fn get_staged(&self) -> Option<&StagedRecords> {
+        match &self.role {
+            Role::Primary(primary) => Some(&primary.staged),
+            _ => None,
+        }
+    }
+
+    pub fn get_staged_mut(&mut self) -> Option<&mut StagedRecords> {
+        match &mut self.role {
+            Role::Primary(primary) => Some(&mut primary.staged),
+            _ => None,
+        }
+    }
+
+    pub fn get_collection(&mut self) -> Option<&mut Collection> {
+        match &mut self.role {
+            Role::Candidate(takeover) => Some(&mut takeover.collection),
+            _ => None,
+        }
+    }
+
+    /// Returns the position before which holders may drop this shard's shares. A primary's first
+    /// commit gives the backup every inherited chunk whole.
+    pub fn get_share_floor(&self) -> Position {
+        let (position, is_committed) =
+            (self.copy.log.image.position, self.copy.log.commit_index > 0);
+        self.get_staged().filter(|_| is_committed).map_or(Position::default(), |records| {
+            records
+                .get_first_position()
+                .unwrap_or(Position { index: position.index + 1, ..position })
+        })
+    }
+
+    /// Returns the chunks that lanes may no longer refer to at their holders.
+    pub fn release_staged_chunks(&mut self, now: Instant, max_age: Duration) -> Vec<ChunkId> {
+        match &mut self.role {
+            Role::Primary(primary) => {
+                primary.staged.release_chunks(now, max_age, &mut self.copy.log)
+            }
+            _ => Vec::new(),
         }
     }
 

@@ -6,9 +6,11 @@ use std::mem;
 use std::time::Duration;
 
 use super::feed::{Feed, send_urgent_updates};
+use super::staged::StagedRecords;
 use super::{Environment, LocalCopy};
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position};
+use crate::image::ChunkId;
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -23,6 +25,7 @@ pub(super) struct Primary {
     next_delta_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
+    pub staged: StagedRecords,
 }
 
 struct UncommittedRecord {
@@ -34,6 +37,11 @@ struct UncommittedRecord {
 impl Primary {
     pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
         copy.log.reset_primary_state();
+        // Either disk may have only the manifest of an inherited chunk.
+        let chunks = copy.log.image.iter_chunks(0).filter(|(id, _)| id.is_outbox());
+        for (id, bytes) in chunks.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
+            copy.log.put_chunk(id, bytes);
+        }
         let mut primary = Self { is_new: true, ..Self::default() };
         primary.handle_assignment(copy, environment);
         primary
@@ -49,6 +57,7 @@ impl Primary {
         }
         if is_new_epoch {
             self.backup = assignment.backup.map(Feed::new);
+            self.staged.discard_records();
             // The inherited tail commits together with this empty record.
             self.append_record(assignment.epoch, copy, environment);
             self.epoch_start = copy.log.image.position;
@@ -95,9 +104,13 @@ impl Primary {
             self.seal_open_record(copy, environment);
         }
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.peer == peer) {
+            let was_unknown = backup.queued.is_none();
             backup.handle_message(message);
+            if was_unknown || backup.queued.is_none() {
+                self.staged.discard_records();
+            }
             if let Some(position) =
-                backup.queued.filter(|queued| *queued != copy.log.image.position)
+                backup.queued.filter(|queued| was_unknown && *queued != copy.log.image.position)
             {
                 backup.push_update(copy.log.build_transfer(position));
             }
@@ -125,6 +138,12 @@ impl Primary {
         self.queue_standby_delta(copy, environment);
         if let Some(backup) = &mut self.backup {
             backup.probe_if_unknown(copy, environment);
+            if backup.queued.is_none() {
+                self.staged.discard_records();
+            }
+            while let Some(update) = self.staged.pop_record(copy, environment) {
+                backup.push_update(update);
+            }
             send_urgent_updates(&mut backup.queue, backup.peer, copy, environment);
         }
         if let Some(standby) = &mut self.standby {
@@ -157,8 +176,16 @@ impl Primary {
         let record =
             UncommittedRecord { index: update.end.index, byte_count, sealed_at: environment.now };
         self.uncommitted.push_back(record);
-        if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
-            backup.push_update(update.clone());
+        if self.backup.as_ref().is_some_and(|feed| feed.queued.is_some()) {
+            let id = ChunkId { index: update.end.index, ordinal: 0 };
+            let index = copy.log.get_chunk_index_mut(id.index);
+            let is_distinct =
+                index.is_some_and(|index| index.delivery_counts.iter().all(|count| *count == 1));
+            let min_bytes = environment.config.limits.min_staged_bytes;
+            let chunk = (copy.log.image.get_original_chunk(id)).filter(|chunk| {
+                is_distinct && chunk.len() >= min_bytes && copy.log.commit_index > 0
+            });
+            self.staged.push_record(environment.now, update.clone(), chunk.cloned());
         }
         copy.append_to_journal(update, environment);
     }

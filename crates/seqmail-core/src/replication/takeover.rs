@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use super::collection::Collection;
 use super::feed::Feed;
 use super::{Environment, LocalCopy};
 use crate::format::DecodeError;
@@ -20,6 +21,7 @@ pub(super) struct Takeover {
     witnesses: Vec<Feed>,
     state: State,
     started_at: Instant,
+    pub collection: Collection,
 }
 
 enum State {
@@ -44,6 +46,7 @@ impl Takeover {
             witnesses: witnesses.iter().copied().map(Feed::new).collect(),
             state: State::Probing,
             started_at: now,
+            collection: Collection::default(),
         }
     }
 
@@ -84,7 +87,7 @@ impl Takeover {
     }
 
     /// Returns true once this node's copy contains everything that the shard has committed.
-    pub fn advance(&mut self, copy: &LocalCopy, environment: &mut Environment) -> bool {
+    pub fn advance(&mut self, copy: &mut LocalCopy, environment: &mut Environment) -> bool {
         let assignment = copy.get_assignment();
         // Without a backup nothing can commit, and a replica that returns may yet be a witness.
         if !matches!(self.state, State::Probing) || assignment.backup.is_none() {
@@ -103,10 +106,13 @@ impl Takeover {
             }
         }
         let (position, is_whole, source) = best;
-        if !is_whole
-            || position < assignment.floor
-            || (source.is_none() && copy.log.image.validate_chunks().is_err())
-        {
+        let is_stale = !is_whole || position < assignment.floor;
+        let witnesses = self.witnesses.iter().map(|feed| feed.peer);
+        if !is_stale && source.is_none() && !self.collection.advance(witnesses, copy, environment) {
+            return false;
+        }
+        let assignment = copy.get_assignment();
+        if is_stale || (source.is_none() && copy.log.image.validate_chunks().is_err()) {
             tracing::error!(shard = %copy.shard, ?own_position, "no reachable replica has all committed data");
             self.state = State::Stale { floor: position.max(assignment.floor) };
             return false;

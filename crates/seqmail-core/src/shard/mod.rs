@@ -162,8 +162,8 @@ impl ShardHost {
                 .take_while(|(id, _)| id.index <= commit_index)
                 .filter(|(id, _)| id.is_outbox());
             for (id, bytes) in chunks.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
-                let index = log.take_chunk_index(id, &bytes);
-                outbox.add_chunk(environment.now, (self.shard, id), bytes, &index, shard_map);
+                let mut index = log.take_chunk_index(id, &bytes);
+                outbox.add_chunk(environment.now, (self.shard, id), bytes, &mut index, shard_map);
             }
             self.next_routed_index = commit_index + 1;
         }

@@ -43,6 +43,7 @@ enum EntryHeader {
     Consensus {
         is_checkpoint: bool,
     },
+    Shares,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -50,6 +51,7 @@ pub(crate) enum Owner {
     Shard(ShardId),
     Table,
     Consensus,
+    Shares,
 }
 
 struct Pin {
@@ -170,6 +172,27 @@ impl Storage {
     pub fn append_consensus(&mut self, bytes: Vec<u8>, is_checkpoint: bool) -> Lsn {
         let header = EntryHeader::Consensus { is_checkpoint };
         self.append_entry(Owner::Consensus, is_checkpoint, &header, vec![bytes.into()])
+    }
+
+    pub fn get_next_lsn(&self) -> Lsn {
+        self.journal.get_next_lsn()
+    }
+
+    pub fn append_shares(&mut self, body: Vec<Bytes>) -> Lsn {
+        let lsn = self.append_entry(Owner::Shares, false, &EntryHeader::Shares, body);
+        self.pins.entry(Owner::Shares).or_insert(Pin { lsn, checkpoint_bytes: 0 });
+        lsn
+    }
+
+    /// `pin` is the oldest share that is still needed, and the size of all of them.
+    pub fn set_share_pin(&mut self, pin: Option<(Lsn, usize)>) {
+        match pin {
+            Some((lsn, checkpoint_bytes)) => {
+                self.pins.insert(Owner::Shares, Pin { lsn, checkpoint_bytes })
+            }
+            None => self.pins.remove(&Owner::Shares),
+        };
+        self.release_unpinned();
     }
 
     /// Lets truncation remove a replica that the node no longer holds.

@@ -12,6 +12,8 @@ use crate::id::{Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage};
 use crate::journal::{Journal, JournalError, Lsn};
 use crate::placement::Table;
+use crate::staging::ShareStore;
+use crate::time::Instant;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -36,6 +38,7 @@ pub(crate) struct Recovered {
     pub images: BTreeMap<ShardId, ShardImage>,
     pub table: Option<Table>,
     pub consensus_entries: Vec<Bytes>,
+    pub shares: ShareStore,
 }
 
 struct StoredUpdate {
@@ -95,6 +98,10 @@ impl Storage {
                     table.validate()?;
                     recovered.table = Some(table);
                     storage.pins.insert(Owner::Table, pin);
+                }
+                EntryHeader::Shares => {
+                    recovered.shares.insert_batch(Instant(0), lsn, &body)?;
+                    storage.pins.entry(Owner::Shares).or_insert(pin);
                 }
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {

@@ -356,10 +356,9 @@ impl History {
             "{id:?} from {} was released while it was on the disks of {machine_count} machines",
             message.sender
         );
-        // A takeover trusts only the recorded pair, so two other machines are not enough.
+        // The second copy may be a receiver's, but the first is on one of the recorded pair.
         let is_on_pair = |(shard_map, machines): &(ShardMap, Vec<u64>)| {
-            machines[shard_map.get_shard(message.sender).to_index()] & !message.durable_machines
-                == 0
+            machines[shard_map.get_shard(message.sender).to_index()] & message.durable_machines != 0
         };
         let mut tables = self.complete_machines.range(message.table_version..);
         ensure!(
