@@ -53,6 +53,8 @@ pub struct Limits {
     pub journal_target_bytes: usize,
     /// The size of one journal file. A multiple of 4,096.
     pub journal_segment_bytes: usize,
+    /// From this many members, links outside a node's row and column of the grid are relayed.
+    pub min_relay_members: usize,
 }
 
 impl Default for Limits {
@@ -69,6 +71,7 @@ impl Default for Limits {
             repair_bytes_per_second: 48 << 20,
             journal_target_bytes: 256 << 20,
             journal_segment_bytes: 32 << 20,
+            min_relay_members: 4,
         }
     }
 }

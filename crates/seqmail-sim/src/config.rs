@@ -168,6 +168,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
         journal_target_bytes,
         journal_segment_bytes,
+        min_relay_members: defaults.min_relay_members,
     }
 }
 

@@ -50,6 +50,18 @@ pub enum PeerMessage {
     Consensus,
     Report(Box<ControlReport>),
     Administer(Administration),
+    /// The body is a frame for the receiver to forward to `peer`.
+    Relay(CircuitHeader),
+    /// The body is a frame that the sender forwards from `peer`.
+    Relayed(CircuitHeader),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CircuitHeader {
+    pub peer: NodeId,
+    pub circuit_id: u64,
+    /// Counts the frames of one direction from 0. `None` closes the circuit.
+    pub number: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use super::relay::Circuit;
 use super::{Established, LinkEvent, Links, Origin};
 use crate::format::handshake::NodeHello;
 use crate::format::peer::FrameBuilder;
@@ -11,11 +12,14 @@ use crate::placement::Table;
 use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
+/// After this many dials without an echo, a link is dialed directly.
+const MAX_RELAYED_DIAL_COUNT: u32 = 3;
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
 
 pub(super) struct Connection {
     state: State,
     pub backlog: usize,
+    pub circuit: Option<Circuit>,
 }
 
 enum State {
@@ -37,7 +41,7 @@ impl Connection {
 
 impl Links {
     pub fn accept_connection(&mut self, now: Instant) -> ConnectionId {
-        self.open_connection(now, None, None)
+        self.open_connection(now, None, None, None)
     }
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.
@@ -50,7 +54,7 @@ impl Links {
             link.unanswered_since.get_or_insert(now);
             self.due.insert(*peer);
         } else if !self.connections.values().any(is_dialing) {
-            self.open_connection(now, Some(address), None);
+            self.open_connection(now, Some(address), None, None);
         }
     }
 
@@ -102,8 +106,10 @@ impl Links {
     }
 
     pub fn close_connection(&mut self, connection: ConnectionId) {
-        if self.connections.contains_key(&connection) {
-            self.commands.push_back(NetworkCommand::Close { connection });
+        if let Some(state) = self.connections.get(&connection) {
+            if state.circuit.is_none() {
+                self.commands.push_back(NetworkCommand::Close { connection });
+            }
             self.remove_connection(connection);
         }
     }
@@ -144,24 +150,29 @@ impl Links {
         link.next_dial_at =
             now + MIN_REDIAL_DELAY * (1 << link.dial_count.min(MAX_REDIAL_DOUBLINGS));
         link.dial_count = link.dial_count.saturating_add(1);
-        let connection = self.open_connection(now, Some(&member.address), Some(peer));
+        let may_relay = link.dial_count <= MAX_RELAYED_DIAL_COUNT;
+        let circuit = self.plan_circuit(peer).filter(|_| may_relay);
+        let connection = self.open_connection(now, Some(&member.address), Some(peer), circuit);
         self.get_link_mut(peer).dial = Some(connection);
     }
 
-    fn open_connection(
+    pub(super) fn open_connection(
         &mut self,
         now: Instant,
         address: Option<&str>,
         peer: Option<NodeId>,
+        circuit: Option<Circuit>,
     ) -> ConnectionId {
         self.next_connection += 1;
         let connection = ConnectionId(self.next_connection);
         let address = address.map(str::to_owned);
-        if let Some(address) = address.clone() {
+        if let Some(circuit) = &circuit {
+            self.register_circuit(connection, circuit);
+        } else if let Some(address) = address.clone() {
             self.commands.push_back(NetworkCommand::Connect { connection, address });
         }
         let state = State::Handshaking { since: now, address, peer };
-        self.connections.insert(connection, Connection { state, backlog: 0 });
+        self.connections.insert(connection, Connection { state, backlog: 0, circuit });
         self.send_frame(connection, self.hello.encode().into());
         connection
     }
@@ -207,7 +218,8 @@ impl Links {
     }
 
     fn remove_connection(&mut self, connection: ConnectionId) -> Option<State> {
-        let state = self.connections.remove(&connection)?.state;
+        let Connection { state, circuit, .. } = self.connections.remove(&connection)?;
+        circuit.iter().for_each(|circuit| self.finish_circuit(circuit));
         match state {
             State::Client => self.events.push_back(LinkEvent::ClientClosed(connection)),
             State::Peer(peer) | State::Handshaking { peer: Some(peer), .. } => {
@@ -218,6 +230,12 @@ impl Links {
                     link.established.take_if(|link| link.connection == connection).is_some();
                 if was_link || (was_dial && link.established.is_none()) {
                     link.builder = FrameBuilder::default();
+                    if circuit.is_some() {
+                        // The silence may have been the relay's, so it is no evidence against the peer.
+                        link.unanswered_since = None;
+                    } else {
+                        self.close_circuits_through(peer);
+                    }
                     self.events.push_back(LinkEvent::Reset(peer));
                     // An immediate dial tells a dead process from a broken connection.
                     if is_partner {

@@ -4,6 +4,8 @@
 //! caller that messages may have been lost, and everything above a link is then rebuilt.
 
 mod connection;
+mod grid;
+mod relay;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -12,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::connection::Connection;
+use self::relay::Relaying;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::id::{ConnectionId, NodeId};
@@ -76,6 +79,7 @@ pub(crate) struct Links {
     links: BTreeMap<NodeId, Link>,
     connections: BTreeMap<ConnectionId, Connection>,
     next_connection: u64,
+    relaying: Relaying,
     /// Links with a frame to send or a connection to open.
     due: BTreeSet<NodeId>,
     /// Peers that get heartbeats even when there is no traffic.
@@ -105,6 +109,7 @@ impl Links {
             links: BTreeMap::new(),
             connections: BTreeMap::new(),
             next_connection: 0,
+            relaying: Relaying::default(),
             due: BTreeSet::new(),
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
@@ -147,7 +152,7 @@ impl Links {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.next_dial_at
+        self.next_dial_at.min(self.relaying.get_deadline())
     }
 
     /// Returns the bytes for `peer` that have not reached its socket.
@@ -264,7 +269,29 @@ impl Links {
     /// Sends one frame on each due link, and dials those that have no connection.
     pub fn flush(&mut self, now: Instant, table: Option<&Table>, is_disk_stalled: bool) {
         self.next_dial_at = Instant::NEVER;
-        for peer in mem::take(&mut self.due) {
+        self.release_forwarded_frames(now);
+        // A circuit's frame goes into its relay's, so circuits come first.
+        let (relayed, direct) =
+            mem::take(&mut self.due).into_iter().partition(|peer| !self.has_socket(*peer));
+        self.due = direct;
+        self.flush_links(relayed, now, table, is_disk_stalled);
+        let due = mem::take(&mut self.due);
+        self.flush_links(due, now, table, is_disk_stalled);
+    }
+
+    fn has_socket(&self, peer: NodeId) -> bool {
+        let established = self.links.get(&peer).and_then(|link| link.established.as_ref());
+        established.is_some_and(|link| self.connections[&link.connection].circuit.is_none())
+    }
+
+    fn flush_links(
+        &mut self,
+        peers: BTreeSet<NodeId>,
+        now: Instant,
+        table: Option<&Table>,
+        is_disk_stalled: bool,
+    ) {
+        for peer in peers {
             let is_partner = self.is_partner(peer);
             let link = self.links.entry(peer).or_default();
             if is_partner || link.builder.get_length() > 0 {
@@ -297,6 +324,10 @@ impl Links {
 
     fn send_frame(&mut self, connection: ConnectionId, frame: Frame) {
         if let Some(state) = self.connections.get_mut(&connection) {
+            if let Some(circuit) = &mut state.circuit {
+                let (relay, message) = circuit.wrap_frame();
+                return self.send(relay, message, frame.parts);
+            }
             state.backlog += frame.get_length();
             self.commands.push_back(NetworkCommand::Send { connection, frame });
         }

@@ -107,7 +107,7 @@ impl Node {
             self.environment.config.node_id,
             self.tables.get_version(),
         );
-        self.frame_limit.charge(now, frame_count);
+        self.frame_limit.charge(now, self.environment.links.count_writes(frame_count));
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;
         }

@@ -7,6 +7,7 @@ use crate::format::DecodeError;
 use crate::format::data::read_sections;
 use crate::format::peer::{LaneMessage, PeerMessage, ReplicationMessage, decode_frame};
 use crate::id::NodeId;
+use crate::io::NetworkEvent;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -80,6 +81,16 @@ impl Node {
             }
             PeerMessage::Report(report) => {
                 self.controller.handle_report(peer, *report, environment)
+            }
+            PeerMessage::Relay(header) => {
+                environment.links.forward_frame(environment.now, peer, header, body)
+            }
+            PeerMessage::Relayed(header) => {
+                if let Some(connection) =
+                    environment.links.accept_relayed_frame(environment.now, peer, header)
+                {
+                    self.handle_network_event(NetworkEvent::Received { connection, frame: body });
+                }
             }
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }

@@ -32,6 +32,7 @@ impl Node {
         environment.links.get_node_hello().table_version = table.version;
         let mut partners = find_partners(table, is_joined.then_some(node_id));
         environment.links.set_partners(partners.remove(&node_id).unwrap_or_default());
+        environment.links.set_grid(table, environment.config.limits.min_relay_members);
         self.reporter.handle_table(environment.now, table, is_joined);
         let join_versions = table.members.iter().map(|(id, member)| (*id, member.join_version));
         if !join_versions.clone().eq(self.join_versions.iter().copied()) {

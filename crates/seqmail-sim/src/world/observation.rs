@@ -75,6 +75,11 @@ impl World {
         (nodes, total)
     }
 
+    /// Returns how many messages handlers have been given, in any turn.
+    pub fn get_input_count(&self) -> usize {
+        self.environment.workload.lock().history.input_count
+    }
+
     pub fn get_disk_bytes(&self, node_index: usize) -> usize {
         self.nodes[node_index].disk.get_allocated_bytes()
     }

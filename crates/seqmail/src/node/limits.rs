@@ -49,6 +49,7 @@ pub(super) fn list_limits(limits: &mut Limits) -> Vec<(&'static str, &mut usize,
         repair_bytes_per_second: Size,
         journal_target_bytes: Size,
         journal_segment_bytes: Segment,
+        min_relay_members: Size,
     }
 }
 

@@ -46,6 +46,7 @@ pub(crate) struct History {
     /// The messages that each client name has received, by number.
     streams: BTreeMap<ActorId, Vec<MessageId>>,
     sent_bytes: usize,
+    pub input_count: usize,
     /// For each table version, its shard map and each shard's complete replicas as machine bits.
     complete_machines: BTreeMap<u64, (ShardMap, Vec<u64>)>,
 }
@@ -203,6 +204,7 @@ impl History {
         let recipient = self.turns[turn.0 as usize].actor;
         let id = self.identify_message(sender, recipient, payload)?;
         self.turns[turn.0 as usize].inputs.push(id);
+        self.input_count += 1;
         // Within a shard, the send and the receipt may still be lost together.
         if shard_map.get_shard(sender) != shard_map.get_shard(recipient) {
             self.confirm_message(id)?;
