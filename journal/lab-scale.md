@@ -47,4 +47,4 @@ its largest item, delivery, was 7% of the node's time.
   every machine is near its limit and sees no network saturation.
 - The start-up backlog: the first seconds touch fresh memory and open 320,000 lanes at once.
 - Resident memory stays at its peak after a backlog (`control-plane-scaling.md`).
-- Not built: the receiver's inbox as the second copy, and relays for more than 200 links.
+- The receiver's journal as the second copy (`receiver-copy.md`) and relays (`relays.md`) were measured on one machine only.
