@@ -29,9 +29,9 @@ _ALIGNMENT_BYTES = 64
 class StatePickler(pickle.Pickler):
     reducer_override = staticmethod(reduce_special_object)
 
-    def __init__(self, collector: Any) -> None:
-        self.persistent_id = collector.identify  # type: ignore[method-assign]
-        super().__init__(collector, protocol=5)
+    def __init__(self, output: Any, persistent_id: Any) -> None:
+        self.persistent_id = persistent_id  # type: ignore[method-assign]
+        super().__init__(output, protocol=5)
 
 
 def restore_actor(

@@ -7,6 +7,7 @@ mod collector;
 mod pickler;
 mod segments;
 mod snapshot;
+mod type_filter;
 
 use pyo3::intern;
 use pyo3::prelude::*;

@@ -7,6 +7,7 @@ use pyo3::prelude::*;
 
 use super::collector::Collector;
 use super::snapshot::Snapshot;
+use super::type_filter::add_type_filter;
 use crate::format::Format;
 use crate::interpreter::import_cached;
 
@@ -61,7 +62,9 @@ impl Pickler {
 
     fn new(py: Python<'_>) -> PyResult<Self> {
         let collector = Py::new(py, Collector::default())?;
-        let pickler = import_cached!(py, "seqmail._state", "StatePickler")?.call1((&collector,))?;
+        let persistent_id = add_type_filter(&collector.bind(py).getattr("identify")?)?;
+        let pickler_type = import_cached!(py, "seqmail._state", "StatePickler")?;
+        let pickler = pickler_type.call1((&collector, persistent_id))?;
         let [dump, clear_memo] = ["dump", "clear_memo"].map(|name| pickler.getattr(name));
         Ok(Self { collector, dump: dump?.unbind(), clear_memo: clear_memo?.unbind() })
     }
