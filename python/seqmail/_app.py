@@ -43,7 +43,7 @@ class App:
         self._application: _native.Application | None = None
         # The modules that were running, innermost first. One of them will hold this object.
         self._creator_names = _list_running_modules()
-        if "__main__" in self._creator_names:
+        if self._creator_names[:1] == ["__main__"]:
             publish_main_module()
 
     def actor(
@@ -116,6 +116,8 @@ class App:
             raise ValueError(f"{name} already has group {earlier_group}, so it cannot have {group}")
         setattr(actor_class, "_seqmail_group", (actor_class, group))  # noqa: B010
         self._types.append(new_type)
+        if actor_class.__module__ == "__main__":
+            publish_main_module()
 
     def _freeze(self) -> _native.Application:
         if self._application is None:

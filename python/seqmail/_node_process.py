@@ -23,12 +23,18 @@ def build_command(app: App) -> list[str]:
             "a node has imported a module that starts a LocalCluster; start it only under "
             "`if __name__ == '__main__':` or in a test"
         )
-    for module in filter(None, map(sys.modules.get, app._creator_names)):
-        variables = [name for name, value in vars(module).items() if value is app]
-        if variables and (module_name := get_import_name(module)):
+    for holder in filter(None, map(sys.modules.get, app._creator_names)):
+        variables = [name for name, value in vars(holder).items() if value is app]
+        if variables and (holder_name := get_import_name(holder)):
+            classes = [actor_type.actor_class for actor_type in app._types]
+            modules = [holder, *(sys.modules[actor_class.__module__] for actor_class in classes)]
             # A script need not be importable: its file name may have no suffix, or be shadowed.
-            script_path = module.__file__ if module.__name__ == "__main__" else None
-            location = [list(map(str, sys.path)), module_name, script_path, variables[0]]
+            script_paths = {
+                name: module.__file__ if module.__name__ == "__main__" else None
+                for module in modules
+                if (name := get_import_name(module))
+            }
+            location = [list(map(str, sys.path)), script_paths, holder_name, variables[0]]
             return [sys.executable, "-P", "-m", __name__, json.dumps(location)]
     raise SeqmailError(
         "the nodes cannot import this App; assign it to a global variable in a .py file, or pass "
@@ -39,14 +45,21 @@ def build_command(app: App) -> list[str]:
 def run_node_process() -> None:
     global _is_node_process
     _is_node_process = True
-    sys.path[:], module_name, script_path, variable = json.loads(sys.argv.pop(1))
-    if script_path is not None:
-        loader = importlib.machinery.SourceFileLoader(module_name, script_path)
-        spec = importlib.util.spec_from_loader(module_name, loader)
-        assert spec is not None
-        module = sys.modules[module_name] = importlib.util.module_from_spec(spec)
-        loader.exec_module(module)
-    getattr(importlib.import_module(module_name), variable).main()
+    sys.path[:], script_paths, holder_name, variable = json.loads(sys.argv.pop(1))
+    for name, script_path in script_paths.items():
+        if script_path is None or name in sys.modules:
+            importlib.import_module(name)
+        else:
+            _import_script(name, script_path)
+    getattr(sys.modules[holder_name], variable).main()
+
+
+def _import_script(name: str, path: str) -> None:
+    loader = importlib.machinery.SourceFileLoader(name, path)
+    spec = importlib.util.spec_from_loader(name, loader)
+    assert spec is not None
+    sys.modules[name] = importlib.util.module_from_spec(spec)
+    loader.exec_module(sys.modules[name])
 
 
 if __name__ == "__main__":

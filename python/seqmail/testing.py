@@ -4,6 +4,7 @@ import contextlib
 import os
 import subprocess
 import time
+import weakref
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from types import TracebackType
@@ -56,6 +57,8 @@ class LocalCluster:
         self._nodes = _native.LocalCluster(
             (self._command[0], self._command[1:]), machine_count, data_directory, log_directory
         )
+        # It also runs at exit, when a daemon thread can keep this object alive.
+        self._stop_nodes = weakref.finalize(self, self._nodes.close)
         try:
             self.cluster_file: Path = self._nodes.get_cluster_file()
             self._nodes.create(application, checkpoint, timeout)
@@ -140,7 +143,7 @@ class LocalCluster:
     def close(self) -> None:
         while self._clients:
             self._clients.pop().close()
-        self._nodes.close()
+        self._stop_nodes()
 
     def __enter__(self) -> Self:
         return self

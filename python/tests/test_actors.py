@@ -165,7 +165,7 @@ def test_handler_sends_multicasts_and_emits(cluster: LocalCluster, client: seqma
     assert first_reader.receive().value == Greeting("output")
     reader = cluster.connect("outputs")
     with pytest.raises(seqmail.FencedError):
-        first_reader.send(Address(Pickled, 12), None)
+        first_reader.receive()
     received = reader.receive()
     assert (received.number, received.sender) == (1, Address(Script, 1))
     reader.acknowledge(received.number)

@@ -113,7 +113,7 @@ def test_bad_topology_names_the_cause(tmp_path: Path) -> None:
     with pytest.raises(FileNotFoundError, match="missing"):
         Topology.load(tmp_path / "missing")
     with pytest.raises(ValueError, match=r"edge 1 is \[1.0, 2.5\]"):
-        Topology([[0, 1], [1, 2.5]])
+        Topology(np.array([[0, 1], [1, 2.5]]))
     with pytest.raises(ValueError, match=r"not \(2, 3\)"):
         Topology(np.zeros((2, 3)))
 

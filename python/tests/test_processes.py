@@ -61,6 +61,18 @@ def test_classes_are_the_same_whether_the_script_is_run_or_imported(tmp_path: Pa
     assert (result.returncode, result.stderr) == (0, "")
 
 
+def test_nodes_import_every_module_that_registers_an_actor_type(tmp_path: Path) -> None:
+    (tmp_path / "shared.py").write_text("import seqmail\napp = seqmail.App('script')")
+    model = MODEL.replace('app = seqmail.App("script")', "from shared import app")
+    main = """
+        if __name__ == "__main__":
+            with LocalCluster(app) as cluster:
+                check_cluster(cluster)
+    """
+    result = run_script(tmp_path, "model.py", model, main)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_interpreter_exits_cleanly_with_everything_open(tmp_path: Path) -> None:
     main = """
         if __name__ == "__main__":
@@ -102,7 +114,7 @@ def test_command_runs_the_vote_mesh_through_a_crash(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("stop_signal", [signal.SIGINT, signal.SIGTERM])
 def test_command_cleans_up_after_a_signal(tmp_path: Path, stop_signal: signal.Signals) -> None:
-    arguments = "bench --nodes 3 --actors-per-node 30 --duration 600 --progress --data-dir ."
+    arguments = "bench --nodes 3 --actors 90 --duration 600 --progress --data-dir ."
     command = [str(COMMAND_PATH), *arguments.split()]
     with subprocess.Popen(command, cwd=tmp_path, stderr=subprocess.PIPE, text=True) as process:
         assert process.stderr is not None
