@@ -107,6 +107,43 @@ def test_failed_hook_ends_the_launch_with_its_traceback(tmp_path: Path) -> None:
     assert "ZeroDivisionError" in result.stderr
 
 
+def test_launch_continues_after_the_code_is_fixed(tmp_path: Path) -> None:
+    main = """
+        @app.actor(2)
+        class Divider:
+            def __init__(self, key):
+                self.quotients = []
+
+            def handle(self, context, sender, divisor):
+                self.quotients.append(6 // divisor)
+
+        @app.on_start
+        def supply_input(run):
+            for divisor in (2, 0, 3):
+                run.send(seqmail.Address(Divider, 1), divisor)
+
+        @app.finish_when
+        def is_finished(run):
+            actor = run.client.read(seqmail.Address(Divider, 1))
+            return actor and len(actor.quotients) == 3
+
+        @app.on_finish
+        def write_results(run):
+            actor = run.client.read(seqmail.Address(Divider, 1))
+            (run.results_directory / "quotients").write_text(str(actor.quotients))
+
+        app.main()
+    """
+    (tmp_path / "config.toml").write_text("[launch]\nsuspension_timeout = '1s'")
+    arguments = "model.py launch --run-dir run --config config.toml"
+    result = run_script(tmp_path, arguments, MODEL, main)
+    assert result.returncode == 1
+    assert "Divider/1 failed in handle" in result.stderr
+    result = run_script(tmp_path, arguments, MODEL, main.replace("// divisor", "// (divisor or 1)"))
+    assert result.returncode == 0, result.stderr
+    assert (tmp_path / "run/results/quotients").read_text() == "[3, 6, 2]"
+
+
 def test_command_runs_the_vote_mesh_through_a_crash(tmp_path: Path) -> None:
     result = subprocess.run([COMMAND_PATH, "demo"], cwd=tmp_path, capture_output=True, timeout=300)
     assert result.returncode == 0, result
