@@ -37,6 +37,8 @@ pub(super) struct Batching {
     /// The timers that have fired since `rate_measured_at`.
     timer_count: u64,
     timer_start: Instant,
+    /// Since when late timers have been waiting for the node to drain.
+    pub late_since: Option<Instant>,
 }
 
 impl Batching {

@@ -10,6 +10,8 @@ use crate::time::{Instant, WallTime};
 
 /// A commit older than this is stalled, and other shards' data does not wait for it.
 const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
+/// Late timers wait no longer than this, so a node that never drains still fires them.
+const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
 
 impl Node {
     /// Queues the actors that have arrivals, due timers or the room that they waited for.
@@ -42,6 +44,45 @@ impl Node {
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
         self.deadline =
             self.deadline.min(timer_due.max(self.batching.get_timer_start()).max(throttled_until));
+    }
+
+    /// After an outage every actor has many ticks to catch up on. Firing them at once would fill
+    /// the outboxes faster than receivers drain them, so each round waits until the node has
+    /// handled, committed and transmitted what it has.
+    pub(super) fn wake_late_timers(&mut self, throttled_until: Instant) {
+        let now = self.environment.now;
+        if !self
+            .shards
+            .iter()
+            .filter_map(|local| local.host.as_ref())
+            .any(|host| host.has_late_timers())
+        {
+            self.batching.late_since = None;
+            return;
+        }
+        let latest = *self.batching.late_since.get_or_insert(now) + MAX_CATCH_UP_DELAY;
+        if now < throttled_until {
+            self.deadline = self.deadline.min(throttled_until);
+            return;
+        }
+        let part_bytes = self.environment.config.limits.part_bytes;
+        let committing = self.shards.iter().filter(|local| local.is_committing);
+        let uncommitted_bytes: usize =
+            committing.map(|local| local.replica.get_uncommitted_bytes()).sum();
+        // With many peers, the frame budget merges several rounds into one frame for each.
+        let max_unsent_bytes = part_bytes * (self.batching.get_peer_count() / 4).max(16);
+        let is_drained = !self.has_ready_turn()
+            && uncommitted_bytes < 4 * part_bytes
+            && self.outbox.get_unsent_bytes(now) < max_unsent_bytes;
+        if is_drained || now >= latest {
+            self.batching.late_since = None;
+            self.shards
+                .iter_mut()
+                .filter_map(LocalShard::get_host)
+                .for_each(|(host, _)| host.wake_late_timers());
+        } else {
+            self.deadline = self.deadline.min(latest);
+        }
     }
 
     /// Data waits for the commits that started before it was ready, so that one frame per link

@@ -4,7 +4,6 @@
 //! driver decides how much is batched by how often it flushes.
 
 mod batching;
-mod catch_up;
 mod clients;
 mod dispatch;
 mod flush;
@@ -29,7 +28,6 @@ pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
-use self::catch_up::CatchUp;
 use self::frame_budget::FrameBudget;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
@@ -92,7 +90,6 @@ pub struct Node {
     window_budget: WindowBudget,
     outbox: Outbox,
     batching: Batching,
-    catch_up: CatchUp,
     timer_throttle: TimerThrottle,
     received_count: u64,
     frame_budget: FrameBudget,
@@ -165,7 +162,6 @@ impl Node {
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
-            catch_up: CatchUp::default(),
             timer_throttle: TimerThrottle::default(),
             received_count: 0,
             frame_budget: FrameBudget::default(),
@@ -252,7 +248,6 @@ impl Node {
     pub fn finish_turn(&mut self, turn: &mut Turn) {
         self.measure_turn(turn);
         self.timer_throttle.record_turn(turn);
-        self.catch_up.record_turn(self.wall_time, turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         if !self.run.is_running() {
             return self.discard_turn(turn);
