@@ -76,6 +76,8 @@ struct MessageRecord {
     is_skipped: bool,
     /// A bit for each machine that has had the payload on disk.
     durable_machines: u64,
+    /// The same machines. The bits of those that are 64 apart coincide.
+    durable_indexes: BTreeSet<usize>,
     /// The newest table version at the time of the send.
     table_version: u64,
 }
@@ -143,6 +145,7 @@ impl History {
             is_handled: false,
             is_skipped: false,
             durable_machines: 0,
+            durable_indexes: BTreeSet::new(),
             table_version: self.complete_machines.keys().next_back().copied().unwrap_or(0),
         });
         (id, encode_payload(id, length))
@@ -177,7 +180,8 @@ impl History {
     pub fn record_disk_content(&mut self, machine_index: usize, bytes: &[u8]) {
         for id in find_markers(bytes) {
             if let Some(message) = self.messages.get_mut(id.0 as usize) {
-                message.durable_machines |= 1 << machine_index;
+                message.durable_machines |= 1 << (machine_index % 64);
+                message.durable_indexes.insert(machine_index);
             }
         }
     }
@@ -357,7 +361,7 @@ impl History {
 
     fn check_durability(&self, id: MessageId) -> Result<(), Violation> {
         let message = &self.messages[id.0 as usize];
-        let machine_count = message.durable_machines.count_ones();
+        let machine_count = message.durable_indexes.len();
         ensure!(
             machine_count >= 2,
             Durability,
