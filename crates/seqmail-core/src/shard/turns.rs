@@ -94,6 +94,8 @@ impl ShardHost {
         }
         turn.inputs.clear();
         turn.is_step = false;
+        // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
+        cell.step.iter_mut().for_each(|step| step.selection.clear());
         let is_isolating =
             cell.failures.as_ref().is_some_and(|failures| failures.isolated_count > 0);
         turn.should_save = mem::take(&mut cell.schedule.is_save_due)
@@ -248,7 +250,6 @@ impl ShardHost {
             return;
         };
         let actor = &log.image.actors[slot as usize];
-        step.selection.clear();
         if step.has_ordinary_message() {
             step.select_ordinary_messages(max_count, mailbox, actor);
         } else if step.has_all_votes(actor) {

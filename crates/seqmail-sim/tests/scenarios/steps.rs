@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail_core::id::ActorId;
 use seqmail_core::status::ShardStatus;
-use seqmail_sim::{Fault, StepGraph, Vertex, World, assert_scenario};
+use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, assert_scenario};
 
 use crate::support::*;
 
@@ -128,5 +128,34 @@ fn link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes() {
         world.check_convergence()?;
         assert_eq!(world.get_pair_totals(slow, actor).handled_count, STEP_COUNT);
         Ok(())
+    });
+}
+
+#[test]
+fn early_votes_that_are_returned_during_a_long_timer_turn_stay_in_order() {
+    const SOURCE_COUNT: usize = 6;
+    const STEP_COUNT: usize = 100;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        let sources: Vec<_> = (1..=SOURCE_COUNT).collect();
+        let mut voters = vec![&[][..]; SOURCE_COUNT + 1];
+        voters[0] = &sources;
+        config.workload.step_graph = build_graph(&voters, STEP_COUNT);
+        (config.limits.actor_backlog_bytes, config.limits.shard_inbox_bytes) = (1, 1);
+        config.timeouts.park_delay = millis(20);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = get_vertex(world, 0);
+        // Steps and timer turns alternate, and each is long enough for its mailbox to be parked.
+        world.inject(Fault::SlowActor(actor, millis(100)))?;
+        let ticks = Reaction::Tick { recipients: vec![], period: millis(100), tick_count: 100 };
+        world.submit_command(actor, ticks);
+        world.start_capture();
+        world.start_steps();
+        world.run_for(seconds(10))?;
+        assert!(world.count_lane_messages(is_hold) > 0);
+        world.check_convergence()
     });
 }
