@@ -11,7 +11,7 @@ from seqmail import _native
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
 from seqmail._main_module import publish_main_module, rename_main_definitions
-from seqmail._process import get_own_command, run_command
+from seqmail._process import get_own_command, run_command, tune_for_handlers
 
 ActorClass = TypeVar("ActorClass", bound=type)
 Hook = TypeVar("Hook", bound=Callable[[_native.Run], object])
@@ -101,6 +101,7 @@ class App:
         """Runs the subcommand on the command line, and exits with its status."""
         application = self._freeze()
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
+        tune_for_handlers()
         run_command(lambda: application.run(self._hooks, get_own_command(), arguments))
 
     def _add_type(self, new_type: "ActorType") -> None:

@@ -1,7 +1,9 @@
 """Hands the process over to a subcommand."""
 
+import contextlib
 import gc
 import io
+import os
 import signal
 import sys
 from collections.abc import Callable
@@ -20,10 +22,19 @@ def run_command(run: Callable[[], int]) -> NoReturn:
     # A node ends by a signal, which would lose what its handlers have printed to a buffer.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
+    sys.exit(run())
+
+
+def tune_for_handlers() -> None:
+    """`journal/python-threads.md` has what each setting gains."""
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     # The imported modules are never garbage, so collections need not visit them.
     gc.freeze()
-    sys.exit(run())
+    # On a busy core, the I/O threads then run once a time slice, and not for every packet. A
+    # sandbox may refuse the call, which costs only speed.
+    with contextlib.suppress(OSError):
+        if os.sched_getscheduler(0) == os.SCHED_OTHER:
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
 def get_own_command() -> tuple[str, list[str]]:

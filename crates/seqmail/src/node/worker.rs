@@ -13,6 +13,10 @@ use super::watchdog::WorkerMonitor;
 /// A slice reads the clock around turns 1, 2, 4 and 8, and then once in this many turns.
 const CLOCK_STRIDE: u32 = 16;
 
+/// A busy node collects turns in a record for longer than this, so waking the I/O thread more often
+/// would only add context switches.
+const IO_WAKE_INTERVAL: Duration = Duration::from_millis(4);
+
 pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Stopped> {
     let worker = Worker { runtime, index, monitor: &runtime.monitors[index] };
     worker.monitor.attach_current_thread();
@@ -41,13 +45,12 @@ struct Worker<'a> {
 impl<'a> Worker<'a> {
     /// Alternates I/O passes and slices of turns, until another thread can do that alone.
     fn run_loop(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        if state.scheduler.has_global_lock() {
+            return self.run_turns(state);
+        }
         let mut turn = Turn::default();
         loop {
-            let io = match state.scheduler.has_global_lock() {
-                true => Err(TryLockError::WouldBlock),
-                false => self.runtime.io.try_lock(),
-            };
-            match io {
+            match self.runtime.io.try_lock() {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
                 Err(TryLockError::WouldBlock) if state.can_start_turn() => {
                     self.runtime.interrupt_poll(&mut state);
@@ -62,6 +65,22 @@ impl<'a> Worker<'a> {
                 }
             }
         }
+    }
+
+    /// Runs slices while turns are ready, beside the thread that does the I/O.
+    fn run_turns(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        let (mut turn, mut woken_at) = (Turn::default(), Instant::now());
+        while state.can_start_turn() {
+            if woken_at.elapsed() >= IO_WAKE_INTERVAL {
+                self.runtime.interrupt_poll(&mut state);
+                woken_at = Instant::now();
+            }
+            match self.run_slice(state, &mut turn)? {
+                ControlFlow::Continue(guard) => state = guard,
+                ControlFlow::Break(guard) => return Ok(guard),
+            }
+        }
+        Ok(state)
     }
 
     /// Runs ready turns for up to `SLICE_DURATION`. Breaks if this thread must leave the loop.
