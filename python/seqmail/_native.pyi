@@ -24,6 +24,7 @@ __all__ = [
     "StateRecorder",
     "Timer",
     "Topology",
+    "create_view",
     "run_vote_mesh",
 ]
 
@@ -225,4 +226,11 @@ class StateRecorder:
     def save(self) -> int: ...
     def reload(self) -> Any: ...
 
+def create_view(
+    owner: NDArray[Any],
+    dtype: np.dtype[Any],
+    offset: int,
+    axes: Sequence[tuple[int, int]],
+    is_writeable: bool,
+) -> NDArray[Any]: ...
 def run_vote_mesh(command: _Command, arguments: Sequence[str]) -> int: ...

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._errors import StateError
+from seqmail._native import create_view
 
 
 def reduce_special_object(value: Any) -> Any:
@@ -68,11 +69,8 @@ def restore_view(
     strides: tuple[int, ...],
     is_writeable: bool,
 ) -> NDArray[Any]:
-    is_owner_writeable, owner.flags.writeable = owner.flags.writeable, True
-    memory = np.asarray(owner).ravel("K")
-    view = np.ndarray(shape, owner.dtype if dtype is None else dtype, memory, offset, strides)
-    view.flags.writeable, owner.flags.writeable = is_writeable, is_owner_writeable
-    return view
+    axes = list(zip(shape, strides, strict=True))
+    return create_view(owner, owner.dtype if dtype is None else dtype, offset, axes, is_writeable)
 
 
 def _reduce_subclass(array: NDArray[Any]) -> Any:

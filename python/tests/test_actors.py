@@ -235,7 +235,7 @@ def test_refusals_and_misuse_are_exceptions_in_the_handler(client: seqmail.Clien
     error = client.request(address, send_too_much)
     assert type(error) is seqmail.RefusedError
     assert list(error.refusals) == [Address(Raw, 20), Address(Raw, 21)]
-    assert "not np.int64(-1)" in str(client.request(address, use_negative_key))
+    assert "a key must be an integer" in str(client.request(address, use_negative_key))
     assert "delay must be at least 0" in str(client.request(address, use_negative_delay))
     assert "not registered as a step actor" in str(client.request(address, vote_for_ordinary_actor))
     assert client.request(address, use_first_context) is None

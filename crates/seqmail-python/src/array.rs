@@ -7,6 +7,7 @@ use std::{ptr, slice};
 
 use numpy::npyffi::{self, NPY_TYPES, NpyTypes, PY_ARRAY_API, PyArrayObject_fields};
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 
@@ -59,6 +60,47 @@ pub fn concatenate_bytes<'a, 'py>(
         assert_eq!(offset, byte_count);
         Ok(array)
     }
+}
+
+/// Returns a view of `owner`, for the dtypes that `numpy.ndarray` does not take with a buffer.
+/// `axes` has the length and the stride of each.
+#[pyfunction]
+pub fn create_view<'py>(
+    owner: &Array<'py>,
+    dtype: Bound<'py, PyArrayDescr>,
+    offset: usize,
+    axes: Vec<(isize, isize)>,
+    is_writeable: bool,
+) -> PyResult<Array<'py>> {
+    let (py, owner_extent) = (owner.py(), get_extent(owner));
+    let (mut shape, mut strides): (Vec<_>, Vec<_>) = axes.into_iter().unzip();
+    // SAFETY: NumPy takes the references to the dtype and to the base, which keeps the memory
+    // alive. It reads no element, and a view that exceeds that memory is not returned.
+    let view: Array<'py> = unsafe {
+        let pointer = PY_ARRAY_API.PyArray_NewFromDescr(
+            py,
+            npyffi::get_type_object(py, NpyTypes::PyArray_Type),
+            dtype.into_dtype_ptr(),
+            shape.len() as i32,
+            shape.as_mut_ptr(),
+            strides.as_mut_ptr(),
+            get_fields(owner).data.wrapping_add(offset).cast(),
+            if is_writeable { npyffi::NPY_ARRAY_WRITEABLE } else { 0 },
+            ptr::null_mut(),
+        );
+        let view = Bound::from_owned_ptr_or_err(py, pointer)?;
+        if PY_ARRAY_API.PyArray_SetBaseObject(py, pointer.cast(), owner.clone().into_ptr()) != 0 {
+            return Err(PyErr::fetch(py));
+        }
+        view.cast_into_unchecked()
+    };
+    let extent = get_extent(&view);
+    if !extent.is_empty() && (extent.start < owner_extent.start || extent.end > owner_extent.end) {
+        return Err(PyValueError::new_err(format!(
+            "the view at offset {offset} exceeds its owner"
+        )));
+    }
+    Ok(view)
 }
 
 /// Calls `read` with the bytes of a C-contiguous array. `read` must not run Python code.

@@ -24,6 +24,8 @@ mod _native {
     #[pymodule_export]
     use crate::application::{Application, run_vote_mesh};
     #[pymodule_export]
+    use crate::array::create_view;
+    #[pymodule_export]
     use crate::batch::Batch;
     #[pymodule_export]
     use crate::client::Client;
