@@ -15,6 +15,7 @@ mod reclamation;
 mod requests;
 mod scheduler;
 mod steps;
+mod timer_queue;
 mod turns;
 mod window;
 

@@ -1,19 +1,22 @@
 //! Decides which actor runs next, when its timers fire and when its receipts are recorded.
 
-use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::VecDeque;
 
 use super::Cell;
+use super::timer_queue::TimerQueue;
 use crate::id::ActorId;
 use crate::image::Slot;
+use crate::prefetch::prefetch;
 use crate::time::{Instant, WallTime};
 use crate::turn::Timer;
+
+const TIMER_PREFETCH_DISTANCE: usize = 12;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
     run_queue: VecDeque<Slot>,
     /// An entry is stale unless it equals the actor's `watched_due`.
-    timers: BinaryHeap<Reverse<(WallTime, Slot)>>,
+    timers: TimerQueue,
     /// Actors whose next timer was due before their last turn ended.
     late: Vec<Slot>,
     /// Actors by the time of their oldest unrecorded receipt. An entry is stale unless it equals
@@ -84,7 +87,7 @@ impl Scheduler {
     }
 
     pub fn get_next_timer(&self) -> Option<WallTime> {
-        self.timers.peek().map(|Reverse((due, _))| *due)
+        self.timers.get_next_due()
     }
 
     #[inline(always)]
@@ -106,22 +109,25 @@ impl Scheduler {
             && schedule.watched_due.is_none_or(|watched| due < watched)
         {
             schedule.watched_due = Some(due);
-            self.timers.push(Reverse((due, slot)));
+            self.timers.push(due, slot);
         }
     }
 
     /// Returns the number of actors queued. If a timer has been replaced, its turn does nothing.
     pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> usize {
         let queued_count = self.run_queue.len();
-        while let Some(&Reverse((due, slot))) = self.timers.peek()
-            && due <= now
-        {
-            self.timers.pop();
+        while let Some((due, slot)) = self.timers.pop_due(now) {
+            if let Some(next) = self.timers.peek_slot(TIMER_PREFETCH_DISTANCE) {
+                prefetch(&cells[next as usize].schedule);
+            }
             let schedule = &mut cells[slot as usize].schedule;
             if schedule.watched_due.take_if(|watched| *watched == due).is_some() {
                 schedule.is_timer_due = true;
                 self.wake_actor(slot, schedule);
             }
+        }
+        if self.run_queue.len() > queued_count {
+            self.sort_ready_actors(queued_count);
         }
         self.run_queue.len() - queued_count
     }
