@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{Admission, SendError};
 use crate::config::{MAX_MESSAGE_BYTES, MAX_TURN_SEND_BYTES};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
-use crate::id::ActorId;
+use crate::id::{ActorId, GroupId};
 use crate::metrics::{RefusalCause, RefusalCounts};
 use crate::time::WallTime;
 
@@ -40,6 +40,8 @@ pub struct TurnContext {
     room_bytes: usize,
     /// The turn has waited for room, so backlogs do not refuse its sends.
     is_paced: bool,
+    /// Every member of this group has passed admission in this turn.
+    admitted_group: Option<GroupId>,
     /// The encoded messages, concatenated.
     pub(crate) messages: Vec<u8>,
     pub(crate) recipients: Vec<ActorId>,
@@ -87,32 +89,40 @@ impl TurnContext {
         let length = prefix.len() + payload.len();
         let admission = self.admission.as_deref().expect("the node sets up a turn before it runs");
         let first_index = self.recipients.len();
+        let mut room_bytes = self.room_bytes;
+        let has_backlogs = !self.is_paced && admission.backlogs.is_some();
+        // Without backlogs, the verdict on a recipient holds for its whole group.
+        let mut admitted_group = self.admitted_group.filter(|_| length <= MAX_MESSAGE_BYTES);
         for recipient in recipients {
-            let result = if length > MAX_MESSAGE_BYTES {
-                Err(SendError::TooLarge(length as u64))
-            } else if self.room_bytes == 0 {
-                Err(SendError::OutboxFull)
-            } else if self.is_paced {
-                admission.check_address(recipient)
-            } else {
-                admission
-                    .check_address(recipient)
-                    .and_then(|()| admission.check_room(self.actor, recipient))
-            };
-            match result {
-                Ok(()) => {
-                    self.recipients.push(recipient);
-                    self.room_bytes = self.room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
-                }
-                Err(error) => {
+            if admitted_group != Some(recipient.group) || room_bytes == 0 {
+                let result = if length > MAX_MESSAGE_BYTES {
+                    Err(SendError::TooLarge(length as u64))
+                } else if room_bytes == 0 {
+                    Err(SendError::OutboxFull)
+                } else if has_backlogs {
+                    admission
+                        .check_address(recipient)
+                        .and_then(|()| admission.check_room(self.actor, recipient))
+                } else {
+                    admission.check_address(recipient)
+                };
+                if let Err(error) = result {
                     count_refusals(&mut self.refusal_counts, error, 1);
                     on_refusal(recipient, error);
+                    continue;
                 }
+                admitted_group = (!has_backlogs).then_some(recipient.group);
+                self.admitted_group = admitted_group;
             }
+            self.recipients.push(recipient);
+            room_bytes = room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
         }
+        self.room_bytes = room_bytes;
         if self.recipients.len() > first_index {
             Message::write_header(&mut self.messages, self.actor, length);
-            self.messages.extend_from_slice(prefix);
+            if !prefix.is_empty() {
+                self.messages.extend_from_slice(prefix);
+            }
             self.messages.extend_from_slice(payload);
             self.send_ends.push((self.messages.len() as u32, self.recipients.len() as u32));
             self.room_bytes = self.room_bytes.saturating_sub(length);
@@ -158,6 +168,7 @@ impl TurnContext {
         self.timer_changes.clear();
         self.voters = None;
         self.is_paced = false;
+        self.admitted_group = None;
     }
 
     pub(crate) fn reserve_room(&mut self) {
