@@ -177,15 +177,14 @@ impl ShardLog {
         self.request_commit();
         let ActorImage { inbound, handled_total, .. } = self.image.modify_actor(slot);
         // The order of receipts is not recorded. As a set, those of a round of votes are one run.
-        let mut first_pairs = 0_u64;
         self.pair_indexes.clear();
-        for index in pair_indexes {
-            let bit = 1_u64.unbounded_shl(index) & !first_pairs;
-            first_pairs |= bit;
-            if bit == 0 {
+        let mut first_pairs = pair_indexes.fold(0, |first_pairs, index| {
+            let bit = 1_u64.unbounded_shl(index);
+            if bit & !first_pairs == 0 {
                 self.pair_indexes.push(index);
             }
-        }
+            first_pairs | bit
+        });
         let mut increments = IncrementWriter::new(&mut self.operations, RECEIPTS, slot);
         while first_pairs != 0 {
             let start = first_pairs.trailing_zeros();

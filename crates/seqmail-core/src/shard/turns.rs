@@ -293,13 +293,8 @@ impl ShardHost {
             }
         }
         let handled = mailbox.envelopes.range(..handled_count);
-        log.record_receipts(
-            slot,
-            handled.map(|envelope| {
-                self.inbox.release_section(envelope.section);
-                envelope.pair_index
-            }),
-        );
+        log.record_receipts(slot, handled.clone().map(|envelope| envelope.pair_index));
+        handled.for_each(|envelope| self.inbox.release_section(envelope.section));
         mailbox.remove_handled();
         mailbox.release_duplicates(|section| self.inbox.release_section(section));
         self.retire_sections(log);
