@@ -184,19 +184,16 @@ pub(super) struct Body {
 }
 
 impl Body {
-    /// Returns the checksum, which is computed block by block while the copy is in the cache.
+    /// Returns the checksum. Computing it also loads each block into the cache for its copy.
     fn encode_into(&self, buffer: &mut [u8]) -> u32 {
         const CHECKSUM_BLOCK_BYTES: usize = 32 << 10;
         let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        let (mut end, mut checked_end) = (0, 0);
+        let mut end = 0;
         let mut append = |bytes: &[u8]| {
             for block in bytes.chunks(CHECKSUM_BLOCK_BYTES) {
+                digest.update(block);
                 buffer[end..][..block.len()].copy_from_slice(block);
                 end += block.len();
-                if end - checked_end >= CHECKSUM_BLOCK_BYTES || end == buffer.len() {
-                    digest.update(&buffer[checked_end..end]);
-                    checked_end = end;
-                }
             }
         };
         let mut parts = self.parts.iter();
