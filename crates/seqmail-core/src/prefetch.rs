@@ -5,7 +5,7 @@
 
 const LINE_BYTES: usize = 64;
 /// Beyond this the hardware prefetcher has picked up the stream.
-const MAX_LINE_COUNT: usize = 20;
+const MAX_LINE_COUNT: usize = 24;
 
 #[inline(always)]
 pub(crate) fn prefetch<T: ?Sized>(value: &T) {

@@ -9,7 +9,7 @@ use smallvec::{SmallVec, smallvec};
 
 use super::graph::compute_neighbors;
 use super::ledger::{PeerMap, Tally};
-use super::model::{compute_model_checksum, create_model, update_model};
+use super::model::{Model, compute_model_checksum, create_model};
 use super::vote::VoteHeader;
 use super::workload::Workload;
 
@@ -22,7 +22,7 @@ pub struct Voter {
     pub received: PeerMap<Tally>,
     /// For each sender that this actor witnesses, when its last vote was handled.
     pub witnessed: PeerMap<u64, 4>,
-    pub model: TrackedBuffer<u64>,
+    pub model: Model,
 }
 
 /// The fixed-size part of the state. The fields that change on every tick are last, next to the
@@ -86,7 +86,7 @@ impl Voter {
             values: smallvec![Tally::default(); neighbors.len()],
             keys: neighbors.into(),
         };
-        self.model = create_model(workload.state_bytes, rng);
+        self.model = Model::new(create_model(workload.state_bytes, rng));
         self.header.model_checksum = compute_model_checksum(&self.model);
     }
 
@@ -101,7 +101,7 @@ impl Voter {
     #[inline]
     pub fn run_tick(&mut self, sink: &mut impl VoteSink, rng: &mut Rng, buffer: &mut Vec<u8>) {
         let Header { workload, key, tick_count: tick, witness_tag, .. } = self.header;
-        let model_change = update_model(&mut self.model, rng);
+        let model_change = self.model.update_words(rng);
         self.header.model_checksum = self.header.model_checksum.wrapping_add(model_change);
         self.header.tick_count += 1;
 
@@ -191,13 +191,16 @@ impl Voter {
     /// Appends the state in the host's byte order. The arrays that can grow follow the others.
     #[inline]
     pub fn save(&self, buffer: &mut Vec<u8>) {
-        let lengths = [self.received.keys.len() as u32, self.witnessed.keys.len() as u32];
+        let inline_words = &self.model.inline_words;
+        let lengths = [self.received.keys.len(), self.witnessed.keys.len(), inline_words.len()];
+        let lengths = lengths.map(|length| length as u64);
         buffer.extend_from_slice(bytemuck::bytes_of(&lengths));
         buffer.extend_from_slice(bytemuck::bytes_of(&self.header));
-        self.model.write_to(buffer);
+        buffer.extend_from_slice(bytemuck::cast_slice(inline_words));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.sent.values));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.received.values));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.values));
+        self.model.tracked_words.write_to(buffer);
         buffer.extend_from_slice(bytemuck::cast_slice(&self.received.keys));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.keys));
     }
@@ -209,14 +212,15 @@ impl Voter {
     }
 
     fn read(bytes: &mut &[u8]) -> Option<Self> {
-        let [received_count, witnessed_count] = read_value::<[u32; 2]>(bytes)?;
+        let [received_count, witnessed_count, word_count] = read_value::<[u64; 3]>(bytes)?;
         let header: Header = read_value(bytes)?;
         let workload = &header.workload;
         let mut voter = Self { header, ..Self::default() };
-        voter.model = TrackedBuffer::read_from(bytes).ok()?;
-        voter.sent.values = read_array(bytes, workload.fan_out)?;
+        voter.model.inline_words = read_array(bytes, word_count)?;
+        voter.sent.values = read_array(bytes, workload.fan_out.into())?;
         voter.received.values = read_array(bytes, received_count)?;
         voter.witnessed.values = read_array(bytes, witnessed_count)?;
+        voter.model.tracked_words = TrackedBuffer::read_from(bytes).ok()?;
         voter.received.keys = read_array(bytes, received_count)?;
         voter.witnessed.keys = read_array(bytes, witnessed_count)?;
         if workload.is_started() {
@@ -239,7 +243,8 @@ fn read_value<T: CheckedBitPattern>(bytes: &mut &[u8]) -> Option<T> {
     bytemuck::checked::try_pod_read_unaligned(bytes.split_off(..size_of::<T>())?).ok()
 }
 
-fn read_array<T: Pod, const N: usize>(bytes: &mut &[u8], count: u32) -> Option<SmallVec<[T; N]>> {
-    let items = bytes.split_off(..count as usize * size_of::<T>())?.chunks_exact(size_of::<T>());
+fn read_array<T: Pod, const N: usize>(bytes: &mut &[u8], count: u64) -> Option<SmallVec<[T; N]>> {
+    let length = usize::try_from(count).ok()?.checked_mul(size_of::<T>())?;
+    let items = bytes.split_off(..length)?.chunks_exact(size_of::<T>());
     Some(items.map(bytemuck::pod_read_unaligned).collect())
 }

@@ -6,6 +6,7 @@ use clap::ValueEnum;
 use fastrand::Rng;
 
 use super::*;
+use crate::mesh::model::Model;
 use crate::mesh::vote::VoteHeader;
 use crate::mesh::voter::{VoteSink, Voter};
 use crate::mesh::workload::{Profile, Workload};
@@ -205,7 +206,9 @@ fn lost_model_change_is_caught() {
         let changed: Vec<_> = (0..model.len()).filter(|i| model[*i] != old_model[*i]).collect();
         // Two of the scattered words can coincide.
         assert!((176..=256).contains(&(changed.len() * 8)), "{} words changed", changed.len());
-        model[changed[0]] = old_model[changed[0]];
+        let mut words = model.to_vec();
+        words[changed[0]] = old_model[changed[0]];
+        *model = Model::new(words.into());
         assert_eq!(mesh.finish(), [Violation::CorruptModel { actor: FIRST_KEY }]);
     }
 }
