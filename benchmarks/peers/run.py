@@ -32,8 +32,8 @@ CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Seqmail | SeqmailPeak] 
         180, in_flight_limit=200_000, stream_mib=64, sync_interval="always"
     ),
     "jetstream-peak": JetStream(2000, in_flight_limit=400_000, stream_mib=128, sync_interval="2m"),
-    "seqmail-distinct-peak": SeqmailPeak("distinct", tick_rate=10),
-    "seqmail-sheet-peak": SeqmailPeak("sheet", tick_rate=40),
+    "seqmail-distinct-peak": SeqmailPeak("distinct", "actors", load=0.8),
+    "seqmail-sheet-peak": SeqmailPeak("sheet", "rate", load=6),
     "erlang": Erlang(180, scheduler_count=1),
     "erlang-peak": Erlang(180, scheduler_count=5),
     "restate": Restate(180, in_flight_limit=60_000, partition_count=24),

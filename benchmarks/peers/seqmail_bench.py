@@ -6,17 +6,18 @@ import math
 import sys
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal
 
 from measurement import TIMEOUT_MARGIN_SECONDS, Measurement, Settings
 from processes import Command, RunError, create_workspace
 
 _LAB_ACTORS_PER_NODE = 1500
 _LAB_TICK_RATE = 10.0
-_MIN_TICK_RATE = 2.0
+_MIN_LOAD = 0.2
 _WARMUP_SECONDS = 2
 _PROBE_SECONDS = 2
-# The search ends when a sustained and an unsustained tick rate differ by at most this factor.
-_RATE_RESOLUTION = 1.1
+# The search ends when a sustained and an unsustained load differ by at most this factor.
+_LOAD_RESOLUTION = 1.1
 _MAX_PROBE_COUNT = 8
 _MAX_CONFIRMATION_COUNT = 4
 
@@ -59,50 +60,56 @@ class Seqmail:
 
 @dataclass
 class SeqmailPeak:
-    """Raises the tick rate of a fixed number of actors, as the peers' closed loops do."""
+    """Searches for the highest sustained load, as a multiple of the lab's."""
 
     profile: str
+    varied: Literal["actors", "rate"]
     # Where the next search starts: an estimate at first, then the previous result.
-    tick_rate: float
-    step_factor: float = 2.0
+    load: float
+    step_factor: float = 1.3
 
     def list_required_files(self, settings: Settings) -> tuple[Path]:
         return (settings.seqmail_program,)
 
     def run_benchmark(self, settings: Settings) -> Measurement:
-        """Search with short runs, then lower the rate until a full-length run sustains it."""
-        self.tick_rate = self._search_rate(settings)
-        self.step_factor = _RATE_RESOLUTION
-        measurement = self._run_at_rate(settings, self.tick_rate)
+        """Search with short runs, then lower the load until a full-length run sustains it."""
+        self.load = self._search_load(settings)
+        self.step_factor = _LOAD_RESOLUTION
+        measurement = self._run_at_load(settings, self.load)
         for _ in range(_MAX_CONFIRMATION_COUNT - 1):
             if measurement.is_sustained:
                 break
-            self.tick_rate /= _RATE_RESOLUTION
-            measurement = self._run_at_rate(settings, self.tick_rate)
+            self.load /= _LOAD_RESOLUTION
+            measurement = self._run_at_load(settings, self.load)
         return measurement
 
-    def _search_rate(self, settings: Settings) -> float:
+    def _search_load(self, settings: Settings) -> float:
         probe_settings = dataclasses.replace(settings, duration_seconds=_PROBE_SECONDS)
-        rate, sustained_rate, unsustained_rate = self.tick_rate, 0.0, math.inf
+        load, sustained_load, unsustained_load = self.load, 0.0, math.inf
         for _ in range(_MAX_PROBE_COUNT):
-            if self._run_at_rate(probe_settings, rate).is_sustained:
-                sustained_rate = rate
+            if self._run_at_load(probe_settings, load).is_sustained:
+                sustained_load = load
             else:
-                unsustained_rate = rate
-            if unsustained_rate == math.inf:
-                rate *= self.step_factor
-            elif sustained_rate == 0 and rate > _MIN_TICK_RATE:
-                rate /= self.step_factor
-            elif sustained_rate and round(unsustained_rate / sustained_rate, 6) > _RATE_RESOLUTION:
-                rate = math.sqrt(sustained_rate * unsustained_rate)
+                unsustained_load = load
+            if unsustained_load == math.inf:
+                load *= self.step_factor
+            elif sustained_load == 0 and load > _MIN_LOAD:
+                load /= self.step_factor
+            elif sustained_load and round(unsustained_load / sustained_load, 6) > _LOAD_RESOLUTION:
+                load = math.sqrt(sustained_load * unsustained_load)
             else:
                 break
-        return sustained_rate or rate
+        return sustained_load or load
 
-    def _run_at_rate(self, settings: Settings, tick_rate: float) -> Measurement:
-        measurement = Seqmail(self.profile, tick_rate=tick_rate).run_benchmark(settings)
+    def _run_at_load(self, settings: Settings, load: float) -> Measurement:
+        if self.varied == "actors":
+            run = Seqmail(self.profile, actors_per_node=round(_LAB_ACTORS_PER_NODE * load))
+        else:
+            run = Seqmail(self.profile, tick_rate=_LAB_TICK_RATE * load)
+        measurement = run.run_benchmark(settings)
         print(
-            f"{self.profile} at {tick_rate:.1f} Hz for {settings.duration_seconds} s: "
+            f"{self.profile}, {run.actors_per_node} actors a node at {run.tick_rate:.1f} Hz "
+            f"for {settings.duration_seconds} s: "
             f"p99 {measurement.p99_ms:.0f} ms, {measurement.details['refused']} refused",
             file=sys.stderr,
         )

@@ -66,7 +66,7 @@ impl Profile {
         2.0 * self.count_record_bytes()
     }
 
-    pub fn list_terms(&self, costs: &Costs) -> [Term; 11] {
+    pub fn list_terms(&self, costs: &Costs) -> [Term; 12] {
         let (record_bytes, disk_bytes) = (self.count_record_bytes(), self.count_disk_bytes());
         let payload_bytes = ACTORS_PER_NODE * self.payload_count * VOTE_BYTES as f64;
         let data_bytes = ACTORS_PER_NODE
@@ -78,8 +78,9 @@ impl Profile {
         let disk = costs.shared_disk.cpu;
         [
             // One to each peer, the record, and its ack. Other acks ride on these.
-            ("TLS frames", self.peer_count + 2.0, costs.tls.per_call),
-            ("TLS bytes", record_bytes + data_bytes, costs.tls.per_byte),
+            ("TCP frames", self.peer_count + 2.0, costs.tcp.per_call),
+            ("TCP bytes", record_bytes + data_bytes, costs.tcp.per_byte),
+            ("AES bytes", record_bytes + data_bytes, costs.cipher),
             ("commits", commit_count, disk.per_call),
             ("disk bytes", disk_bytes, disk.per_byte),
             ("CRC bytes", disk_bytes, costs.crc),

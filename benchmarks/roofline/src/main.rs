@@ -31,7 +31,8 @@ struct Options {
 
 /// One repetition's unit costs, in nanoseconds of CPU time.
 struct Costs {
-    tls: LinearCost,
+    tcp: LinearCost,
+    cipher: f64,
     single_disk: DiskCost,
     /// With a writer for each node.
     shared_disk: DiskCost,
@@ -66,7 +67,8 @@ fn main() -> Result<()> {
 
 fn measure_costs(disk: &DiskProbe, memory: &ColdMemory) -> Result<Costs> {
     Ok(Costs {
-        tls: network::measure_tls()?,
+        tcp: network::measure_tcp()?,
+        cipher: network::measure_cipher(),
         single_disk: disk.measure_writers(1)?,
         shared_disk: disk.measure_writers(CLUSTER_SIZE)?,
         crc: processor::measure_crc(),

@@ -42,8 +42,9 @@ impl ColdMemory {
 
 /// Per byte, within the cache.
 pub fn measure_warm_copy() -> f64 {
-    let (source, mut destination) = (vec![1_u8; WARM_BYTES], vec![0; WARM_BYTES]);
-    measure_repeatedly(|| black_box(&mut destination).copy_from_slice(black_box(&source)))
+    // On AMD Zen 3, a copy is 25 times slower if the distance is 1 to 31 bytes modulo 4,096.
+    let mut buffer = vec![1_u8; 2 * WARM_BYTES + 2048];
+    measure_repeatedly(|| black_box(&mut buffer).copy_within(..WARM_BYTES, WARM_BYTES + 2048))
         / WARM_BYTES as f64
 }
 
@@ -80,10 +81,13 @@ pub fn measure_generation() -> f64 {
     }) / VOTE_BYTES as f64
 }
 
-/// Per vote, with the hash that the vote mesh checks.
+/// Per vote, with the two sums that the vote mesh checks.
 pub fn measure_vote_hash() -> f64 {
-    let vote = vec![1; VOTE_BYTES];
-    measure_repeatedly(|| _ = black_box(rapidhash::v3::rapidhash_v3(black_box(&vote))))
+    let vote = [1_u64; VOTE_BYTES / 8];
+    let add_word = |(sum, weighted_sum): (u64, u64), word: &u64| {
+        (sum.wrapping_add(*word), weighted_sum.wrapping_add(sum))
+    };
+    measure_repeatedly(|| _ = black_box(black_box(&vote).iter().fold((0, 0), add_word)))
 }
 
 const WARM_BYTES: usize = 128 << 10;
