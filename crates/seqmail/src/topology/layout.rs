@@ -2,6 +2,8 @@
 //!
 //! A wrong guess would give a wrong graph without any sign, so each doubt is an error.
 
+use std::collections::HashSet;
+
 use super::TopologyError;
 use super::fields::{Splitter, WHITESPACE, parse_key, parse_number};
 use super::lines::{Line, quote_text};
@@ -26,24 +28,19 @@ pub fn detect_layout(
     let (mut splitter, mut first_index) = find_first_row(sample, columns)?;
     let data_lines = sample[first_index..].iter().filter(|line| line.get_comment().is_none());
     let mut rows: Vec<_> = data_lines.map(|line| splitter.split_to_strings(&line.text)).collect();
-    // pandas names unnamed columns by number, after an empty name for its index: `,0,1`.
-    let is_unnamed = |row: &Vec<String>| row.first().is_none_or(String::is_empty);
-    let is_numbered =
-        |row: &[String]| row[1..].iter().zip(0..).all(|(name, index)| name.parse() == Ok(index));
-    let header_index =
-        if rows.len() > 1 && is_unnamed(&rows[0]) && !is_unnamed(&rows[1]) && is_numbered(&rows[0])
-        {
-            rows.remove(0);
-            Some(first_index)
-        } else {
-            find_header(&sample[..first_index], &mut splitter, &rows[0], columns)?
-        };
+    let header_index = if has_numbered_header(&rows) {
+        rows.remove(0);
+        Some(first_index)
+    } else {
+        find_header(&sample[..first_index], &mut splitter, &rows[0], columns)?
+    };
     let mut names = Vec::new();
     if let Some(index) = header_index {
         let line = &sample[index];
         names = splitter.split_to_strings(line.get_comment().unwrap_or(&line.text));
-        // R's `write.table` quotes its row names, and has no name for their column.
-        if names.len() + 1 == rows[0].len() && sample[first_index].text.starts_with(b"\"") {
+        // Where an index has no name, R quotes its values and pandas indents the header.
+        let is_marked = sample[first_index].text.starts_with(b"\"") || line.text.starts_with(b" ");
+        if names.len() + 1 == rows[0].len() && is_marked && is_unique(&rows, 0) {
             names.insert(0, String::new());
         }
         first_index = index + 1;
@@ -70,9 +67,8 @@ pub fn detect_layout(
 /// In order of precedence: a file with semicolons or tabs may have decimal commas.
 const DELIMITERS: [u8; 5] = [b'\t', b';', b',', b'|', WHITESPACE];
 /// The words that give a column's direction, as in `FromNodeId` or `sender_id`.
-const SOURCE_WORDS: [&str; 8] =
-    ["source", "src", "from", "sender", "pre", "presynaptic", "origin", "start"];
-const TARGET_WORDS: [&str; 12] = [
+const SOURCE_WORDS: [&str; 7] = ["source", "src", "from", "sender", "pre", "presynaptic", "origin"];
+const TARGET_WORDS: [&str; 11] = [
     "target",
     "tgt",
     "dst",
@@ -84,7 +80,6 @@ const TARGET_WORDS: [&str; 12] = [
     "post",
     "postsynaptic",
     "sink",
-    "end",
 ];
 const KEY_SUFFIXES: [&str; 9] =
     ["", "id", "key", "index", "idx", "node", "nodeid", "actor", "module"];
@@ -122,6 +117,14 @@ fn find_first_row(
     )))
 }
 
+/// pandas names unnamed columns by number, after an empty name for its index: `,0,1`.
+fn has_numbered_header(rows: &[Vec<String>]) -> bool {
+    let [first, second, ..] = rows else { return false };
+    let numbers = (0..).map(|number: usize| number.to_string());
+    first.iter().cloned().eq([String::new()].into_iter().chain(numbers).take(first.len()))
+        && second.first().is_some_and(|field| !field.is_empty())
+}
+
 /// Returns the header's index in `preamble`. Fails if a line there may be a damaged edge.
 fn find_header(
     preamble: &[Line],
@@ -134,7 +137,14 @@ fn find_header(
         let fields = splitter.split_to_strings(line.get_comment().unwrap_or(&line.text));
         // Prose such as "edges from layer 1 to layer 2" is not a header.
         let is_prose = splitter.delimiter == WHITESPACE && fields.len() > first_row.len();
-        if !is_prose && find_named_columns(&fields).is_some() {
+        let named_columns = find_named_columns(&fields);
+        if is_prose && named_columns.is_some_and(|[source, target]| target < source) {
+            let reason =
+                "it names the target before the source, in more words than there are columns";
+            return Err(
+                line.build_error(format!("{reason}; use a header of one word for each column"))
+            );
+        } else if !is_prose && named_columns.is_some() {
             // An earlier comment does not replace a header with other names.
             return Ok(header_index.filter(|_| line.get_comment().is_some()).or(Some(index)));
         } else if line.get_comment().is_none() && !is_prose && count_filled(&fields) > 1 {
@@ -165,19 +175,23 @@ fn find_header(
 }
 
 fn choose_columns(names: &[String], rows: &[Vec<String>]) -> Result<[usize; 2], String> {
-    let is_filled = |column: &usize| rows[0].get(*column).is_some_and(|field| !field.is_empty());
+    let is_filled = |column: &usize| {
+        rows.iter().any(|row| row.get(*column).is_some_and(|field| !field.is_empty()))
+    };
     let is_other = |column: &usize| {
         names.get(*column).is_some_and(|name| OTHER_NAMES.contains(&&*normalize_name(name)))
     };
     let candidates: Vec<_> =
         (0..rows[0].len()).filter(|column| is_filled(column) && !is_other(column)).collect();
     let get_key = |row: &Vec<String>, column: usize| parse_key(row.get(column)?.as_bytes()).ok();
-    let has_keys = |column: &usize| rows.iter().all(|row| get_key(row, *column).is_some());
-    let has_third_key = candidates.get(2).is_some_and(has_keys);
-    let is_ascending = |column| {
-        rows.iter().map(|row| get_key(row, column)).is_sorted_by(|left, right| left < right)
+    // A damaged field must not make a column of keys pass for one of weights.
+    let has_keys = |&column: &usize| {
+        let mut fields = rows.iter().filter_map(|row| row.get(column));
+        fields.clone().any(|field| is_key(field))
+            && fields.all(|field| is_key(field) || !is_number(&field.replace(',', ".")))
     };
-    let may_have_index = has_third_key && is_ascending(candidates[0]);
+    let has_third_key = candidates.get(2).is_some_and(has_keys);
+    let may_have_index = has_third_key && is_unique(rows, candidates[0]);
 
     if let Some(columns) = find_named_columns(names) {
         // A header that is one name short may lack the first or the last.
@@ -204,7 +218,8 @@ fn choose_columns(names: &[String], rows: &[Vec<String>]) -> Result<[usize; 2], 
              transposed edge list"
         ))
     } else if may_have_index {
-        Err("the first column ascends, so it may be a row index or the source".to_owned())
+        Err("no value repeats in the first column, so it may be a row index or the source"
+            .to_owned())
     } else if (!names.is_empty() && has_third_key) || (0..names.len()).any(is_misplaced) {
         Err(format!("cannot tell the source and the target among the columns {names:?}"))
     } else {
@@ -231,6 +246,10 @@ fn has_word(name: &str, words: &[&str]) -> bool {
 
 fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).collect::<String>().to_lowercase()
+}
+
+fn is_unique(rows: &[Vec<String>], column: usize) -> bool {
+    rows.iter().map(|row| row.get(column)).collect::<HashSet<_>>().len() == rows.len()
 }
 
 fn count_filled(fields: &[String]) -> usize {

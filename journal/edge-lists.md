@@ -1,0 +1,35 @@
+# Reading edge lists
+
+## Problem
+
+A misread edge list gives a run that passes its audit and is wrong. The formats that users' tools write
+overlap: `0,5,6` is an index, a source and a target to pandas, and a source, a target and a weight to others.
+
+## Options
+
+| Option | Outcome |
+|-|-|
+| Require a delimiter and columns | Safe, and a chore for every clean file |
+| Skip lines that do not parse | Loses edges silently |
+| Detect from a sample, and fail on any doubt (chosen) | Some unambiguous files are refused too, such as a ring with integer weights and no header |
+
+`csv-core` splits each line. The `csv` reader was not used on the whole stream, because titles, comments and
+whitespace-separated files need a decision per line, and errors need exact line numbers.
+
+## Cases that shaped the rules
+
+- `#N/A,5`, from a failed spreadsheet formula, looks like a comment.
+- `1.23457e+06`, from `%g`, is an integer that has lost a digit. `1e+05`, from R, is exact.
+- A damaged first row looks like a title, so a line above the data that has a number in a key column is an error.
+- A stray quote would swallow the following edges as one field, so a continuation line cannot start with a digit.
+- Found on review, each a silent misreading at first: `a,b,start,end` chose the times as the keys; an empty first
+  source shifted the columns; and one bad target made an index column pass for the source.
+- Of 20 files written by pandas and NumPy, one was misread at first: a shuffled frame with its index and no
+  header. The test for an index was "ascends", and is now "never repeats".
+- Undetectable: the header `0,1` that pandas writes with `index=False` is also the most common first edge.
+
+## Cost
+
+Ten times the edges took 15 to 19 times the CPU time (`docs/topologies.md`). Building the rows is linear, but
+with 3 million keys in scattered order its counters no longer fit the cache, which is the likely cause. That was
+left alone: partitioning the same graph takes over three times as long as loading it from CSV.
