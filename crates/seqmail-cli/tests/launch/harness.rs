@@ -60,13 +60,16 @@ impl Workspace {
         fs::remove_file(self.get_path(name)).unwrap();
     }
 
+    /// Leading `NAME=VALUE` words set environment variables, as in a shell.
     pub fn start_command(&self, arguments: &str) -> Launcher {
         let mut command = Command::new(std::env::current_exe().unwrap());
-        command.args(arguments.split_whitespace()).current_dir(&self.0);
         command
             .env(APPLICATION_VARIABLE, "recorder")
             .env_remove("SLURM_JOB_ID")
             .env_remove("SEQMAIL_LOG");
+        let words = arguments.split_whitespace();
+        command.envs(words.clone().map_while(|word| word.split_once('=')));
+        command.args(words.skip_while(|word| word.contains('='))).current_dir(&self.0);
         let log = NamedTempFile::new().unwrap();
         let output = File::options().append(true).open(&log).unwrap();
         Launcher { process: ChildProcess::spawn(command, output).unwrap(), log }

@@ -6,6 +6,7 @@ mod diffusion;
 mod failures;
 mod harness;
 mod refusals;
+mod slurm;
 mod tutorial;
 
 use std::process::ExitCode;
@@ -40,6 +41,7 @@ fn main() -> ExitCode {
         refusals::missing_host_is_named,
         refusals::changed_input_is_refused,
         refusals::bad_arguments_are_named,
+        slurm::hosts_come_from_the_step,
         tutorial::commands_of_the_tutorial_give_its_results,
     ];
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
