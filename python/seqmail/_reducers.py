@@ -18,7 +18,7 @@ def reduce_special_object(value: Any) -> Any:
     """A `reducer_override`. Plain arrays without objects never reach it."""
     if isinstance(value, np.ndarray):
         return _reduce_object_array(value) if type(value) is np.ndarray else _reduce_subclass(value)
-    if type(value) is np.void and value.base is not None:
+    if isinstance(value, np.void) and value.base is not None:
         return operator.getitem, (np.asarray(value), ())
     torch = sys.modules.get("torch")
     if torch is not None and type(value) is torch.Tensor:

@@ -271,3 +271,10 @@ def test_state_that_cannot_be_pickled_or_loaded_is_refused() -> None:
     with pytest.raises(seqmail.StateError, match="would not load again"):
         recorder.save()
     assert round_trip([np.ones(2)])[0].tolist() == [1, 1]
+
+
+def test_row_of_a_record_array_stays_a_view() -> None:
+    original = np.rec.array([(1, 2.0)], dtype=[("id", "u1"), ("mass", "f8")])
+    table, row = round_trip((original, original[0]))
+    row.mass = 9.0
+    assert table.mass.tolist() == [9.0]
