@@ -23,6 +23,9 @@ def reduce_special_object(value: Any) -> Any:
     torch = sys.modules.get("torch")
     if torch is not None and type(value) is torch.Tensor:
         return _reduce_tensor(value)
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and isinstance(value, pandas.DataFrame | pandas.Series):
+        return _reduce_table(pandas, value)
     return NotImplemented
 
 
@@ -97,6 +100,16 @@ def restore_subclass(array_type: type, plain_array: NDArray[Any]) -> Any:
 def fill_attributes(target: Any, attributes: dict[str, Any]) -> None:
     if attributes:
         target.__dict__.update(attributes)
+
+
+def _reduce_table(pandas: Any, table: Any) -> Any:
+    # Under copy-on-write, tables share memory until one is written. A loaded table has lost the
+    # references that tell it so, and its writes would change the others.
+    if not any(block.refs.has_reference() for block in table._mgr.blocks):
+        return NotImplemented
+    if pandas.__version__.startswith("2.") and pandas.options.mode.copy_on_write is not True:
+        return NotImplemented
+    return table.copy().__reduce_ex__(5)
 
 
 def _reduce_tensor(tensor: Any) -> Any:
