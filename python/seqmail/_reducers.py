@@ -21,8 +21,8 @@ def reduce_special_object(value: Any) -> Any:
     if isinstance(value, np.void) and value.base is not None:
         return operator.getitem, (np.asarray(value), ())
     torch = sys.modules.get("torch")
-    if torch is not None and type(value) is torch.Tensor:
-        return _reduce_tensor(value)
+    if torch is not None and isinstance(value, torch.Tensor):
+        return _reduce_tensor(torch, value)
     pandas = sys.modules.get("pandas")
     if pandas is not None and isinstance(value, pandas.DataFrame | pandas.Series):
         return _reduce_table(pandas, value)
@@ -112,15 +112,47 @@ def _reduce_table(pandas: Any, table: Any) -> Any:
     return table.copy().__reduce_ex__(5)
 
 
-def _reduce_tensor(tensor: Any) -> Any:
-    if tensor.__dict__:
+def _reduce_tensor(torch: Any, tensor: Any) -> Any:
+    if tensor.grad_fn is not None:
+        raise StateError(
+            f"a tensor of shape {tuple(tensor.shape)} has the grad_fn {tensor.grad_fn.name()}, and "
+            "its autograd graph cannot be saved; keep its detach()"
+        )
+    # PyTorch's own pickling drops `grad`.
+    if type(tensor) is not torch.Tensor:
+        if tensor.grad is None:
+            return NotImplemented
+        function, arguments = tensor.__reduce_ex__(5)
+        return function, arguments, (tensor.grad, {}), None, None, fill_tensor
+    if tensor.requires_grad or tensor.grad is not None or tensor.__dict__:
+        arguments = tensor.detach(), tensor.requires_grad
+        return restore_leaf, arguments, (tensor.grad, tensor.__dict__), None, None, fill_tensor
+    return _reduce_tensor_memory(torch, tensor)
+
+
+def _reduce_tensor_memory(torch: Any, tensor: Any) -> Any:
+    is_dense = tensor.layout is torch.strided and not (tensor.is_quantized or tensor.is_nested)
+    if not (is_dense and tensor.is_cpu):
         return NotImplemented
+    if tensor.is_conj():
+        return operator.methodcaller("conj"), (tensor.conj(),)
+    if tensor.is_neg():
+        return operator.methodcaller("_neg_view"), (tensor._neg_view(),)
     try:
-        array = tensor.numpy()
-    except (RuntimeError, TypeError):
-        # It is sparse, on another device, requires a gradient or has no NumPy dtype.
-        return NotImplemented
-    return restore_tensor, (array,)
+        return restore_tensor, (tensor.numpy(),)
+    except TypeError:
+        # NumPy lacks its dtype, such as bfloat16.
+        integers = tensor.view(getattr(torch, f"int{8 * tensor.element_size()}"))
+        return operator.methodcaller("view", tensor.dtype), (integers,)
+
+
+def restore_leaf(data: Any, requires_grad: bool) -> Any:
+    return data.requires_grad_(requires_grad)
+
+
+def fill_tensor(tensor: Any, content: tuple[Any, dict[str, Any]]) -> None:
+    tensor.grad, attributes = content
+    fill_attributes(tensor, attributes)
 
 
 def restore_tensor(array: NDArray[Any]) -> Any:

@@ -1,0 +1,66 @@
+"""What a failover restores of tensors. It needs PyTorch, so pytest runs it only by name."""
+
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+import torch
+
+from seqmail import StateError
+from test_state import record, round_trip
+
+
+def create_labelled_tensor() -> Any:
+    tensor = torch.zeros(4)
+    tensor.label = "weights"
+    return tensor
+
+
+TENSORS: dict[str, Callable[[], Any]] = {
+    "plain": lambda: torch.zeros(4),
+    "bfloat16": lambda: torch.zeros(4, dtype=torch.bfloat16),
+    "conjugate": lambda: torch.full((4,), 1j).conj(),
+    "negative": lambda: torch.full((4,), 1j).conj().imag,
+    "labelled": create_labelled_tensor,
+    "requires_grad": lambda: torch.zeros(4, requires_grad=True),
+    "parameter": lambda: torch.nn.Parameter(torch.zeros(4)),
+}
+
+
+@pytest.mark.parametrize("name", TENSORS)
+def test_tensor_shares_memory_with_its_view(name: str) -> None:
+    expected = TENSORS[name]()
+    actual, view = round_trip((expected, expected.detach()[1:]))
+    view += 1
+    expected.detach()[1:] += 1
+    assert torch.equal(actual, expected)
+    for describe in (type, vars, lambda tensor: (tensor.dtype, tensor.requires_grad)):
+        assert describe(actual) == describe(expected)
+
+
+@pytest.mark.parametrize("name", ["requires_grad", "parameter"])
+def test_gradient_accumulates_across_a_load(name: str) -> None:
+    tensor = TENSORS[name]()
+    tensor.sum().backward()
+    tensor = round_trip(tensor)
+    tensor.sum().backward()
+    assert tensor.grad.tolist() == [2, 2, 2, 2]
+
+
+def test_optimizer_applies_the_saved_gradient() -> None:
+    layer = torch.nn.Linear(2, 2)
+    optimizer = torch.optim.Adam(layer.parameters())
+    layer(torch.ones(2)).sum().backward()
+    loaded_layer, loaded_optimizer = round_trip((layer, optimizer))
+    optimizer.step()
+    loaded_optimizer.step()
+    assert torch.equal(loaded_layer.weight, layer.weight)
+
+
+def test_sparse_tensor_keeps_its_values() -> None:
+    assert torch.equal(round_trip(torch.eye(3).to_sparse()).to_dense(), torch.eye(3))
+
+
+def test_tensor_with_an_autograd_graph_is_refused() -> None:
+    with pytest.raises(StateError, match=r"shape \(4,\) has the grad_fn MulBackward0"):
+        record(torch.zeros(4, requires_grad=True) * 2)
