@@ -93,6 +93,24 @@ pub fn killed_run_continues_only_on_its_own_disks() {
     workspace.expect_complete_run(vec![launcher]);
 }
 
+pub fn failed_checkpoint_keeps_the_disks_for_the_next_launch() {
+    let workspace = Workspace::new();
+    workspace.write_config("ports = '10600-10999'");
+    let launchers = workspace.start_held_run(&HOSTS);
+    workspace.create_file("run/checkpoints");
+    launchers[0].signal_host(Signal::SIGTERM);
+    expect_exits(launchers, 1, "No checkpoint was written");
+    workspace.remove_file("run/checkpoints");
+    workspace.start_launcher("").expect_exit(1, "--abandon 1");
+
+    // One of the hosts does not return.
+    let launchers = workspace.start_hosts(&HOSTS[..2], "");
+    workspace.wait_for_driver();
+    workspace.remove_file(HOLD_FILE);
+    workspace.expect_complete_run(launchers);
+    assert!(!workspace.get_path("run/launch-2/cluster.toml").exists(), "the cluster is new");
+}
+
 pub fn failing_handler_ends_the_launch_and_resumes_after_a_fix() {
     expect_failure_until_fixed(HANDLER_BUG_FILE, "1/7 is suspended: the handler panicked: planted");
 }

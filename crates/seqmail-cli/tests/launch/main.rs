@@ -34,6 +34,7 @@ fn main() -> ExitCode {
         failures::killed_node_and_killed_launcher_return,
         failures::signal_writes_a_checkpoint_that_resumes_on_other_hosts,
         failures::killed_run_continues_only_on_its_own_disks,
+        failures::failed_checkpoint_keeps_the_disks_for_the_next_launch,
         failures::failing_handler_ends_the_launch_and_resumes_after_a_fix,
         failures::failing_hook_ends_every_launcher_with_its_message,
         refusals::local_run_finishes_and_is_never_repeated,
