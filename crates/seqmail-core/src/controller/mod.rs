@@ -40,6 +40,10 @@ const BULK_PLAN_INTERVAL_FACTOR: u32 = 10;
 /// The least time from a change to the next plan, so that the reports that it causes share one.
 const CHANGE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(200);
 const MAX_CHANGE_INTERVAL: Duration = Duration::from_millis(20);
+/// Shards move by choice only once the table has been unchanged for this long, for each member.
+/// Every node reads the whole table after a change, so moves off overloaded nodes could otherwise
+/// overload the rest.
+const MOVE_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(500);
 /// If more nodes than this are affected or are reporting, a change spreads only along the tree.
 const MAX_DIRECT_RECIPIENTS: usize = 96;
 /// Clients repeat their requests, so the excess is dropped.
@@ -56,6 +60,7 @@ pub(crate) struct Controller {
     evictions: Evictions,
     last_new_join_at: Instant,
     last_membership_change_at: Instant,
+    last_change_at: Instant,
     is_plan_due: bool,
     next_plan_at: Instant,
     /// The last plan changed nothing, and no later one will until the table or a report changes.
@@ -236,7 +241,7 @@ impl Controller {
                     if !delta.members.is_empty() {
                         self.last_membership_change_at = *now;
                     }
-                    self.is_plan_due = true;
+                    (self.last_change_at, self.is_plan_due) = (*now, true);
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
                     let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
                     tables.install_delta(delta, storage);
@@ -280,8 +285,9 @@ impl Controller {
         {
             return;
         }
-        let may_rebalance =
-            *now - self.last_membership_change_at >= config.timeouts.rebalance_delay;
+        let may_rebalance = *now - self.last_membership_change_at
+            >= config.timeouts.rebalance_delay
+            && *now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
         let verdict = self.evictions.judge_reports(*now, config, table, &reports);
         let administration = mem::take(&mut self.administration);
         let next = plan::plan_table(table, &reports, &verdict, &administration, may_rebalance);

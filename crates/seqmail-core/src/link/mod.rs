@@ -225,7 +225,7 @@ impl Links {
         if header.echo > established.received_echo {
             // The first echo also waited for the dial, and for the peer to start.
             if mem::replace(&mut established.received_echo, header.echo) > 0
-                && let Some(since) = link.unanswered_since
+                && let Some(since) = link.unanswered_since.filter(|_| is_partner)
             {
                 link.echo_delay.record(now - since);
             }

@@ -446,7 +446,9 @@ fn leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cann
             })?;
             world.wait_until_redundant()?;
             world.inject(block.clone())?;
-            // A pause restarts the leader's timeouts, so the follower's suspicion is the older one.
+            // The leader echoes the follower's last probe, and a pause then restarts the leader's
+            // timeouts, so the follower's suspicion is the older one.
+            world.run_for(millis(200))?;
             world.inject(Fault::Pause(leader))?;
             world.run_for(millis(260))?;
             world.lift(&Fault::Pause(leader))?;
