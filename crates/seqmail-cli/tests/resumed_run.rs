@@ -206,7 +206,8 @@ fn interrupt_restore(cluster: &LocalCluster, checkpoints: &str) -> Result<()> {
     })
 }
 
-/// With no cluster running, `audit` passes, and fails on a copy with one more accepted message.
+/// With no cluster running, `audit` passes. It fails on a copy with one more accepted message, and
+/// on a cluster that is restored from that copy.
 fn check_checkpoint_audit(directory: &Path) -> Result<()> {
     let checkpoint = Checkpoint::open(directory)?;
     let run_audit = |path: &Path, options: &[&str]| {
@@ -230,16 +231,27 @@ fn check_checkpoint_audit(directory: &Path) -> Result<()> {
         writer.write_records(&encode_value(&record))?;
     }
     let (mut bytes, path) = (writer.finish()?, directory.join("damaged"));
-    for expected in [" -> 1/0: messages up to 2 were accepted", "its checksum does not match"] {
-        fs::write(&path, &bytes)?;
-        let output = run_audit(&path, &[])?;
+    let check_failure = |output: Output, expected: &str| {
         ensure!(
             output.status.code() == Some(1) && format_output(&output).contains(expected),
             "{output:?}"
         );
-        *bytes.last_mut().expect("the file is not empty") ^= 1;
-    }
-    Ok(())
+        Ok(())
+    };
+    let mismatch = " -> 1/0: messages up to 2 were accepted, and those up to 1 are handled";
+    fs::write(&path, &bytes)?;
+    check_failure(run_audit(&path, &[])?, mismatch)?;
+    let cluster = start_nodes(2)?;
+    Client::restore_cluster(
+        cluster.get_cluster_file(),
+        &build_app(),
+        &Checkpoint::open(&path)?,
+        TIMEOUT,
+    )?;
+    check_failure(build_command(&["audit"], Some(&cluster)).output()?, mismatch)?;
+    *bytes.last_mut().expect("the file is not empty") ^= 1;
+    fs::write(&path, &bytes)?;
+    check_failure(run_audit(&path, &[])?, "its checksum does not match")
 }
 
 fn build_command(arguments: &[&str], cluster: Option<&LocalCluster>) -> Command {

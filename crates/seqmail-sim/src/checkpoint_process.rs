@@ -1,8 +1,10 @@
-//! A client that takes checkpoints, stops the cluster and restores it, and that crashes at random.
+//! A client that takes checkpoints, stops the cluster and restores it, and that crashes and is
+//! suspended at random.
 
 use std::collections::BTreeMap;
 use std::mem;
 use std::rc::Rc;
+use std::time::Duration;
 
 use seqmail_core::checkpoint::{CheckpointWriter, ImportRouter, Manifest};
 use seqmail_core::client::{
@@ -33,6 +35,9 @@ pub(crate) struct CheckpointProcess {
     /// The task does nothing before then.
     next_action_time: Instant,
     crash_time: Instant,
+    /// The process is suspended until then. Its clock stops too, so its timeouts do not help.
+    resume_time: Instant,
+    suspended_time: Duration,
     /// Some run of this process has asked the controller to end the restore.
     has_requested_start: bool,
     /// The operation that the task waits for.
@@ -85,6 +90,8 @@ impl CheckpointProcess {
             task: Task::Idle,
             next_action_time: Instant(0),
             crash_time: Instant::NEVER,
+            resume_time: Instant(0),
+            suspended_time: Duration::ZERO,
             has_requested_start: false,
             awaited: None,
         }
@@ -97,7 +104,10 @@ impl CheckpointProcess {
     pub fn poll(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         let time = environment.scheduler.get_time();
         let _span = tracing::info_span!("checkpoints", us = time.0).entered();
-        if time >= self.crash_time {
+        if time < self.resume_time {
+            environment.scheduler.wake(self.host, self.resume_time);
+            return Ok(());
+        } else if time >= self.crash_time {
             self.crash(environment);
         }
         if self.core.is_none() && time >= self.next_action_time {
@@ -106,7 +116,7 @@ impl CheckpointProcess {
         let mut deadline = self.crash_time;
         if let Some(mut core) = self.core.take() {
             let Environment { network, scheduler, .. } = environment;
-            core.set_time(time);
+            core.set_time(Instant(0) + (time - (Instant(0) + self.suspended_time)));
             while let Some(Input::Event(event)) = network.poll_input(scheduler, self.host) {
                 core.handle_network_event(event);
             }
@@ -125,8 +135,15 @@ impl CheckpointProcess {
                     }
                     Output::Event(_) => {}
                 }
+                // In the middle of a round of requests, and for longer than a hold or a lease.
+                if matches!(self.task, Task::Snapshot(_)) && self.rng.draw_bool(0.0005) {
+                    let duration = self.rng.draw_duration(millis(2000), millis(16_000));
+                    (self.resume_time, deadline) = (time + duration, time + duration);
+                    self.suspended_time += duration;
+                    break;
+                }
             }
-            deadline = self.crash_time.min(core.get_deadline());
+            deadline = deadline.min(core.get_deadline() + self.suspended_time);
             self.core = Some(core);
         }
         if self.next_action_time > time {
@@ -146,7 +163,7 @@ impl CheckpointProcess {
             instance: self.rng.u64(..),
             seed_addresses: seed_addresses.clone(),
         };
-        self.core = Some(ClientCore::new(config, scheduler.get_time()));
+        self.core = Some(ClientCore::new(config, Instant(0)));
     }
 
     /// A machine that loses power leaves its connections open, so only timeouts end what it held.

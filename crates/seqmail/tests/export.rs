@@ -5,7 +5,12 @@ use std::path::Path;
 
 use parquet::file::reader::SerializedFileReader;
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Context, ReplyTo};
+use seqmail::{Actor, ActorId, Address, App, Checkpoint, Context, ReplyTo, RunDescription};
+use seqmail_core::checkpoint::{
+    ActorRecord, CheckpointWriter, Delivery, DeliveryKind, Manifest, Record,
+};
+use seqmail_core::format::encode_value;
+use seqmail_core::placement::ShardMap;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -118,4 +123,49 @@ fn live_cluster_and_checkpoint_export_the_same_exact_rows() {
     let error = checkpoint.export_results(&build_app(), &live).unwrap_err().to_string();
     assert!(error.ends_with("run.json exists, and an export never replaces it"), "{error}");
     assert_eq!(fs::read_dir(&live).unwrap().count(), 3);
+}
+
+#[test]
+fn each_output_is_exported_once_wherever_it_is_stored() {
+    let (sender, recipient) = (ActorId { group: 1, key: 7 }, ActorId::for_client("poses"));
+    let get_payload = |sequence: u64| encode_value(&Pose { angle: sequence as f64 }).into();
+    let get_delivery = |sequence| Delivery { recipient, sequence, kind: DeliveryKind::Next };
+    let sent = (1..=4).map(|sequence| Record::Sent {
+        sender,
+        payload: get_payload(sequence),
+        deliveries: vec![get_delivery(sequence)],
+    });
+    let client = ActorRecord {
+        id: recipient,
+        handled_total: 1,
+        inbound: vec![(sender, 1)],
+        ..Default::default()
+    };
+    let parked = (1..=2).map(|sequence| Record::Parked {
+        sender,
+        payload: get_payload(sequence),
+        delivery: get_delivery(sequence),
+    });
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("checkpoint");
+    let manifest = Manifest {
+        checkpoint_id: 1,
+        created_at: 0,
+        description: RunDescription {
+            application_name: "export test".into(),
+            ..Default::default()
+        },
+        shard_map: ShardMap { shard_count: 16, graphs: Default::default() },
+    };
+    let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
+    for record in sent.chain([Record::Actor(client)]).chain(parked) {
+        writer.write_records(&encode_value(&record)).unwrap();
+    }
+    writer.finish().unwrap();
+
+    Checkpoint::open(path).unwrap().export_results(&build_app(), directory.path()).unwrap();
+    let expected = [("2", 2), ("null", 3), ("null", 4)].map(|(number, angle)| {
+        format!(r#"{{output_number: {number}, sender_type: "../Module", sender_key: 7, angle: {angle}.0}}"#)
+    });
+    assert_eq!(read_rows(&directory.path().join("outputs/poses.parquet")), expected);
 }

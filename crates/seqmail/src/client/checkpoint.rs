@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
 use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
@@ -28,6 +28,7 @@ struct SnapshotReader<'a> {
     name: &'static str,
     operation: Operation<'a>,
     attempt_count: u32,
+    start_time: Instant,
 }
 
 impl Client {
@@ -104,7 +105,13 @@ impl Client {
 
     fn start_snapshot(&self, name: &'static str, kind: SnapshotKind) -> SnapshotReader<'_> {
         let operation = self.shared.start_operation(|core| core.start_snapshot(kind));
-        SnapshotReader { client: self, name, operation, attempt_count: 0 }
+        SnapshotReader {
+            client: self,
+            name,
+            operation,
+            attempt_count: 0,
+            start_time: Instant::now(),
+        }
     }
 
     fn write_snapshot(
@@ -144,7 +151,10 @@ impl Client {
 impl SnapshotReader<'_> {
     fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
         let step = self.wait_for_step()?;
-        self.attempt_count += u32::from(matches!(step, SnapshotStep::Started { .. }));
+        if matches!(step, SnapshotStep::Started { .. }) {
+            self.attempt_count += 1;
+            tracing::debug!(elapsed = ?self.start_time.elapsed(), "{} has its cut", self.name);
+        }
         if self.attempt_count > MAX_ATTEMPTS {
             return Err(CheckpointError::Unstable(MAX_ATTEMPTS));
         }

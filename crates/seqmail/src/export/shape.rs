@@ -7,8 +7,10 @@ use serde_json::Value;
 
 use crate::render::parse_non_finite;
 
-/// An object with more distinct keys than this is a map, and is not split into columns.
+/// An object with more distinct keys or columns than this is a map, and is not split into columns.
 const MAX_FIELD_COUNT: usize = 256;
+/// Deeper lists are trees, and Parquet readers limit the depth of a schema.
+const MAX_LIST_DEPTH: i16 = 8;
 /// Every integer up to this magnitude is also a float.
 const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
@@ -49,6 +51,8 @@ pub(super) struct ColumnType {
     pub list_depth: i16,
 }
 
+const JSON_COLUMN: ColumnType = ColumnType { scalar: ScalarType::Json, list_depth: 0 };
+
 impl Shape {
     pub fn add_value(&mut self, value: &Value) {
         let is_non_finite = parse_non_finite(value).is_some();
@@ -87,11 +91,11 @@ impl Shape {
     /// Returns each column's path of field names, and its type.
     pub fn list_columns(&self) -> Vec<(Vec<String>, ColumnType)> {
         let Self::Object(shapes) = self else {
-            let json = ColumnType { scalar: ScalarType::Json, list_depth: 0 };
-            return vec![(Vec::new(), self.find_exact_type().unwrap_or(json))];
+            return vec![(Vec::new(), self.find_exact_type().unwrap_or(JSON_COLUMN))];
         };
         let columns = shapes.iter().flat_map(|(name, shape)| {
-            let columns = shape.list_columns().into_iter();
+            let columns = Some(shape.list_columns()).filter(|list| list.len() <= MAX_FIELD_COUNT);
+            let columns = columns.unwrap_or_else(|| vec![(Vec::new(), JSON_COLUMN)]).into_iter();
             columns.map(|(path, column_type)| ([vec![name.clone()], path].concat(), column_type))
         });
         columns.collect()
@@ -103,7 +107,8 @@ impl Shape {
             Self::Bool => ScalarType::Bool,
             Self::Number(range) => range.find_exact_type()?,
             Self::List(shape) => {
-                let inner = shape.find_exact_type()?;
+                let inner =
+                    shape.find_exact_type().filter(|inner| inner.list_depth < MAX_LIST_DEPTH)?;
                 return Some(ColumnType { list_depth: inner.list_depth + 1, ..inner });
             }
             Self::Object(_) | Self::Mixed => return None,
@@ -153,6 +158,7 @@ mod tests {
             (json!(["NaN", "NaN"]), Text, 0),
             (json!(["NaN", 0.5]), Json, 0),
             (json!([[], [[1, nan], null]]), Float, 2),
+            (json!([[[[[[[[[[1]]]]]]]]]]), Json, 0),
             (json!([[{"a": 1}]]), Json, 0),
         ];
         for (rows, scalar, list_depth) in cases {

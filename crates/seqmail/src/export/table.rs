@@ -48,7 +48,7 @@ impl Spool {
 
     fn append_row(&mut self, row: (&[Value], &Value)) -> io::Result<RowLocation> {
         self.buffer.clear();
-        ciborium::into_writer(&row, &mut self.buffer).map_err(io::Error::other)?;
+        rmp_serde::encode::write(&mut self.buffer, &row).map_err(io::Error::other)?;
         self.file.write_all(&self.buffer)?;
         let location = RowLocation { offset: self.length, length: self.buffer.len() };
         self.length += self.buffer.len() as u64;
@@ -59,7 +59,7 @@ impl Spool {
         self.file.flush()?;
         self.buffer.resize(location.length, 0);
         self.file.get_ref().read_exact_at(&mut self.buffer, location.offset)?;
-        ciborium::from_reader(&self.buffer[..]).map_err(io::Error::other)
+        rmp_serde::from_slice(&self.buffer).map_err(io::Error::other)
     }
 }
 
