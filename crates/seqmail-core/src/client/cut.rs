@@ -35,7 +35,7 @@ pub(super) struct Cut {
     /// The newest table of any primary. Its graph maps cover every actor of the cut.
     table_version: u64,
     description: RunDescription,
-    started_at: Instant,
+    stage_started_at: Instant,
     max_part_bytes: usize,
 }
 
@@ -80,7 +80,7 @@ impl Cut {
             unread: VecDeque::new(),
             table_version: table.version,
             description: RunDescription::default(),
-            started_at: links.now,
+            stage_started_at: links.now,
             max_part_bytes: 0,
         };
         // An older table may lack the pause. A running cluster needs no particular table.
@@ -114,7 +114,7 @@ impl Cut {
         routing: &Routing,
     ) -> Result<(), Vec<ShardId>> {
         if matches!(self.stage, Stage::Taking | Stage::Confirming) {
-            let is_late = links.now - self.started_at >= HOLD_TIMEOUT;
+            let is_late = links.now - self.stage_started_at >= HOLD_TIMEOUT;
             let has_failed = |shard: &ShardId| {
                 is_late || !routing.is_current(*shard, self.sources[shard.to_index()].1)
             };
@@ -124,7 +124,7 @@ impl Cut {
             }
         }
         if self.stage == Stage::Taking && self.awaited.is_empty() {
-            self.stage = Stage::Confirming;
+            (self.stage, self.stage_started_at) = (Stage::Confirming, links.now);
             self.request_all(SnapshotRequest::Confirm, links);
         }
         if self.stage == Stage::Confirming
