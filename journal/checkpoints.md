@@ -108,7 +108,7 @@ The restore does not run the audit. A run that has lost one message should still
 
 `simulate --checkpoints` takes checkpoints throughout the random faults, audits each, stops the cluster, and
 restores it on another set of machines under new faults. The history checker carries on across the move. The
-checkpoint client crashes at random. SEED_RESULT
+checkpoint client crashes at random. Seeds 0 to 11,999 passed, with 277,000 checkpoints.
 
 No seed found a bug in the design, which made the test itself suspect. Of the first four planted bugs, it
 caught three within 11 seeds, and was stopped after several minutes without catching

@@ -126,13 +126,10 @@ fn main() -> Result<ExitCode> {
 }
 
 fn start_nodes(node_count: usize) -> Result<LocalCluster> {
-    LocalCluster::start(LocalClusterOptions {
-        program: CommandLine::from_current_executable()?,
+    LocalCluster::start(LocalClusterOptions::new(
+        CommandLine::from_current_executable()?,
         node_count,
-        nodes_per_machine: 1,
-        parent_directory: None,
-        log_directory: None,
-    })
+    ))
 }
 
 fn start_run(cluster: &LocalCluster, arguments: &Arguments) -> Result<()> {

@@ -311,3 +311,24 @@ fn unusable_checkpoint_changes_no_node() {
         assert!(matches!(result, Err(CheckpointError::ClusterExists(_))), "{result:?}");
     }
 }
+
+#[test]
+fn every_checkpoint_is_consistent_while_nodes_crash() {
+    let (mut cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("source");
+    client.place_graph::<Relay>(list_edges()).unwrap();
+    for key in 0..8 {
+        client.send(Address::<Recorder>::new(key), &Command::Grow(500_000)).unwrap();
+        wait_for_commands(&client, key, &[Command::Grow(500_000)]);
+        client.send(Address::<Relay>::new(key), &(key, u64::MAX)).unwrap();
+    }
+    cluster.run_with_crashes(1, || {
+        for _ in 0..30 {
+            let checkpoint = client.write_checkpoint(directory.path()).unwrap();
+            let report = checkpoint.audit().unwrap();
+            assert_eq!((report.queued_count, report.mismatches), (8, vec![]));
+            fs::remove_file(checkpoint.get_path()).unwrap();
+        }
+    });
+    assert!(list_file_names(directory.path()).is_empty(), "a partial file was left");
+}

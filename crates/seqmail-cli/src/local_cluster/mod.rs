@@ -53,6 +53,19 @@ pub enum MachineState {
     Killed,
 }
 
+impl LocalClusterOptions {
+    /// Returns the options for one node on each machine, in the default directories.
+    pub fn new(program: CommandLine, node_count: usize) -> Self {
+        Self {
+            program,
+            node_count,
+            nodes_per_machine: 1,
+            parent_directory: None,
+            log_directory: None,
+        }
+    }
+}
+
 impl LocalCluster {
     /// Starts every node, and returns without waiting for them to listen.
     pub fn start(options: LocalClusterOptions) -> Result<Self> {

@@ -11,6 +11,7 @@ mod error;
 mod imports;
 mod links;
 mod node_calls;
+mod output;
 mod reads;
 mod routing;
 mod send_queue;
@@ -31,6 +32,7 @@ pub use self::error::{CreationError, NodeFailure, OperationError, SessionError};
 use self::imports::Imports;
 use self::links::Links;
 use self::node_calls::NodeCalls;
+pub use self::output::{Event, IncomingMessage, OperationId, Output, Reply, SendId, SendOutcome};
 use self::reads::{ReadAction, Reads};
 use self::routing::{Routing, Urgency};
 use self::session::Session;
@@ -41,11 +43,9 @@ use crate::format::client::{Administration, ReadKind, Response};
 use crate::format::handshake::Hello;
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, ConnectionId, ShardId};
-use crate::io::{CloseReason, NetworkCommand, NetworkEvent};
+use crate::io::{CloseReason, NetworkEvent};
 use crate::placement::{ShardMap, Table};
-use crate::status::NodeStatus;
 use crate::time::Instant;
-use crate::turn::SendError;
 
 /// The resolution of retries and timeouts while an operation is outstanding.
 const BUSY_TICK: Duration = Duration::from_millis(10);
@@ -67,67 +67,6 @@ pub struct ClientConfig {
     pub instance: u64,
     /// Addresses to ask for the placement table.
     pub seed_addresses: Vec<String>,
-}
-
-/// Identifies a send of one `ClientCore`. Counts up from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct SendId(pub u64);
-
-/// Identifies any other operation of one `ClientCore`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct OperationId(pub u64);
-
-#[derive(Debug)]
-pub enum Output {
-    Network(NetworkCommand),
-    Event(Event),
-}
-
-#[derive(Debug)]
-pub enum Event {
-    /// Reported once for each send. One recipient's acceptances come in send order.
-    SendResolved { send_id: SendId, recipient: ActorId, outcome: SendOutcome },
-    /// Reported once for each operation that is not cancelled.
-    Completed { operation_id: OperationId, result: Result<Reply, OperationError> },
-    /// The next incoming message: numbers are consecutive, also across reconnects.
-    Message(IncomingMessage),
-    /// Incoming messages up to number `count` will never be delivered again.
-    Consumed { count: u64 },
-    /// The name is bound to this client, and no send of an earlier client of that name can be
-    /// accepted any more. Reported once. Incoming messages start at `consumed_count + 1`.
-    SessionOpened { accepted_count: u64, consumed_count: u64 },
-    /// The client can no longer send or receive.
-    SessionFailed(SessionError),
-    /// `get_table` returns a newer table.
-    TableChanged,
-    /// `poll_snapshot` has a step.
-    SnapshotAdvanced,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum SendOutcome {
-    Accepted,
-    /// Later sends to the recipient get the same error until [`ClientCore::acknowledge_refusal`].
-    Refused(SendError),
-    /// The session failed first. The name's next client can read whether it was accepted.
-    Unknown,
-}
-
-#[derive(Debug)]
-pub enum Reply {
-    Done,
-    /// In the order of the requested actors. `None` is an actor that has committed nothing.
-    Values(Vec<Option<Bytes>>),
-    Status(NodeStatus),
-    Query(Bytes),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct IncomingMessage {
-    /// Durable: a message has the same number when it is delivered again after a client restart.
-    pub number: u64,
-    pub sender: ActorId,
-    pub payload: Bytes,
 }
 
 pub struct ClientCore {

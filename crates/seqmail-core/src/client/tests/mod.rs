@@ -14,6 +14,7 @@ use crate::format::encode_value;
 use crate::format::handshake::NodeHello;
 use crate::format::message::Message;
 use crate::id::{Incarnation, NodeId};
+use crate::io::NetworkCommand;
 use crate::placement::build_genesis_table;
 
 const CLUSTER_ID: u64 = 7;

@@ -3,6 +3,7 @@
 use super::*;
 use crate::client::reads::MAX_ACTORS_PER_REQUEST;
 use crate::format::handshake::HandshakeError;
+use crate::status::NodeStatus;
 
 impl Script {
     /// Checks a read's routing, and answers with the keys of at most `max_count` of its actors.

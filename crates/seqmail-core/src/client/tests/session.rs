@@ -10,6 +10,7 @@ use crate::client::send_queue::{
 };
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::format::client::SessionId;
+use crate::turn::SendError;
 
 const BACKLOGGED: SendError = SendError::RecipientBacklogged;
 
