@@ -3,7 +3,7 @@
 //! A limit admits work while any room is left, so each bound allows for the largest overshoot.
 
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
-use seqmail_core::id::ShardId;
+use seqmail_core::id::{ActorId, ShardId};
 use seqmail_core::journal::BLOCK_BYTES;
 use seqmail_core::placement::ShardMap;
 use seqmail_core::status::NodeStatus;
@@ -25,6 +25,8 @@ pub(crate) struct Bounds<'a> {
     pub actor_count: usize,
     /// The cost of all deliveries so far.
     pub sent_bytes: usize,
+    /// The sender of each pair that ends at a step actor.
+    pub step_senders: Vec<ActorId>,
 }
 
 impl Bounds<'_> {
@@ -38,16 +40,18 @@ impl Bounds<'_> {
         // A client with no parked messages may park beyond the limit.
         let max_parked_bytes =
             limits.shard_inbox_bytes + (1 + self.config.client_count) * mailbox_bytes;
-        let step_count = self.iter_step_actors().count();
         for shard in &status.shards {
             // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
             // input. Each can keep a whole parked mailbox, as can the turn that is running.
             let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
             let extra_count: usize = local.map(|(_, voter_count)| 2 * voter_count + 2).sum();
             let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
-            // Held messages come on top: up to the limit, and a turn for each pair to a step actor.
-            let max_outbox_bytes = shard.actor_count as usize * (1 + step_count) * turn_bytes
-                + limits.shard_outbox_bytes;
+            // The reserve is an eighth of the limit. A pair that a step actor holds does not count
+            // against the limit, and is refused from then on, so each adds one turn's sends.
+            let is_local = |sender: &&ActorId| self.shard_map.get_shard(**sender) == shard.shard;
+            let pair_count = self.step_senders.iter().filter(is_local).count();
+            let max_outbox_bytes = (shard.actor_count as usize + pair_count) * turn_bytes
+                + limits.shard_outbox_bytes.div_ceil(8);
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
                 Bounded,

@@ -38,6 +38,7 @@ use crate::node_process::NodeProcess;
 use crate::payload::MessageId;
 use crate::random::{Rng, millis};
 use crate::scheduler::{Event, Scheduler};
+use crate::workload::steps::STEP_GROUP;
 use crate::workload::{GRAPH_GROUP, HASH_GROUP, Reaction, SharedWorkload};
 
 pub(crate) const CLUSTER_ID: u64 = 0x5e9;
@@ -436,6 +437,7 @@ impl World {
             actor_count: workload.actors.len() + workload.clients.len(),
             sent_bytes: workload.history.get_sent_bytes(),
             shard_map: workload.shard_map.clone(),
+            step_senders: workload.history.list_senders(STEP_GROUP),
         }
     }
 

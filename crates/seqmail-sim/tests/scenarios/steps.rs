@@ -42,10 +42,9 @@ fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
         world.start_steps();
         world.run_for(seconds(3))?;
         // The sources have no voters, so only flow control keeps them from sending every vote.
-        let mailbox_count = get_status(world, actor).mailbox_count;
-        assert!(
-            world.count_lane_messages(is_hold) > 0 && (mailbox_count as usize) < STEP_COUNT / 4
-        );
+        let ShardStatus { mailbox_count, parked_bytes, .. } = get_status(world, actor);
+        assert!(world.count_lane_messages(is_hold) > 0);
+        assert!(parked_bytes > 1 << 10 && (mailbox_count as usize) < STEP_COUNT / 4);
         world.call_actor(actor)?;
         world.run_for(seconds(3))?;
         assert_eq!(get_status(world, actor).mailbox_count, mailbox_count);

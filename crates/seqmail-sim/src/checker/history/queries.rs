@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use seqmail_core::id::ActorId;
+use seqmail_core::id::{ActorId, GroupId};
 
 use super::{History, SendOutcome};
 use crate::payload::MessageId;
@@ -65,6 +65,12 @@ impl History {
     pub fn list_recipients(&self, sender: ActorId) -> BTreeSet<ActorId> {
         let messages = self.messages.iter().filter(|message| message.sender == sender);
         messages.flat_map(|message| message.recipients.iter().copied()).collect()
+    }
+
+    /// Returns the sender of each pair whose recipient is in `group`.
+    pub fn list_senders(&self, group: GroupId) -> Vec<ActorId> {
+        let pairs = self.pairs.keys().filter(|(_, recipient)| recipient.group == group);
+        pairs.map(|(sender, _)| *sender).collect()
     }
 
     /// Iterates over (message, sender, recipient) for the accepted deliveries that are not handled.
