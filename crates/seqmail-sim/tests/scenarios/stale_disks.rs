@@ -1,5 +1,6 @@
 //! A disk has lost a commit that the standby lacks too, and the other replica stays away.
 
+use seqmail_core::id::ShardId;
 use seqmail_core::placement::ShardHealth;
 use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
 
@@ -88,6 +89,41 @@ fn bit_flip_in_the_last_commit_before_a_total_power_loss_is_not_taken_for_a_torn
         returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
         world.run_for(seconds(10))?;
         assert_stopped(world, subject)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn old_disk_without_its_partner_loses_nothing_under_random_load_and_timing() {
+    let build_config = |seed| WorldConfig { node_counts: vec![1; 5], ..WorldConfig::draw(seed) };
+    assert_scenario(build_config, |world| {
+        let mut rng = fastrand::Rng::with_seed(world.get_config().seed);
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_load(millis(rng.u64(..2000)))?;
+        world.wait_until_redundant()?;
+        let shard = ShardId(rng.u16(..world.get_table().shard_map.shard_count));
+        let [primary, backup, _] = world.get_replicas(shard).map(Option::unwrap);
+        let (old, partner) = if rng.bool() { (primary, backup) } else { (backup, primary) };
+        // The copy lacks more than the node's last 200 ms, which no other node need have seen.
+        let (copy, write_count) = (world.copy_disk(old), world.get_write_count(old));
+        world.run_until("the node writes", |world| world.get_write_count(old) > write_count + 1)?;
+        world.run_for(millis(rng.u64(300..1500)))?;
+        world.inject_all([Fault::PowerLoss(partner), Fault::PowerLoss(old)])?;
+        world.restore_disk(old, copy);
+        world.run_for(millis(rng.u64(..3000)))?;
+        world.lift(&Fault::PowerLoss(old))?;
+        for _ in 0..8 {
+            world.run_for(millis(rng.u64(..3000)))?;
+            let node = (old + rng.usize(1..5)) % 5;
+            if rng.u8(..3) == 0 {
+                world.reset_link(old, node);
+            } else {
+                world.inject(Fault::Pause(node))?;
+                world.run_for(millis(rng.u64(..1500)))?;
+                world.lift(&Fault::Pause(node))?;
+            }
+        }
         world.check_convergence()
     });
 }
