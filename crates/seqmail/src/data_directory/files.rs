@@ -1,8 +1,9 @@
 //! Durable file operations whose errors name the path.
 
 use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind::{PermissionDenied, ReadOnlyFilesystem};
 use std::io::{self, Read};
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{self, Path};
 
 use bytes::Bytes;
@@ -30,13 +31,23 @@ pub(crate) fn sync_path(path: &Path) -> io::Result<()> {
     File::open(path).and_then(|file| file.sync_all()).with_path("fsync", path)
 }
 
-/// Creates `path` and its missing ancestors, durably and for their owner only.
+/// Creates `path` and its missing ancestors for their owner only, and makes its name durable.
 pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
     let path = path::absolute(path).with_path("create directory", path)?;
-    let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
     let result = DirBuilder::new().recursive(true).mode(0o700).create(&path);
     result.with_path("create directory", &path)?;
-    path.ancestors().skip(1).take(missing_count).try_for_each(sync_path)
+    // Existing directories count too: neither `mkdir` nor the launcher has synced their parents.
+    let path = path.canonicalize().with_path("resolve", &path)?;
+    let get_device = |path: &Path| path.metadata().map(|metadata| metadata.dev()).ok();
+    let parents = path.ancestors().skip(1);
+    for parent in parents.take_while(|parent| get_device(parent) == get_device(&path)) {
+        match sync_path(parent) {
+            // It belongs to another user, or is outside a writable mount, so it is not new.
+            Err(error) if matches!(error.kind(), PermissionDenied | ReadOnlyFilesystem) => break,
+            result => result?,
+        }
+    }
+    Ok(())
 }
 
 /// Creates or replaces `path` durably. A crash leaves either the old content or all of the new.
