@@ -30,6 +30,8 @@ pub(super) struct Primary {
     /// When the oldest change that the standby lacks was due there. `None` if it lacks nothing.
     standby_due_at: Option<Instant>,
     next_delta_at: Instant,
+    /// When the standby last had an update with unsent fragments.
+    standby_sending_at: Instant,
     uncommitted: VecDeque<UncommittedRecord>,
     pub uncommitted_bytes: usize,
 }
@@ -187,10 +189,12 @@ impl Primary {
     /// A standby ignores updates while it is not admitted, and its readmission changes neither the
     /// epoch nor the link. So one that does not confirm a delta is probed again.
     fn reset_unresponsive_standby(&mut self, environment: &Environment) {
-        if let Some(standby) = &mut self.standby
-            && standby.queue.is_empty()
-            && standby.has_unconfirmed_update()
-            && environment.now >= self.next_delta_at + environment.config.timeouts.failure * 4
+        let Some(standby) = &mut self.standby else { return };
+        let waiting_since = self.next_delta_at.max(self.standby_sending_at);
+        if !standby.queue.is_empty() {
+            self.standby_sending_at = environment.now;
+        } else if standby.has_unconfirmed_update()
+            && environment.now >= waiting_since + environment.config.timeouts.failure * 4
         {
             standby.reset();
             self.next_delta_at = environment.now;

@@ -12,6 +12,7 @@ mod ownership;
 mod reclamation;
 mod regressions;
 mod stale_disks;
+mod standbys;
 mod steps;
 mod support;
 mod timer_throttle;

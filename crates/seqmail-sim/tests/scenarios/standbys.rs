@@ -1,0 +1,35 @@
+//! A standby's deltas.
+
+use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
+use seqmail_sim::{CapturedMessage, Reaction, assert_scenario};
+
+use crate::support::*;
+
+#[test]
+fn standby_is_not_probed_again_after_a_delta_that_took_long_to_send() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.limits.part_bytes, config.limits.repair_bytes_per_second) = (1 << 10, 8 << 10);
+        config.workload.max_state_bytes = 64 << 10;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart(&world.list_client_nodes());
+        world.start_capture();
+        let message = world.send_reaction(0, subject.actor, Reaction::Store(vec![1; 64 << 10]));
+        world.run_until("the state is committed", |world| is_confirmed(world, message))?;
+        world.run_for(seconds(6))?;
+        assert!(world.get_subject_status(subject).standby_lag > seconds(4));
+        world.run_for(seconds(10))?;
+        assert!(world.get_subject_status(subject).standby_lag.is_zero());
+        let is_probe = |captured: &CapturedMessage| {
+            matches!(
+                captured.message,
+                PeerMessage::Replication { message: ReplicationMessage::Probe { .. }, .. }
+            )
+        };
+        assert!(!world.iter_captured(subject.primary, subject.standby).any(is_probe));
+        world.check_convergence()
+    });
+}
