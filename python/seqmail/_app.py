@@ -11,7 +11,7 @@ from seqmail import _native
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
 from seqmail._main_module import publish_main_module, rename_main_definitions
-from seqmail._process import get_own_command, run_command, tune_for_handlers
+from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
 
 ActorClass = TypeVar("ActorClass", bound=type)
 Hook = TypeVar("Hook", bound=Callable[[_native.Run], object])
@@ -99,6 +99,7 @@ class App:
 
     def main(self) -> NoReturn:
         """Runs the subcommand on the command line, and exits with its status."""
+        fix_hash_seed(sys.argv[1:])
         application = self._freeze()
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
         tune_for_handlers()

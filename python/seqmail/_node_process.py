@@ -12,6 +12,7 @@ import sys
 from seqmail._app import App
 from seqmail._errors import SeqmailError
 from seqmail._main_module import get_import_name
+from seqmail._process import fix_hash_seed
 
 _is_node_process = False
 
@@ -46,6 +47,8 @@ def run_node_process() -> None:
     global _is_node_process
     _is_node_process = True
     sys.path[:], script_paths, holder_name, variable = json.loads(sys.argv.pop(1))
+    # Before the application's imports, which a new process would repeat.
+    fix_hash_seed(sys.argv[1:])
     for name, script_path in script_paths.items():
         if script_path is None or name in sys.modules:
             importlib.import_module(name)

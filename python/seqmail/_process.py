@@ -37,6 +37,20 @@ def tune_for_handlers() -> None:
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
 
 
+def fix_hash_seed(subcommand: list[str]) -> None:
+    """Makes `hash` of a string, and so the order of a set, the same in every node and hook.
+
+    Python reads the seed only when it starts. Child processes inherit it, and a node that was
+    started without one replaces its own process.
+    """
+    if os.environ.get("PYTHONHASHSEED"):
+        return
+    os.environ["PYTHONHASHSEED"] = "0"
+    if subcommand[:1] == ["node"]:
+        sys.stdout.flush()
+        os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
 def get_own_command() -> tuple[str, list[str]]:
     """Returns the interpreter and the arguments that start this script, up to its subcommand."""
     return sys.executable, sys.orig_argv[1 : len(sys.orig_argv) - len(sys.argv) + 1]

@@ -166,6 +166,9 @@ def test_handler_sends_multicasts_and_emits(cluster: LocalCluster, client: seqma
     reader = cluster.connect("outputs")
     with pytest.raises(seqmail.FencedError):
         first_reader.receive()
+    # Before the client knew of its successor, this send's outcome could have been unknown.
+    with pytest.raises(seqmail.FencedError):
+        first_reader.send(Address(Pickled, 12), None)
     received = reader.receive()
     assert (received.number, received.sender) == (1, Address(Script, 1))
     reader.acknowledge(received.number)

@@ -61,6 +61,39 @@ def test_classes_are_the_same_whether_the_script_is_run_or_imported(tmp_path: Pa
     assert (result.returncode, result.stderr) == (0, "")
 
 
+@pytest.mark.parametrize("command", ["None", "[sys.executable, 'model.py']"])
+def test_strings_have_the_same_hash_in_every_node(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, command: str
+) -> None:
+    monkeypatch.delenv("PYTHONHASHSEED", raising=False)
+    script = f"""
+        import os, sys
+        import seqmail
+        from seqmail.testing import LocalCluster
+
+        app = seqmail.App("script")
+
+        @app.actor(1)
+        class Hasher:
+            def __init__(self, key):
+                pass
+
+            def handle_request(self, context, reply_to, text):
+                context.reply(reply_to, (os.getpid(), hash(text)))
+
+        if __name__ == "__main__" and sys.argv[1:]:
+            app.main()
+        elif __name__ == "__main__":
+            with LocalCluster(app, command={command}) as cluster:
+                client = cluster.connect()
+                replies = [client.request(seqmail.Address(Hasher, key), "a") for key in range(30)]
+            process_ids, hashes = map(set, zip(*replies))
+            assert len(process_ids) > 1 and len(hashes) == 1, replies
+    """
+    result = run_script(tmp_path, "model.py", script)
+    assert (result.returncode, result.stderr) == (0, "")
+
+
 def test_nodes_import_every_module_that_registers_an_actor_type(tmp_path: Path) -> None:
     (tmp_path / "shared.py").write_text("import seqmail\napp = seqmail.App('script')")
     model = MODEL.replace('app = seqmail.App("script")', "from shared import app")
