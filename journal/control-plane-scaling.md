@@ -113,4 +113,5 @@ the machine's other load, and show no trend.
 second run, an overload of 24 s took RSS from 180 to 339 MiB, and the 12 failovers after it added at most 18
 MiB. Stopping all nodes for 10 s reproduces the step, from 68 to 185 MiB. With mimalloc purging at once and
 without huge pages it is from 19 to about 90 MiB, so the allocator is only part of it. Shrinking the lanes'
-queues to their recent peak changed nothing, and was dropped. The buffer that keeps the rest is not identified.
+queues to their recent peak changed nothing, and was dropped. The cause was
+found later: see [memory-after-backlog](memory-after-backlog.md).

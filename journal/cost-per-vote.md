@@ -90,9 +90,9 @@ recipient each stayed under its threshold, so each node committed about once a m
 busy machine, alternately: 37, 68 and 71 µs a vote before (up to 1.07 cores a node), and 22, 20 and
 20 µs after. The median latency rose from 2-10 ms to 8-9 ms. The two parts were not measured apart.
 
-The next cliff is not fixed. `distinct` at 12,000 actors needs 90% of the disk that 8 local nodes
-share. Once behind, it writes 825-966 bytes a vote instead of 558 and stays behind. The likely cause,
-not confirmed, is that checkpoints and standby deltas copy the backlog of outbox chunks.
+The next cliff: `distinct` at 12,000 actors needs 90% of the disk that 8 local nodes
+share. Once behind, it writes 825-966 bytes a vote instead of 558 and stays behind. Checkpoints and
+standby deltas copied the backlog of outbox chunks: see [backlog-cost](backlog-cost.md).
 
 ## Total against the baseline
 

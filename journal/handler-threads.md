@@ -24,7 +24,7 @@ The code is in `crates/seqmail/src/node`. The core is behind one mutex, which is
 poll, TLS or a handler.
 
 - **`worker.rs`:** one thread alternates an I/O pass and a slice of turns of about 1 ms. A turn costs it
-  one uncontended lock and unlock. It reads the clock after turns 1, 2, 4, 8 and then every 16th.
+  one uncontended lock and unlock. It reads the clock around turns 1, 2, 4, 8 and then every 16th.
 - **`watchdog.rs`:** every 4 ms it reads each worker's slice number, without the mutex. The same number
   twice is a stall: it ends that turn's batch and has another thread take the loop. It watches slices
   and not turns, because 16 turns of 3 ms would starve the loop without any of them being seen twice.
@@ -37,7 +37,8 @@ poll, TLS or a handler.
      compute. After 2 s a turn no longer counts, so an endless loop cannot keep a core's slot. The
      thread's CPU time would not do: with many runnable threads, each one looks mostly idle.
   3. *Spread.* A saturated slice whose turns average 50 µs or more adds a loop thread, up to one per
-     core. A slice with shorter turns removes one.
+     core. A slice with shorter turns removes one. Only the handlers' own time counts, and idle threads exit:
+     see [memory-after-backlog](memory-after-backlog.md).
 
 ## What each rule gains
 
@@ -79,7 +80,6 @@ module in Python takes about 9 ms a step, so that case is a real one.
 - Turns that compute for more than 2 s escape rule 2, so their thread count can grow to the limit.
 - Turns of 1 to 4 ms are seldom seen as stalls. They spread by rule 3 and share the queue with quick ones.
 - A descheduled thread looks like a stall. That costs one spare thread and one deferred turn.
-- Threads park and never exit.
 
 ## Verifying saved states
 
