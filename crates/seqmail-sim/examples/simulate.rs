@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seqmail_sim::{SeedReport, Totals, run_checkpoint_seed, run_seed};
+use seqmail_sim::{SeedReport, Totals, run_checkpoint_seed, run_seed, run_step_seed};
 use tracing::Level;
 
 const WATCHDOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -22,6 +22,9 @@ struct Arguments {
     /// Also takes checkpoints, and restores the last one on other machines.
     #[arg(long)]
     checkpoints: bool,
+    /// Gives step actors fast voters, tiny inboxes, timers and long turns.
+    #[arg(long, conflicts_with = "checkpoints")]
+    steps: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -31,7 +34,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, checkpoints, jobs, trace } = Arguments::parse();
+    let Arguments { seeds, checkpoints, steps, jobs, trace } = Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
@@ -44,7 +47,11 @@ fn main() -> ExitCode {
     start_watchdog(running.clone());
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
-        let report = if checkpoints { run_checkpoint_seed(seed) } else { run_seed(seed) };
+        let report = match (checkpoints, steps) {
+            (true, _) => run_checkpoint_seed(seed),
+            (_, true) => run_step_seed(seed),
+            _ => run_seed(seed),
+        };
         running.lock().unwrap().remove(&seed);
         report
     };

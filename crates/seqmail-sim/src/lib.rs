@@ -18,6 +18,7 @@ mod random;
 mod runner;
 mod scale;
 mod scheduler;
+mod step_schedule;
 mod workload;
 mod world;
 
@@ -30,6 +31,7 @@ pub use network::{HostId, Traffic};
 pub use payload::MessageId;
 pub use runner::{SeedReport, assert_scenario, run_scenario, run_seed};
 pub use scale::{Phase, PhaseCost, ScaleConfig, run_scale_scenario};
+pub use step_schedule::run_step_seed;
 pub use workload::Reaction;
 pub use workload::steps::{StepGraph, Vertex};
 pub use world::observation::CapturedMessage;

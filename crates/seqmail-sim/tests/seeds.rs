@@ -1,11 +1,20 @@
 //! Random faults, and exact replay.
 
 use rayon::prelude::*;
-use seqmail_sim::{Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed};
+use seqmail_sim::{
+    Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed, run_step_seed,
+};
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
     let failures = (0..1000).par_bridge().map(run_seed).filter(|report| report.result.is_err());
+    let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn step_actors_that_return_early_votes_keep_every_promise() {
+    let failures = (0..200).par_bridge().map(run_step_seed).filter(|report| report.result.is_err());
     let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
