@@ -1,6 +1,7 @@
 """What a failover restores, and how many bytes a commit records."""
 
 import array
+import collections
 import dataclasses
 import datetime
 import threading
@@ -260,8 +261,17 @@ def test_oversized_state_is_refused() -> None:
         record(np.empty(1 << 28, np.uint8)[:: 1 << 20])
 
 
+def test_error_names_the_attribute_that_cannot_be_pickled() -> None:
+    recorder = record(None)
+    counts: dict[str, int] = collections.defaultdict(lambda: 0)
+    recorder.actor.value = {"child": Child([recorder.actor, counts], np.ones(3))}
+    with pytest.raises(seqmail.StateError) as raised:
+        recorder.save()
+    assert str(raised.value).startswith("self.value['child'].parent[1].default_factory cannot be")
+
+
 def test_state_that_cannot_be_pickled_or_loaded_is_refused() -> None:
-    with pytest.raises(TypeError, match="cannot pickle"):
+    with pytest.raises(seqmail.StateError, match=r"^self.value\[1\] cannot be saved: .*lock"):
         record([np.ones(3), threading.Lock()])
     with pytest.raises(seqmail.StateError, match=r"would not load again.*not a number"):
         record(Unloadable())

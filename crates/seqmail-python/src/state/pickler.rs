@@ -54,7 +54,10 @@ impl Pickler {
             encoded.read(|bytes| bytes.clone_into(&mut snapshot.generator));
         }
         self.collector.borrow_mut(py).roots = roots;
-        self.dump.call1(py, (state,))?;
+        if let Err(error) = self.dump.call1(py, (state,)) {
+            let explain = import_cached!(py, "seqmail._save_errors", "explain_pickling_error")?;
+            return Err(PyErr::from_value(explain.call1((actor, state, error.into_value(py)))?));
+        }
         self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
         self.clear_memo.call0(py)?;
         Ok(snapshot.pickle.len())
