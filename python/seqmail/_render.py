@@ -4,8 +4,10 @@ import enum
 import inspect
 import json
 import math
+import sys
 from collections import deque
 from collections.abc import Mapping, Set
+from types import ModuleType
 from typing import Any
 
 import numpy as np
@@ -60,8 +62,15 @@ def _convert_composite(value: Any, ancestors: set[int]) -> Any:
         return [_convert_value(item, ancestors) for item in value]
     if isinstance(value, np.longdouble):
         return _convert_value(float(value), ancestors)
-    if isinstance(value, Address | type | np.clongdouble) or inspect.isroutine(value):
+    if isinstance(value, Address | type | ModuleType | np.clongdouble) or inspect.isroutine(value):
         return str(value)
+    if (pandas := sys.modules.get("pandas")) and isinstance(value, pandas.DataFrame):
+        return _convert_value(value.to_dict("split"), ancestors)
+    torch = sys.modules.get("torch")
+    if torch and isinstance(value, torch.Tensor) and value.layout is not torch.strided:
+        entries = value.detach().to_sparse_coo().coalesce()
+        fields = {"shape": value.shape, "indices": entries.indices(), "values": entries.values()}
+        return _convert_value(fields, ancestors)
     if hasattr(type(value), "tolist"):
         return _convert_value(value.tolist(), ancestors)
     attributes = _get_attributes(value)

@@ -1,5 +1,6 @@
 """What a failover restores of tensors. It needs PyTorch, so pytest runs it only by name."""
 
+import json
 from collections.abc import Callable
 from typing import Any
 
@@ -7,6 +8,7 @@ import pytest
 import torch
 
 from seqmail import StateError
+from seqmail._render import render_value
 from test_state import record, round_trip
 
 
@@ -64,3 +66,8 @@ def test_sparse_tensor_keeps_its_values() -> None:
 def test_tensor_with_an_autograd_graph_is_refused() -> None:
     with pytest.raises(StateError, match=r"shape \(4,\) has the grad_fn MulBackward0"):
         record(torch.zeros(4, requires_grad=True) * 2)
+
+
+def test_sparse_tensor_is_rendered_as_its_entries() -> None:
+    rendered = json.loads(render_value(torch.tensor([0.0, 7.0]).to_sparse()))
+    assert rendered == {"shape": [2], "indices": [[1]], "values": [7.0]}
