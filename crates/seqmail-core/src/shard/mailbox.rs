@@ -68,6 +68,10 @@ impl Mailbox {
         is_new
     }
 
+    pub fn has_duplicates(&self) -> bool {
+        !self.duplicates.is_empty()
+    }
+
     /// Removes every hold. The caller releases the sections.
     pub fn take_duplicates(&mut self) -> Vec<SectionKey> {
         self.duplicates.drain(..).map(|(section, _)| section).collect()

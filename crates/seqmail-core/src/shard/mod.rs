@@ -9,6 +9,7 @@ mod flow;
 mod inbox;
 mod inspection;
 mod mailbox;
+mod overdue_votes;
 mod pacing;
 mod parking;
 mod reclamation;

@@ -45,6 +45,7 @@ impl ShardHost {
         if !self.inbox.sections.iter().any(|(_, section)| is_overdue(section)) {
             return;
         }
+        let vote_delay = self.get_vote_delay(now, short_delay, long_delay);
         for slot in 0..self.cells.len() as Slot {
             let cell = &self.cells[slot as usize];
             // An actor that only waits for its turn is part of an ordinary backlog.
@@ -54,10 +55,11 @@ impl ShardHost {
             };
             let age = now - self.inbox.sections[envelope.section as usize].received_at;
             let is_urgent = cell.mailbox.parked_count > 0 || is_congested;
-            let delay = if is_urgent { short_delay } else { long_delay };
+            let urgent_delay = if cell.step.is_some() { vote_delay } else { short_delay };
+            let delay = if is_urgent { urgent_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
-                self.park_or_return(now, slot, config, log);
+                self.park_or_return(now, slot, urgent_delay, config, log);
             }
         }
     }
@@ -65,15 +67,17 @@ impl ShardHost {
     /// A client's messages are always parked first, which gives them a durable order.
     pub fn park_client_mailboxes(&mut self, now: Instant, config: &NodeConfig, log: &mut ShardLog) {
         for slot in mem::take(&mut self.unparked_clients) {
-            self.park_or_return(now, slot, config, log);
+            self.park_or_return(now, slot, Duration::ZERO, config, log);
             self.stream_messages(slot, log);
         }
     }
 
+    /// A step actor with room for all its messages parks only the pairs that have one of `min_age`.
     fn park_or_return(
         &mut self,
         now: Instant,
         slot: Slot,
+        min_age: Duration,
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
@@ -82,7 +86,8 @@ impl ShardHost {
         let is_exempt = cell.schedule.id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0;
         let parkable_count = self.count_parkable(slot, &config.limits, log);
         if is_exempt || parkable_count == cell.mailbox.get_length() {
-            self.park_mailbox(now, slot, config, log);
+            let end = self.gather_overdue_pairs(now, slot, min_age);
+            self.park_messages(now, slot, end, config, log);
         } else if cell.step.is_some() {
             self.return_early_votes(slot, parkable_count, log);
             self.park_mailbox(now, slot, config, log);
@@ -120,14 +125,25 @@ impl ShardHost {
         parked_count + mailbox.envelopes.range(parked_count..).take_while(has_room).count()
     }
 
-    /// Parks every message in the mailbox, handled or not, so that the durable part of each pair
-    /// stays contiguous.
     fn park_mailbox(&mut self, now: Instant, slot: Slot, config: &NodeConfig, log: &mut ShardLog) {
+        self.park_messages(now, slot, self.cells[slot as usize].mailbox.get_length(), config, log);
+    }
+
+    /// Parks every message before the index `end`, handled or not, so that the durable part of each
+    /// pair stays contiguous. The pairs that it parks must have no message after `end`.
+    fn park_messages(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        end: usize,
+        config: &NodeConfig,
+        log: &mut ShardLog,
+    ) {
         let actor = &log.image.actors[slot as usize];
         let mailbox = &mut self.cells[slot as usize].mailbox;
         let Some(first) = mailbox.get_first_unparked() else { return };
         let received_at = self.inbox.sections[first.section as usize].received_at;
-        let unparked = mailbox.parked_count as usize..;
+        let unparked = mailbox.parked_count as usize..end;
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
         for envelope in mailbox.envelopes.range(unparked.clone()) {

@@ -58,6 +58,31 @@ fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
 }
 
 #[test]
+fn early_votes_of_one_voter_do_not_get_the_others_parked() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Voter 1 sends all its votes at once, and the actor's own vote waits for voter 2's.
+        config.workload.step_graph = build_graph(&[&[0, 1, 2], &[], &[]], 60);
+        config.workload.step_graph.vertices[2].step_time = millis(200);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = get_vertex(world, 0);
+        world.start_steps();
+        world.run_for(seconds(4))?;
+        let parked_bytes = get_status(world, actor).parked_bytes;
+        assert!(parked_bytes > 0);
+        for _ in 0..100 {
+            world.run_for(millis(30))?;
+            assert!(get_status(world, actor).parked_bytes <= parked_bytes);
+        }
+        world.restart_machine(world.get_primary(actor))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults() {
     let build_config = |seed| {
         let mut config = shrink_buffers(build_five_machines(seed));

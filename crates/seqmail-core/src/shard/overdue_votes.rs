@@ -1,0 +1,59 @@
+//! Parks a step actor's votes pair by pair.
+//!
+//! A voter that runs ahead, such as a clock, always has votes that wait long. Parking the whole
+//! mailbox with them would journal every other voter's votes too, which triples the cost of a step,
+//! so that a node that has fallen behind would never catch up.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashSet;
+
+use super::ShardHost;
+use super::inbox::Origin;
+use super::mailbox::Envelope;
+use super::scheduler::RunState;
+use crate::image::Slot;
+use crate::time::Instant;
+
+impl ShardHost {
+    /// Returns the age at which a step actor's message is parked early. Under congestion, that frees
+    /// the older half of what the lanes hold.
+    pub(super) fn get_vote_delay(&self, now: Instant, short: Duration, long: Duration) -> Duration {
+        let max_delay = short.max(long / 4);
+        if !self.inbox.is_congested() {
+            return max_delay;
+        }
+        let sections = self.inbox.sections.iter().map(|(_, section)| section);
+        let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(_)));
+        let max_age = unparked.map(|section| now - section.received_at).max();
+        (max_age.unwrap_or_default() / 2).clamp(short, max_delay)
+    }
+
+    /// Moves the unparked messages of each pair that has one of `min_age` before the other unparked
+    /// ones, and returns the index at which they end. Each pair keeps its order.
+    pub(super) fn gather_overdue_pairs(
+        &mut self,
+        now: Instant,
+        slot: Slot,
+        min_age: Duration,
+    ) -> usize {
+        let cell = &mut self.cells[slot as usize];
+        let mailbox = &mut cell.mailbox;
+        // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
+        if cell.step.is_none()
+            || cell.schedule.state == RunState::Running
+            || mailbox.has_duplicates()
+        {
+            return mailbox.get_length();
+        }
+        let parked_count = mailbox.parked_count as usize;
+        let unparked = &mut mailbox.envelopes.make_contiguous()[parked_count..];
+        let is_overdue = |envelope: &&Envelope| {
+            now - self.inbox.sections[envelope.section as usize].received_at >= min_age
+        };
+        let pairs: FxHashSet<_> =
+            unparked.iter().filter(is_overdue).map(|envelope| envelope.pair_index).collect();
+        unparked.sort_by_key(|envelope| !pairs.contains(&envelope.pair_index));
+        parked_count + unparked.partition_point(|envelope| pairs.contains(&envelope.pair_index))
+    }
+}
