@@ -108,13 +108,14 @@ The restore does not run the audit. A run that has lost one message should still
 
 `simulate --checkpoints` takes checkpoints throughout the random faults, audits each, stops the cluster, and
 restores it on another set of machines under new faults. The history checker carries on across the move. The
-checkpoint client crashes at random. Seeds 0 to 11,999 passed, with 277,000 checkpoints.
+checkpoint client crashes at random. Seeds 0 to 11,999 passed, with 277,000 checkpoints. After the
+change below, so did seeds 12,000 to 21,999, with 152,000.
 
 No seed found a bug in the design, which made the test itself suspect. Of the first four planted bugs, it
 caught three within 11 seeds, and was stopped after several minutes without catching
 `checkpoint-lost-hold-confirmed`. The client's own timeout was hiding it: the client gave up on a cut just
 when the hold expired. The simulated client is now also suspended between two requests, with its clock
-stopped, and seed 6 catches that bug. All eight planted bugs are caught within 18 seeds.
+stopped, which catches that bug. All eight planted bugs are caught within 54 seeds.
 
 ## Limits
 
