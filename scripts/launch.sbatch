@@ -9,7 +9,10 @@
 #SBATCH --nodes=4
 #SBATCH --time=06:00:00
 #SBATCH --ntasks-per-node=1
+#
+# --exclusive takes every CPU of a node, but only the site's default memory. 0 takes all of it.
 #SBATCH --exclusive
+#SBATCH --mem=0
 #
 # Keep the job when one of its nodes fails.
 #SBATCH --no-kill
