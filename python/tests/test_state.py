@@ -4,6 +4,7 @@ import array
 import collections
 import dataclasses
 import datetime
+import gc
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -288,3 +289,27 @@ def test_row_of_a_record_array_stays_a_view() -> None:
     table, row = round_trip((original, original[0]))
     row.mass = 9.0
     assert table.mass.tolist() == [9.0]
+
+
+class Temporary:
+    """Exists only during a save. Like a tensor's, its finalizer lets the garbage collector run."""
+
+    tracked_pickler_count = 0
+
+    def __reduce__(self) -> Any:
+        return list, ()
+
+    def __del__(self) -> None:
+        gc.collect()
+        picklers = [item for item in gc.get_objects() if type(item).__name__ == "StatePickler"]
+        Temporary.tracked_pickler_count += len(picklers)
+
+
+class TemporaryFactory:
+    def __reduce__(self) -> Any:
+        return list, ([(Temporary(), [index]) for index in range(3)],)
+
+
+def test_garbage_collector_does_not_visit_the_memo_while_it_is_cleared() -> None:
+    assert round_trip(TemporaryFactory()) == [([], [index]) for index in range(3)]
+    assert Temporary.tracked_pickler_count == 0

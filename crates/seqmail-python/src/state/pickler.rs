@@ -68,6 +68,13 @@ impl Pickler {
         let persistent_id = add_type_filter(&collector.bind(py).getattr("identify")?)?;
         let pickler_type = import_cached!(py, "seqmail._state", "StatePickler")?;
         let pickler = pickler_type.call1((&collector, persistent_id))?;
+        // From Python 3.12 the garbage collector visits the memo, which holds dangling pointers
+        // during `clear_memo`. A finalizer can start a collection then, or let another thread do so.
+        #[allow(unsafe_code)]
+        // SAFETY: a pickler supports garbage collection, and needs none, as it is in no cycle.
+        unsafe {
+            pyo3::ffi::PyObject_GC_UnTrack(pickler.as_ptr().cast());
+        }
         let [dump, clear_memo] = ["dump", "clear_memo"].map(|name| pickler.getattr(name));
         Ok(Self { collector, dump: dump?.unbind(), clear_memo: clear_memo?.unbind() })
     }
