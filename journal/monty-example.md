@@ -19,10 +19,10 @@ Seventy kinds of state each ran three steps, with and without a load in between.
 | Tensors with `requires_grad`, attributes, bfloat16 or a conjugate bit lost shared memory | They fell back to that pickling | They are saved as arrays too |
 | A record array's row became a copy | `np.record` is a subclass of `np.void` | `isinstance` |
 | Exporting a SciPy rotation ran for 9 minutes and 15 GB, until it was killed | It refers to a module, whose globals were walked | A module is shown by name |
-| Nodes died with SIGSEGV, three times in about ten cluster runs | See below | The pickler is untracked |
+| Three nodes died with SIGSEGV, in about 20 clusters | See below | The pickler is untracked |
 
-**The crash.** The first symptom was a node that did not answer a status request, and the wrong guess was the
-machine's load. Later two nodes were found dead. The faulting code read the type of a freed object, as the
+**The crash.** A node that did not answer a status request was put down to the machine's load, and its log
+was not kept. Later two nodes were found dead at the same point of a run. The faulting code read the type of a freed object, as the
 garbage collector does. From Python 3.12 the collector visits a pickler's memo, and `clear_memo` releases the
 entries before it erases them. Freeing a temporary tensor releases the interpreter's lock, so another worker
 can collect at that moment. A finalizer that calls `gc.collect()` reproduced the crash at once. The package's
