@@ -21,8 +21,8 @@ Seventy kinds of state each ran three steps, with and without a load in between.
 | Exporting a SciPy rotation ran for 9 minutes and 15 GB, until it was killed | It refers to a module, whose globals were walked | A module is shown by name |
 | Three nodes died with SIGSEGV, in about 20 clusters | See below | The pickler is untracked |
 
-**The crash.** A node that did not answer a status request was put down to the machine's load, and its log
-was not kept. Later two nodes were found dead at the same point of a run. The faulting code read the type of a freed object, as the
+**The crash.** A run stalled, because two of its nodes had died within 0.2 s. The check now waits with
+`wait_until`, which notices a node's exit. The faulting code read the type of a freed object, as the
 garbage collector does. From Python 3.12 the collector visits a pickler's memo, and `clear_memo` releases the
 entries before it erases them. Freeing a temporary tensor releases the interpreter's lock, so another worker
 can collect at that moment. A finalizer that calls `gc.collect()` reproduced the crash at once. The package's
