@@ -32,6 +32,7 @@ still depends on its history, which a load does not restore.
 | Outbox bound: a turn for every actor and step actor, plus the limit | Looser than the design. The reserve is an eighth of the limit, and only a pair that exists can be held. Tightened to that, and no seed fails. |
 | Inbox bound: two mailboxes for each voter | Follows from `remove_excess`, and no longer grows with the number of faults. |
 | `leader_that_has_evicted_its_own_node…` waits 200 ms before the pause | As strict. Without the wait, 6 of 64 seeds time out before the leader's node is evicted, which is only the setup. With the original bug put back, 16 of 16 fail. |
+| `every_checkpoint_is_consistent_while_nodes_crash` repeats a checkpoint that lost five cuts | Weaker: it could repeat forever. Restored, and the client now keeps trying until its timeout as well. |
 | Python's fenced reader calls `receive`, not `send` | A send that races with the fence can be unknown, but sends were then untested. It now does both. |
 | The vote checksum is Fletcher's sums, not rapidhash | Weaker: flips of the top bit of two words at an even distance cancel. It also makes the benchmark's handler cheaper, which is no gain of the runtime. |
 | The checker counts a payload's machines in a set | The same up to 64 machines, and exact beyond. |
@@ -46,10 +47,10 @@ still depends on its history, which a load does not restore.
 | Sockets | Unwritten ciphertext is kept and sent first. A short read or write waits for the next edge, and a FIN behind data is remembered. |
 | raft 0.7 | Persisted messages wait for their write. `ready` asserts that a new leader has no unsynced entries, which the campaign's condition ensures. `hup` would read compacted entries after a snapshot, and is never called. |
 | rustls 0.23 | The unbuffered API refreshes keys at the record limit, inside the reserved output. A test lowers that limit. |
-| PyO3 0.30, NumPy, pickle | No Python code runs while an array's memory is borrowed. The collector keeps each object alive while its address is an id. A `Context` loses its pointer when the turn ends. A thread state is released only while the interpreter runs. |
+| PyO3 0.30, NumPy, pickle | This reading missed the collector's visit to the pickler's memo, which 97efdd6 fixes. No Python code runs while an array's memory is borrowed. The collector keeps each object alive while its address is an id. A `Context` loses its pointer when the turn ends. A thread state is released only while the interpreter runs. |
 | Cut, pause and restore | A confirmation commits after every snapshot, so no replaced primary confirms. Two cuts cannot wait for each other. Imports are skipped by count, and a record is atomic. |
 | Omitted chunks | A delta leaves after the removal has committed, a checkpoint ends after it is appended, and a standby is never a takeover's source. |
-| Data path | Pair hints and decoded slots are verified before use. Receipts as a set keep each pair's count. |
+| Data path | Pair hints and decoded slots are verified before use. Receipts as a set keep each pair's count. Parking votes pair by pair keeps each pair's order. |
 
 ## Known and not fixed
 

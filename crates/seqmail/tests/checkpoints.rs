@@ -323,10 +323,8 @@ fn every_checkpoint_is_consistent_while_nodes_crash() {
         client.send(Address::<Relay>::new(key), &(key, u64::MAX)).unwrap();
     }
     cluster.run_with_crashes(1, || {
-        // On a slow machine, a crash can come during each attempt.
-        let results = std::iter::repeat_with(|| client.write_checkpoint(directory.path()));
-        let results = results.filter(|result| !matches!(result, Err(CheckpointError::Unstable(_))));
-        for checkpoint in results.take(30).map(Result::unwrap) {
+        for _ in 0..30 {
+            let checkpoint = client.write_checkpoint(directory.path()).unwrap();
             let report = checkpoint.audit().unwrap();
             assert_eq!((report.queued_count, report.mismatches), (8, vec![]));
             fs::remove_file(checkpoint.get_path()).unwrap();

@@ -16,8 +16,8 @@ use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::context::to_wall_time;
 use crate::{Checkpoint, CheckpointError, RunPhase};
 
-/// How many cuts may be lost while they are being read.
-const MAX_ATTEMPTS: u32 = 5;
+/// This many cuts may be lost while they are being read, and more until the client's timeout.
+const MIN_ATTEMPTS: u32 = 5;
 /// A pause that cannot be ended within this time expires by itself.
 const UNPAUSE_TIMEOUT: Duration = Duration::from_secs(2);
 const STARTED_FIRST: &str = "a cut starts before its other steps";
@@ -152,11 +152,12 @@ impl SnapshotReader<'_> {
     fn read_step(&mut self) -> Result<SnapshotStep, CheckpointError> {
         let step = self.wait_for_step()?;
         if matches!(step, SnapshotStep::Started { .. }) {
+            let timeout = self.client.shared.lock().timeout;
+            if self.attempt_count >= MIN_ATTEMPTS && self.start_time.elapsed() >= timeout {
+                return Err(CheckpointError::Unstable(self.attempt_count));
+            }
             self.attempt_count += 1;
             tracing::debug!(elapsed = ?self.start_time.elapsed(), "{} has its cut", self.name);
-        }
-        if self.attempt_count > MAX_ATTEMPTS {
-            return Err(CheckpointError::Unstable(MAX_ATTEMPTS));
         }
         Ok(step)
     }
