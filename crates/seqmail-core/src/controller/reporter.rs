@@ -7,7 +7,7 @@ use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::failure_detector::find_suspects;
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage, ShardReport};
-use crate::id::{Epoch, NodeId, ShardId};
+use crate::id::{Epoch, Incarnation, NodeId, ShardId};
 use crate::placement::{ShardHealth, Table};
 use crate::replication::Environment;
 use crate::time::Instant;
@@ -78,7 +78,8 @@ impl Reporter {
         }
     }
 
-    /// Sends the report to every controller member if it has changed or is due again.
+    /// Sends the report if it has changed or is due again: to every controller member, or while
+    /// many nodes report, to one that forwards it to the leader.
     pub fn send_report(
         &mut self,
         table: &Table,
@@ -89,6 +90,8 @@ impl Reporter {
         let Environment { now, config, links, .. } = environment;
         let timeout = config.timeouts.failure.max(self.get_startup_timeout(*now, table));
         let mut suspects = find_suspects(*now, timeout, links, table);
+        let relay = (self.paced_interval > REPORT_INTERVAL)
+            .then(|| choose_relay(table, config.incarnation, &suspects));
         let mut join = None;
         if !is_joined {
             let is_ready = self.eviction_count == 0
@@ -100,6 +103,10 @@ impl Reporter {
             suspects.clear();
         }
         let Environment { now, config, links, .. } = environment;
+        if relay.is_some() {
+            // A member that is slow to answer so many nodes would otherwise get urgent reports too.
+            suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
+        }
         let report = ControlReport {
             node_id: config.node_id,
             incarnation: config.incarnation,
@@ -113,7 +120,8 @@ impl Reporter {
         let has_suspects = |report: &ControlReport| !report.suspects.is_empty();
         let is_urgent = is_joined
             && (has_suspects(&report) || self.last_report.as_ref().is_some_and(has_suspects));
-        let is_due = if self.paced_interval > REPORT_INTERVAL && !is_urgent {
+        let relay = relay.filter(|_| !is_urgent);
+        let is_due = if relay.is_some() {
             // Each node has its own phase, so that the reports arrive evenly.
             let phase = config.incarnation.0 >> 32;
             let get_period =
@@ -130,9 +138,14 @@ impl Reporter {
                         .get_link(*controller)
                         .is_some_and(|link| link.is_working(*now, timeout))
             };
-            let recipients = table.controllers.iter().copied().filter(is_reachable).collect();
+            let has_link = |id| links.get_link(id).is_some_and(|link| link.get_hello().is_some());
+            // An empty report only ends an earlier one sooner, which is not worth a dial.
+            let is_needed = |id| !report.is_empty() || id == config.node_id || has_link(id);
+            let mut targets = relay.map_or_else(|| table.controllers.clone(), |relay| vec![relay]);
+            targets.retain(|target| is_needed(*target));
+            let recipients = targets.iter().copied().filter(is_reachable).collect();
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
-            for &controller in &table.controllers {
+            for controller in targets {
                 links.send(controller, message.clone(), vec![]);
             }
             self.last_report = Some(report);
@@ -161,4 +174,14 @@ impl Reporter {
         storage.is_table_durable()
             && (is_needed || (!has_suspects && *now - self.evicted_at >= delay))
     }
+}
+
+/// Returns this node's controller member, or the next one that it does not suspect. Each member then
+/// serves a fifth of the connections, and a small machine keeps up with its heartbeats.
+fn choose_relay(table: &Table, incarnation: Incarnation, suspects: &[(NodeId, u64)]) -> NodeId {
+    let controllers = &table.controllers;
+    let start = (incarnation.0 % controllers.len() as u64) as usize;
+    let mut candidates = controllers[start..].iter().chain(&controllers[..start]).copied();
+    let is_usable = |id: &NodeId| table.is_up(*id) && suspects.iter().all(|(other, _)| other != id);
+    candidates.find(is_usable).unwrap_or(controllers[start])
 }
