@@ -9,6 +9,7 @@ through a real power loss.
 | Fault | Effect | Fix and test |
 |-|-|-|
 | A step actor's timer turn kept the mailbox indexes of the previous step, and returning early votes spared them | A later vote took the sequence number of a returned one. That one was lost, and the later one handled twice. It needs a full inbox and a long timer turn. | Every turn clears the selection. `early_votes_that_are_returned_during_a_long_timer_turn_stay_in_order` |
+| Early votes whose lane had closed were returned without a hold, by a rewind of the lane with their duplicates | Two step actors rewound one lane in turn forever. Their voter's outbox never emptied, so a step in its shard never had room. | That rewind carries the holds. `two_step_actors_on_one_lane_do_not_rewind_it_in_turn_forever` |
 | Python draws a hash seed for each process | `hash("name")` named another actor on each node, and an input hook that iterates over a set sent another sequence after a restart | `PYTHONHASHSEED` defaults to 0. `test_strings_have_the_same_hash_in_every_node` |
 | Only the directories that a node created had their parents synced, and the launcher creates the data directory first | fsync(2) does not promise that such a directory survives a power loss | Every parent on the same device is synced. No test, since it needs a power loss. |
 | `sbatch --exclusive` gives all CPUs, but only the requested memory | The job ran with the site's default memory | `--mem=0` in the template |
@@ -17,7 +18,8 @@ through a real power loss.
 
 The first was found by reading. Ordinary seeds had missed it, because their step actors seldom have a full
 inbox and a long timer turn at once. `simulate --steps` makes that the usual case: with the fix reverted, 9 of
-its first 200 seeds fail.
+its first 200 seeds fail. Those seeds then found the second, once in 16,500 (seed 7502907). Its first scenario
+passed without the fix, because the two actors' votes must differ in age by a tick.
 
 The hash seed could also have been set only in the launcher, but a node that is started by hand would then
 differ. Such a node replaces its own process, which repeats its script's imports once. The order of a `set`

@@ -192,15 +192,24 @@ impl ShardHost {
         if excess.is_empty() {
             return;
         }
-        let returned = excess.into_iter().map(|envelope| {
+        let (mut origins, mut unsent_holds) = (Vec::new(), BTreeSet::new());
+        for envelope in excess {
             let sender = actor.inbound.get_peer(envelope.pair_index as usize);
-            (envelope.section, Some(Hold { recipient: actor.id, sender: Some(sender) }))
-        });
-        // A duplicate of a dropped message must not be acknowledged either.
-        let duplicates = cell.mailbox.take_duplicates().into_iter().map(|key| (key, None));
-        let mut origins = Vec::new();
-        for (key, hold) in returned.chain(duplicates) {
-            origins.push((self.inbox.sections[key as usize].origin, hold));
+            let hold = Hold { recipient: actor.id, sender: Some(sender) };
+            match self.inbox.sections[envelope.section as usize].origin {
+                origin @ Origin::Lane(section) if self.inbox.is_awaiting_ack(section) => {
+                    origins.push((origin, Some(hold)))
+                }
+                _ => unsent_holds.extend([hold]),
+            }
+            self.inbox.release_section(envelope.section);
+        }
+        // A duplicate of a dropped message must not be acknowledged either. Its lane takes the
+        // holds of the closed lanes, or two actors could rewind it in turn forever.
+        for key in cell.mailbox.take_duplicates() {
+            let origin = self.inbox.sections[key as usize].origin;
+            let holds = unsent_holds.iter().copied().map(Some).chain([None]);
+            origins.extend(holds.map(|hold| (origin, hold)));
             self.inbox.release_section(key);
         }
         self.rewind_origins(slot, origins);

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seqmail_core::format::peer::LaneMessage;
 use seqmail_core::id::ActorId;
 use seqmail_core::status::ShardStatus;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, assert_scenario};
@@ -152,6 +153,40 @@ fn link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes() {
         world.check_convergence()?;
         assert_eq!(world.get_pair_totals(slow, actor).handled_count, STEP_COUNT);
         Ok(())
+    });
+}
+
+#[test]
+fn two_step_actors_on_one_lane_do_not_rewind_it_in_turn_forever() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Vertex 0 never votes. The other sources run ahead, each at its own rate.
+        let lists: Vec<_> = (0..60).map(|index| [0, 1 + index % 10]).collect();
+        let mut voters = vec![&[][..]; 11];
+        voters.extend(lists.iter().map(|list| &list[..]));
+        config.workload.step_graph = build_graph(&voters, 12);
+        for (rank, source) in (0..).zip(&mut config.workload.step_graph.vertices[..11]) {
+            source.step_time = millis(10 * rank);
+        }
+        (config.limits.actor_backlog_bytes, config.limits.shard_inbox_bytes) = (1, 1);
+        config.timeouts.park_delay = millis(200);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.inject(Fault::FailingActor(get_vertex(world, 0)))?;
+        world.start_steps();
+        // Resets leave early votes whose lane has closed, at different ages in different actors.
+        let mut rng = fastrand::Rng::with_seed(world.get_config().seed);
+        for _ in 0..10 {
+            world.run_for(millis(rng.u64(20..150)))?;
+            (0..5).for_each(|node| (0..node).for_each(|peer| world.reset_link(node, peer)));
+        }
+        world.run_for(seconds(3))?;
+        world.start_capture();
+        world.run_for(seconds(1))?;
+        assert_eq!(world.count_lane_messages(|lane| matches!(lane, LaneMessage::Rewind { .. })), 0);
+        world.check_convergence()
     });
 }
 
