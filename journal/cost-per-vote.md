@@ -103,3 +103,79 @@ standby deltas copied the backlog of outbox chunks: see [backlog-cost](backlog-c
 | `distinct`, 6,000 actors | 458, 401, 381 | 642, 654, 523 | 1.40, 1.63, 1.37 | 101-207 ms | 52-79 ms |
 | `random` | 1,138, 1,013, 905 | 1,712, 1,481, 1,394 | 1.50, 1.46, 1.54 | 53-62 ms | 42-54 ms |
 | `sheet` | 1,756, 1,414, 1,438 | 2,294, 2,084, 1,768 | 1.31, 1.47, 1.23 | 37-52 ms | 38-55 ms |
+
+## Third round
+
+### What the machines charge
+
+Neither virtual machine exposes hardware counters, and Valgrind crashed on the node, so there are no
+instruction or miss counts. Everything below is from timer-based `perf` samples and small C loops.
+
+| On the Zen 5 development machine, after a 70 ms sleep | Cost |
+|-|-:|
+| A dependent load, even within 512 KiB | 190-320 ns with huge pages, 200-570 without |
+| Independent random lines | 12-17 ns each |
+| Sequential lines | 5-11 ns each |
+| A sleep and its wake-up | 41 µs |
+
+So no cache survives from one tick to the next, and a design pays for every line that it touches.
+
+The roofline's 0.6 ns a byte for an in-cache copy was a fault of the probe. On Zen 3, glibc copies
+with `rep movsb`, which took 0.52-0.56 ns a byte when the destination was 5 or 16 bytes past the source
+modulo 4,096, and 0.02 at distances of 0, 1,029 and 2,048. The probe's two buffers evidently fell in
+the slow range. Its TLS figure also included the copies of rustls's buffered API. It now times plain
+TCP and the cipher apart. The node itself is little affected: with `rep movsb` turned off, copies
+went from 19.1% to 18.7% of `distinct`.
+
+A `distinct` payload byte is copied 17 times, not counting two checksums, four cipher passes and DMA:
+
+| Where | Copies |
+|-|-:|
+| The handler's buffer to the turn's, and on to the record | 2 |
+| Into the journal buffer, on the primary and on the backup | 2 |
+| From the record into a data message | 1 |
+| On each of two links: twice in rustls's sender, twice in the kernel, once in rustls's receiver, once into the frame | 12 |
+
+One node's system calls in one tick of `random`, from a preloaded timing library, took 5.5 of 24 ms:
+37 sends (1.9 ms), 33 receives (1.1), 6.5 journal writes with their fsyncs (1.8) and 32 polls (0.7).
+
+### Changes
+
+Nanoseconds per `random` vote on an idle Zen 3: each function's share of the profile, times that
+run's cost (767 ns before, 651 after, both under `perf`). One run each, so differences of a few
+nanoseconds are noise.
+
+| Change | Functions | Before | After |
+|-|-|-:|-:|
+| ring's AES-GCM ([transport.md](transport.md)) | The cipher | 82 | 41 |
+| The benchmark's handler: Fletcher's sums instead of rapidhash, an inlined iterator, a ledger lookup by counting | Both handlers | 93 | 72 |
+| Delivery in three short loops: decode, predict the pair, accept | Delivery | 84 | 63 |
+| Receipts as a set, so that a round is one run | Recording and applying them | 33 | 23 |
+| Varints with one capacity check, no branch on "already in the frame", shards computed ahead | `record_sends`, `add_chunk`, `write_section` | 61 | 56 |
+| State comparison without bounds checks or `memcmp` | `record_state` | 15 | 11 |
+
+Without `perf`, alternately, those six took `distinct` from 1,676, 1,888, 1,624 ns to 1,417, 1,404,
+1,479; `random` from 669, 628, 824 to 534, 530, 527; and `sheet` from 459, 473, 449 to 443, 435, 424.
+
+Five more were measured only together, in simultaneous `sheet` runs on the busy Zen 5: 380, 397,
+368 ns to 360, 380, 364. They are a queue instead of a heap for timers that are set in order, one
+admission check for each group and turn, separate loops for receipts and section references, the
+journal checksum before the copy, and the benchmark's small model inline. In `sheet` profiles from
+different runs, the model's 2.3% left the list of hot functions and admission went from 1.4% to 0.9%.
+
+Wrong guess: that the sender's three loops were slow because of their instruction counts. Shortening
+them gained 5 of 61 ns. Their samples sit on loads and stores of the lane queues and message positions.
+
+### Tried, or estimated and not built
+
+| Idea | Result |
+|-|-|
+| Hold a journal write while turns are ready | 5.4 to 4.7 commits a tick. Simultaneous `random`: 562, 489, 501 ns to 553, 505, 478. Not kept |
+| The same, and 5 ms between writes | 4.3 commits a tick; 570, 488, 490 ns. Not kept |
+| Our own TLS record layer on rustls's keys | Not built. The copies and allocations that it would remove are about 3% of `distinct` |
+| Journal writes from the records' buffers | Not built. The copy is 2-5% of `distinct`, and alignment needs padding in the format |
+| Cached routes for a repeated recipient list | Not built. At most the sender's 56 ns and part of delivery, and only where recipients share shards: a `random` multicast reaches 21 of 64 |
+| Apply records on the backup in bulk | Not built. All of applying is about 3% |
+
+The remaining cost is flat. A third of it is the kernel and copies, and no stage of the runtime is above
+a tenth. The targets for `random` and `sheet` would need the bookkeeping to be almost free.

@@ -40,6 +40,17 @@ record in both directions, and on the sending side it makes one copy more than t
 The cost of a frame is mostly fixed: about 10 µs in the kernel, as much as 20 KB of payload. TLS
 adds 0.6 µs a frame and about 0.25 ns a byte. So fewer writes gain more than any choice above.
 
+### Processors with vector AES and no AVX-512
+
+The table above is from a Zen 5. On a Zen 3, AES-GCM was 16-18% of the `distinct` profile, in
+`_aesni_ctr32_ghash_6x`: AWS-LC (aws-lc-sys 0.48) has vector AES code only for AVX-512. ring 0.17.14
+has it for AVX2. With ring's implementation of the same suite, the cipher's cost in `random` fell from
+82 to 41 ns a vote, and its share of `distinct` to 8%.
+
+Neither library wins on both processors, and rustls deprecates ring as a whole provider. So the
+provider stays AWS-LC, and the one suite is chosen by the processor's features. The wire format is
+the same, but no test connects the two libraries unless it runs on two kinds of processor.
+
 ## The whole transport
 
 Program `stream`: two threads; each round sends one frame on each connection and waits for one
