@@ -120,6 +120,26 @@ fn gathers_small_frames_in_one_record() {
 }
 
 #[test]
+fn both_aes_implementations_interoperate() {
+    let (certificate, private_key) = tls::generate_credentials().unwrap();
+    let configure =
+        |suite| TlsConfig::with_cipher_suites(&certificate, &private_key, vec![suite]).unwrap();
+    let suites =
+        [TLS13_AES_128_GCM_SHA256, rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
+    for (client_suite, server_suite) in [(suites[0], suites[1]), (suites[1], suites[0])] {
+        let mut pair = Pair::new();
+        pair.client.transport.tls_config = configure(client_suite);
+        pair.server.transport.tls_config = configure(server_suite);
+        let (outbound, inbound) = pair.open_connection();
+        let frame = generate_bytes(1, 3 * tls::RECORD_BYTES);
+        pair.client.send_frame(outbound, frame.clone());
+        pair.server.send_frame(inbound, frame.clone());
+        pair.run_until(|client, server| client.received.len() + server.received.len() == 2);
+        assert!(pair.client.received[0].1 == frame && pair.server.received[0].1 == frame);
+    }
+}
+
+#[test]
 fn refreshes_traffic_keys_at_record_limit() {
     // rustls makes the same decision at 2^24 records of the real suite.
     let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap();
