@@ -94,7 +94,7 @@ The next cliff: `distinct` at 12,000 actors needs 90% of the disk that 8 local n
 share. Once behind, it writes 825-966 bytes a vote instead of 558 and stays behind. Checkpoints and
 standby deltas copied the backlog of outbox chunks: see [backlog-cost](backlog-cost.md).
 
-## Total against the baseline
+## Total after the second round
 
 `a89dfd8` and `99bbd09`, alternately, three 4 s runs on 16 CPUs of an otherwise idle machine.
 
@@ -123,7 +123,7 @@ So no cache survives from one tick to the next, and a design pays for every line
 The roofline's 0.6 ns a byte for an in-cache copy was a fault of the probe. On Zen 3, glibc copies
 with `rep movsb`, which took 0.52-0.56 ns a byte when the destination was 5 or 16 bytes past the source
 modulo 4,096, and 0.02 at distances of 0, 1,029 and 2,048. The probe's two buffers evidently fell in
-the slow range. Its TLS figure also included the copies of rustls's buffered API. It now times plain
+the slow range, and the floors were 1,312, 305 and 182 ns where they are now 400, 103 and 65. Its TLS figure also included the copies of rustls's buffered API. It now times plain
 TCP and the cipher apart. The node itself is little affected: with `rep movsb` turned off, copies
 went from 19.1% to 18.7% of `distinct`.
 
@@ -177,5 +177,30 @@ them gained 5 of 61 ns. Their samples sit on loads and stores of the lane queues
 | Cached routes for a repeated recipient list | Not built. At most the sender's 56 ns and part of delivery, and only where recipients share shards: a `random` multicast reaches 21 of 64 |
 | Apply records on the backup in bulk | Not built. All of applying is about 3% |
 
-The remaining cost is flat. A third of it is the kernel and copies, and no stage of the runtime is above
-a tenth. The targets for `random` and `sheet` would need the bookkeeping to be almost free.
+### What remains
+
+Percent of the profile on the idle Zen 3, after the first six changes. No stage dominates, and the
+targets for `random` and `sheet` need more than half of the total to go.
+
+| Stage | `distinct` | `random` | `sheet` |
+|-|-:|-:|-:|
+| Kernel: sockets, disk, wake-ups | 28 | 22 | 23 |
+| Copies in user space | 22 | 11 | 10 |
+| Cipher and journal checksum | 10 | 7 | 5 |
+| The benchmark's handlers | 10 | 13 | 10 |
+| Sending: admission, numbering, routing, encoding | 8 | 11 | 11 |
+| Delivery into mailboxes | 4 | 10 | 10 |
+| Turns, timers, receipts, state, and the backup's apply | 6 | 13 | 15 |
+| Everything else, each function about 1% or less | 12 | 13 | 16 |
+
+## Total against the baseline
+
+`a89dfd8` and `193dea7`, alternately, three 4 s runs on 16 CPUs of an otherwise idle Zen 3, in
+thousands of votes per CPU-second. This includes every change between them, such as leaving released
+chunks out of checkpoints and standby deltas. The baseline fell behind in its third `distinct` run.
+
+| Profile | Baseline | Final | Ratio of each pair | p99 before | p99 after |
+|-|-|-|-|-|-|
+| `distinct`, 6,000 actors | 421, 500, 209 | 805, 697, 693 | 1.91, 1.39, 3.32 | 84-1,786 ms | 50-55 ms |
+| `random` | 1,077, 947, 977 | 2,124, 2,126, 1,852 | 1.97, 2.24, 1.90 | 55-62 ms | 37-43 ms |
+| `sheet` | 1,806, 1,753, 1,508 | 2,568, 2,673, 2,329 | 1.42, 1.52, 1.54 | 37-42 ms | 38-41 ms |

@@ -48,8 +48,8 @@ has it for AVX2. With ring's implementation of the same suite, the cipher's cost
 82 to 41 ns a vote, and its share of `distinct` to 8%.
 
 Neither library wins on both processors, and rustls deprecates ring as a whole provider. So the
-provider stays AWS-LC, and the one suite is chosen by the processor's features. The wire format is
-the same, but no test connects the two libraries unless it runs on two kinds of processor.
+provider stays AWS-LC, and the one suite is chosen by the processor's features. A test connects the
+two libraries.
 
 ## The whole transport
 
