@@ -180,7 +180,7 @@ impl History {
     pub fn record_disk_content(&mut self, machine_index: usize, bytes: &[u8]) {
         for id in find_markers(bytes) {
             if let Some(message) = self.messages.get_mut(id.0 as usize) {
-                message.durable_machines |= 1 << (machine_index % 64);
+                message.durable_machines |= get_machine_bit(machine_index);
                 message.durable_indexes.insert(machine_index);
             }
         }
@@ -189,8 +189,9 @@ impl History {
     /// Records where `table` says that everything committed is. `get_machine` gives an index.
     pub fn record_table(&mut self, table: &Table, get_machine: impl Fn(NodeId) -> usize) {
         self.complete_machines.entry(table.version).or_insert_with(|| {
-            let get_bits =
-                |[first, second]: [NodeId; 2]| 1 << get_machine(first) | 1 << get_machine(second);
+            let get_bits = |[first, second]: [NodeId; 2]| {
+                get_machine_bit(get_machine(first)) | get_machine_bit(get_machine(second))
+            };
             let machines = table.assignments.iter().map(|entry| get_bits(entry.complete));
             (table.shard_map.clone(), machines.collect())
         });
@@ -465,3 +466,8 @@ impl fmt::Display for TurnRecord {
 
 #[cfg(test)]
 mod tests;
+
+/// Machines that are 64 apart share a bit.
+fn get_machine_bit(machine_index: usize) -> u64 {
+    1 << (machine_index % 64)
+}
