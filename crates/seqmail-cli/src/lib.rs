@@ -6,7 +6,6 @@ mod address_list;
 mod administration;
 mod arguments;
 mod checkpoint;
-mod command_line;
 mod config;
 mod dashboard;
 mod format;
@@ -15,6 +14,7 @@ mod journal;
 mod launch;
 pub mod local_cluster;
 mod node;
+mod process;
 mod program;
 mod results;
 mod setup;
@@ -30,9 +30,9 @@ use anyhow::{Context, Result};
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
-pub use command_line::CommandLine;
 pub use config::Config;
 pub use launch::Run;
+pub use process::CommandLine;
 pub use program::{Program, parse_and_run};
 
 /// It keeps the heap in huge pages and reuses large buffers. An application with its own global

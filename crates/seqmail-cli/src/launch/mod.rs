@@ -37,7 +37,7 @@ pub use self::run::Run;
 use self::signals::StopSignals;
 use self::supervisor::Supervisor;
 use crate::arguments::ConfigPath;
-use crate::local_cluster::ports::PortReservation;
+use crate::process::ports::PortReservation;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]

@@ -1,6 +1,6 @@
 //! Runs one host's node processes, and restarts those that exit.
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::io::ErrorKind;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
@@ -13,8 +13,7 @@ use super::Launch;
 use super::rendezvous::Registration;
 use super::shared_file::create_directory;
 use super::signals::ignore_stop_signals;
-use crate::CommandLine;
-use crate::local_cluster::{CRASH_LOG_LINES, ChildProcess, read_log_tail};
+use crate::process::{CRASH_LOG_LINES, ChildProcess, CommandLine, read_log_tail};
 
 /// Dropping it kills the nodes.
 pub struct Nodes {
@@ -76,10 +75,7 @@ impl Nodes {
     }
 
     pub fn stop(&mut self) {
-        let mut processes: Vec<_> =
-            self.nodes.iter_mut().filter_map(|node| node.process.take()).collect();
-        // Every signal is sent before the first drop waits for an exit.
-        processes.iter_mut().for_each(ChildProcess::kill);
+        ChildProcess::kill_all(self.nodes.iter_mut().filter_map(|node| node.process.take()));
     }
 
     pub fn remove_data(&self) {
@@ -103,8 +99,6 @@ impl Nodes {
         // The journal holds the actors' states, and its parent may be open to every user.
         (DirBuilder::new().recursive(true).mode(0o700).create(&node.data_directory))
             .with_context(|| format!("cannot create {}", node.data_directory.display()))?;
-        let log = (File::options().create(true).append(true).open(&node.log_path))
-            .with_context(|| format!("cannot open {}", node.log_path.display()))?;
         let mut command = self.command_line.build_node_command(
             &self.cluster_path,
             &node.data_directory,
@@ -113,9 +107,7 @@ impl Nodes {
         );
         command.arg("--config").arg(&self.config_path);
         ignore_stop_signals(&mut command);
-        let process = ChildProcess::spawn(command, log)
-            .with_context(|| format!("cannot start {}", self.command_line.executable.display()))?;
-        node.process = Some(process);
+        node.process = Some(ChildProcess::spawn_with_log(command, &node.log_path)?);
         Ok(())
     }
 }

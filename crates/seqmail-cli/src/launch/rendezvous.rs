@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::records::{CLUSTER_FILE_NAME, LaunchDirectory};
 use super::shared_file::{create_directory, list_names, publish_record, publish_text, read_record};
 use crate::address_list::join_host_and_port;
-use crate::local_cluster::ports::{PortReservation, reserve_ports};
+use crate::process::ports::{PortReservation, reserve_ports};
 
 /// One host's nodes. They keep their addresses for the life of the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]

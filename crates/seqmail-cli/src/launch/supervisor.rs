@@ -12,7 +12,7 @@ use super::nodes::Nodes;
 use super::records::{Outcome, Status, StopRequest};
 use super::signals::{StopSignals, ignore_stop_signals};
 use crate::CommandLine;
-use crate::local_cluster::ChildProcess;
+use crate::process::ChildProcess;
 
 pub struct Supervisor<'a> {
     launch: &'a Launch,

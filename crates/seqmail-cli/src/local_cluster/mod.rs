@@ -1,22 +1,20 @@
 //! A cluster of node processes on loopback, labelled as separate machines, with fault injection.
 
 pub(crate) mod directory;
-pub(crate) mod ports;
-mod process;
 mod signals;
 
-use std::fs::{self, File};
+use std::fs;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::ClusterFile;
 
-use crate::CommandLine;
+pub use crate::process::ChildProcess;
+use crate::process::ports::{PortReservation, reserve_ports};
+use crate::process::{CRASH_LOG_LINES, CommandLine, read_log_tail};
 use directory::RunDirectory;
-use ports::PortReservation;
-pub use process::ChildProcess;
 pub use signals::TerminationSignals;
 
 #[derive(Clone, Debug)]
@@ -78,7 +76,7 @@ impl LocalCluster {
     /// one adds it to the cluster.
     pub fn prepare(options: LocalClusterOptions, spare_count: usize) -> Result<Self> {
         ensure!(options.nodes_per_machine > 0, "nodes_per_machine must be at least 1");
-        let ports = ports::reserve_ports(HOST, None, options.node_count)?;
+        let ports = reserve_ports(HOST, None, options.node_count)?;
         let directory = RunDirectory::create(options.parent_directory.as_deref())?;
         let log_directory = options.log_directory.as_deref().unwrap_or(directory.get_path());
         fs::create_dir_all(log_directory)
@@ -181,8 +179,6 @@ impl LocalCluster {
         self.kill(machine);
         for index in self.get_node_range(machine) {
             let node = &self.nodes[index];
-            let log = (File::options().create(true).append(true).open(&node.log_path))
-                .with_context(|| format!("cannot open {}", node.log_path.display()))?;
             let mut command = self.options.program.build_node_command(
                 &self.get_cluster_file_path(),
                 &node.data_directory,
@@ -190,10 +186,8 @@ impl LocalCluster {
                 &format!("machine-{machine}"),
             );
             (self.command_hook)(machine, &mut command);
-            let process = ChildProcess::spawn(command, log).with_context(|| {
-                format!("cannot start {}", self.options.program.executable.display())
-            })?;
-            self.nodes[index].process = Some(process);
+            self.nodes[index].process =
+                Some(ChildProcess::spawn_with_log(command, &node.log_path)?);
         }
         Ok(())
     }
@@ -245,10 +239,7 @@ impl LocalCluster {
     }
 
     fn kill_nodes(&mut self, range: Range<usize>) {
-        let mut processes: Vec<_> =
-            self.nodes[range].iter_mut().filter_map(|node| node.process.take()).collect();
-        // Every signal is sent before the first drop waits for an exit.
-        processes.iter_mut().for_each(ChildProcess::kill);
+        ChildProcess::kill_all(self.nodes[range].iter_mut().filter_map(|node| node.process.take()));
     }
 }
 
@@ -259,8 +250,6 @@ impl Drop for LocalCluster {
 }
 
 const HOST: &str = "127.0.0.1";
-/// Enough for a panic message with its backtrace.
-pub(crate) const CRASH_LOG_LINES: usize = 100;
 
 struct LocalNode {
     process: Option<ChildProcess>,
@@ -272,16 +261,5 @@ struct LocalNode {
 impl LocalNode {
     fn get_address(&self) -> String {
         format!("{HOST}:{}", self.port.get_port())
-    }
-}
-
-pub(crate) fn read_log_tail(path: &Path, line_count: usize) -> String {
-    match fs::read(path) {
-        Ok(bytes) => {
-            let text = String::from_utf8_lossy(&bytes);
-            let lines: Vec<_> = text.lines().collect();
-            lines[lines.len().saturating_sub(line_count)..].join("\n")
-        }
-        Err(error) => format!("cannot read {}: {error}", path.display()),
     }
 }

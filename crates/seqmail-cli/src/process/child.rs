@@ -3,9 +3,11 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
 use std::sync::{LazyLock, mpsc};
 
+use anyhow::Context;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{SigSet, Signal, kill};
 use nix::unistd::Pid;
@@ -20,6 +22,14 @@ impl ChildProcess {
     pub fn spawn(mut command: Command, log: File) -> io::Result<Self> {
         command.stdout(log.try_clone()?).stderr(log);
         Self::spawn_with_own_output(command)
+    }
+
+    /// Appends the process's output to `log_path`. An error names the log or the executable.
+    pub(crate) fn spawn_with_log(command: Command, log_path: &Path) -> anyhow::Result<Self> {
+        let log = (File::options().create(true).append(true).open(log_path))
+            .with_context(|| format!("cannot open {}", log_path.display()))?;
+        let executable = PathBuf::from(command.get_program());
+        Self::spawn(command, log).with_context(|| format!("cannot start {}", executable.display()))
     }
 
     /// The process inherits standard output and error, unless `command` redirects them.
@@ -71,6 +81,12 @@ impl ChildProcess {
     pub fn kill(&mut self) {
         // Signalling one's own child does not fail, also after it has exited.
         let _ = self.child.kill();
+    }
+
+    /// Sends every signal before it waits for the first exit.
+    pub(crate) fn kill_all(processes: impl Iterator<Item = Self>) {
+        let mut processes: Vec<_> = processes.collect();
+        processes.iter_mut().for_each(Self::kill);
     }
 }
 

@@ -69,7 +69,8 @@ fn read_ephemeral_range() -> Option<RangeInclusive<u16>> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::local_cluster::HOST;
+
+    const HOST: &str = "127.0.0.1";
 
     #[test]
     fn reserved_port_accepts_a_listener_but_no_second_reservation() {
