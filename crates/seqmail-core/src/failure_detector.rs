@@ -47,8 +47,9 @@ fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
         assignment.iter_replicas().filter_map(|replica| Some((assignment.primary?, replica)))
     });
     let controllers = &table.controllers;
-    let seats = controllers.iter().flat_map(|left| controllers.iter().map(|right| (*left, *right)));
-    replicas.chain(seats).filter(|(left, right)| left != right)
+    let members =
+        controllers.iter().flat_map(|left| controllers.iter().map(|right| (*left, *right)));
+    replicas.chain(members).filter(|(left, right)| left != right)
 }
 
 /// Returns, for each of `node_ids`, the members that are up and monitor it, which it monitors in

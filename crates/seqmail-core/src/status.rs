@@ -16,8 +16,8 @@ pub struct NodeStatus {
     /// Whether the controller has admitted this run of the process.
     pub is_joined: bool,
     pub is_controller_leader: bool,
-    /// The Raft voters that this node has on disk. Empty without a seat, and during a write. They
-    /// trail `Table::controllers` while a seat moves, and until all members have the same ones, the
+    /// The Raft voters that this node has on disk. Empty on a non-member, and during a write. They
+    /// trail `Table::controllers` during a change, and until all members have the same ones, the
     /// loss of one more machine can cost the quorum.
     pub controller_voters: Vec<NodeId>,
     /// 0 while the node has no table.

@@ -353,10 +353,10 @@ impl FaultSchedule<'_> {
         Ok(())
     }
 
-    /// Machines return one by one, and `victim` sometimes never.
-    fn cut_all_power(&mut self, victim: usize) -> Result<(), Violation> {
-        if self.rng.draw_bool(0.3) && self.claim_data_loss(victim) {
-            self.world.destroy_machine(victim)?;
+    /// Machines return one by one, and `lost_machine` sometimes never.
+    fn cut_all_power(&mut self, lost_machine: usize) -> Result<(), Violation> {
+        if self.rng.draw_bool(0.3) && self.claim_data_loss(lost_machine) {
+            self.world.destroy_machine(lost_machine)?;
         }
         for machine in self.list_machines() {
             let duration = self.draw_fault_duration();
@@ -397,8 +397,8 @@ impl FaultSchedule<'_> {
 
     /// Whether two machines and a controller quorum remain without `machine`.
     fn can_run_without(&self, machine: usize) -> bool {
-        // Only a leader knows the voters, unless no seat has ever moved.
-        let founders = (!self.world.has_moved_controller_seat())
+        // Only a leader knows the voters, unless they have never changed.
+        let founders = (!self.world.has_changed_controllers())
             .then(|| self.world.get_table().controllers.clone());
         let Some(voters) = founders.or_else(|| self.world.get_settled_voters()) else {
             return false;

@@ -1,10 +1,10 @@
-//! Drains that leave no machine for the node's controller seat.
+//! Drains that leave no machine for the node's controller role.
 
 use seqmail_core::id::NodeId;
 use seqmail_sim::{Fault, Violation, World, WorldConfig, assert_scenario};
 
-/// Runs until the node has no replica, and the controller has `seat_count` seats without it.
-fn drain_node(world: &mut World, node: usize, seat_count: usize) -> Result<(), Violation> {
+/// Runs until the node has no replica, and the controller has `member_count` members without it.
+fn drain_node(world: &mut World, node: usize, member_count: usize) -> Result<(), Violation> {
     world.inject(Fault::Drain(node))?;
     let node_id = world.get_node_id(node);
     world.run_until("the node is drained", |world| {
@@ -15,7 +15,7 @@ fn drain_node(world: &mut World, node: usize, seat_count: usize) -> Result<(), V
             status.is_some_and(|status| status.controller_voters == table.controllers)
         };
         replicas.all(|other| other != node_id)
-            && table.controllers.len() == seat_count
+            && table.controllers.len() == member_count
             && !table.controllers.contains(&node_id)
             && table.controllers.iter().all(has_new_voters)
     })
@@ -44,7 +44,7 @@ fn five_machines_drain_to_three_and_still_survive_a_failure() {
 }
 
 #[test]
-fn four_machines_with_five_seats_drain_to_three() {
+fn four_machines_with_five_members_drain_to_three() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 5),
         |world| {

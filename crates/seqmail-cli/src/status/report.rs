@@ -30,7 +30,7 @@ pub(crate) struct Report {
     pub table_version: Option<u64>,
     /// An address.
     pub controller_leader: Option<String>,
-    /// False while a controller member is unreachable or its seat is moving.
+    /// False while a controller member is unreachable or the membership is changing.
     pub is_controller_settled: bool,
     pub nodes: Vec<NodeRow>,
     pub shard_counts: ShardCounts,
@@ -82,7 +82,7 @@ pub(crate) enum NodeState {
     /// Running, and not admitted by the controller.
     Joining,
     Draining,
-    /// Holds no replica and no controller seat, so it can be stopped.
+    /// Holds no replica and is no controller member, so it can be stopped.
     Drained,
     /// Did not answer, and the controller has not evicted it.
     Unreachable,

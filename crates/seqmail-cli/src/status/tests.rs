@@ -36,11 +36,11 @@ host3:1  0000000000000003  host3    up          8     800       16  0.5 MiB  3.0
 }
 
 #[test]
-fn a_controller_seat_that_is_moving_is_shown() {
+fn unsettled_controller_membership_is_shown() {
     let mut fixture = Fixture::new(3);
     fixture.statuses[0].as_mut().unwrap().controller_voters[2] = NodeId(9);
     let text = fixture.build_report().to_string();
-    assert!(text.contains("controller leader:  host2:1 (seats not settled)\n"), "{text}");
+    assert!(text.contains("controller leader:  host2:1 (membership not settled)\n"), "{text}");
 }
 
 #[test]

@@ -104,11 +104,11 @@ impl Report {
     }
 
     fn format_summary(&self) -> Vec<String> {
-        let verdict = if self.is_serving { "serving" } else { "NOT SERVING" };
-        let mut entries = vec![("cluster", verdict.to_owned())];
+        let state = if self.is_serving { "serving" } else { "NOT SERVING" };
+        let mut entries = vec![("cluster", state.to_owned())];
         if let Some(version) = self.table_version {
             let leader = self.controller_leader.as_deref().unwrap_or("none");
-            let note = if self.is_controller_settled { "" } else { " (seats not settled)" };
+            let note = if self.is_controller_settled { "" } else { " (membership not settled)" };
             let counts = (self.shard_counts.iter())
                 .map(|(state, count)| format!("{count} {}", format_variant(state)));
             entries.push(("shards", join_list(counts)));

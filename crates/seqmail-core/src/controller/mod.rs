@@ -1,6 +1,6 @@
-//! A node's seat in the controller: the Raft group that orders changes to the placement table.
+//! One member of the controller: the Raft group that orders changes to the placement table.
 //!
-//! The controller is off the data path. Nodes report to every member, so a new leader can act at
+//! The controller is off the data path. Suspicions go to every member, so a new leader can act at
 //! once; the leader turns all current reports into one table change.
 
 mod eviction;
@@ -288,9 +288,9 @@ impl Controller {
         let may_rebalance = *now - self.last_membership_change_at
             >= config.timeouts.rebalance_delay
             && *now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
-        let verdict = self.evictions.judge_reports(*now, config, table, &reports);
+        let decision = self.evictions.evaluate_reports(*now, config, table, &reports);
         let administration = mem::take(&mut self.administration);
-        let next = plan::plan_table(table, &reports, &verdict, &administration, may_rebalance);
+        let next = plan::plan_table(table, &reports, &decision, &administration, may_rebalance);
         let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
         self.is_settled = delta.is_none() && may_rebalance;
         if let Some(delta) = delta {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::eviction::{Verdict, is_admitted};
+use super::eviction::{EvictionDecision, is_admitted};
 use super::rebalance::{balance_homes, move_replicas};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
@@ -17,7 +17,7 @@ use crate::placement::{Assignment, Member, Table};
 pub(super) fn plan_table(
     table: &Table,
     reports: &[&ControlReport],
-    verdict: &Verdict,
+    decision: &EvictionDecision,
     administration: &[Administration],
     may_rebalance: bool,
 ) -> Table {
@@ -40,7 +40,7 @@ pub(super) fn plan_table(
         }
     }
     for (node_id, member) in &mut next.members {
-        member.is_up &= !verdict.evicted.contains(node_id);
+        member.is_up &= !decision.evicted.contains(node_id);
     }
     let joins = reports
         .iter()
@@ -54,7 +54,7 @@ pub(super) fn plan_table(
     balance_homes(&mut assignments, &next, &ring);
     for (index, assignment) in assignments.iter_mut().enumerate() {
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
-        avoid_bad_links(ShardId(index as u16), assignment, &ring, &verdict.bad_links);
+        avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
     if may_rebalance && next.members == table.members {
         move_replicas(&mut assignments, &ring);

@@ -135,7 +135,7 @@ pub struct SessionId {
 pub enum Administration {
     /// Sets a graph-placed group's map, indexed by key. Ignored if the group has one.
     PlaceGraph { group: GroupId, shards: GraphMap },
-    /// Moves every replica and controller seat off the node, or lets it take them again.
+    /// Moves every replica and the controller role off the node, or lets it take them again.
     SetDraining { node_id: NodeId, is_draining: bool },
     /// A compare-and-swap: ignored unless the table has `expected`.
     SetRunPhase { expected: RunState, phase: RunPhase },

@@ -66,7 +66,7 @@ impl Node {
         let is_disk_stalled = self.is_disk_stalled();
         let environment = &mut self.environment;
         let now = environment.now;
-        // A node that was paused, or whose disk has stalled, has no grounds to accuse others.
+        // A node that was paused, or whose disk has stalled, cannot tell whether others are late.
         let was_paused = now - mem::replace(&mut self.last_tick_at, now)
             > TICK_INTERVAL + environment.config.timeouts.failure / 4;
         if was_paused || is_disk_stalled {

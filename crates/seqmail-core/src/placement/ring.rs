@@ -120,7 +120,7 @@ impl<'a> Ring<'a> {
     }
 
     /// Returns five controller members on different machines, or three if there are fewer
-    /// machines. Eligible members of `current` keep their seats. A member that is down stays until
+    /// machines. Eligible members of `current` stay members. A member that is down stays until
     /// there is a replacement, and only a drain without one shrinks the group, to three.
     pub fn choose_controllers(&self, current: &[NodeId]) -> Vec<NodeId> {
         let mut chosen: Vec<NodeId> = Vec::new();
@@ -142,7 +142,7 @@ impl<'a> Ring<'a> {
         let size = min_size.max(if chosen.len() == 4 { 3 } else { chosen.len() });
         chosen.truncate(size);
         let mut remaining: Vec<_> = current.iter().collect();
-        // A second seat on one machine would let the loss of that machine take the quorum.
+        // A second member on one machine would let the loss of that machine take the quorum.
         remaining.retain(|id| !chosen.iter().any(|other| self.is_same_machine(**id, *other)));
         remaining.sort_by_key(|node_id| {
             (!self.table.is_up(**node_id), self.get_index(**node_id).is_none())
@@ -161,7 +161,7 @@ mod tests {
     use crate::placement::build_genesis_table;
 
     #[test]
-    fn controller_that_is_down_gives_its_seat_to_the_other_node_of_its_machine() {
+    fn controller_that_is_down_is_replaced_by_the_other_node_of_its_machine() {
         let hellos = [(1, "a"), (2, "a"), (3, "b"), (4, "c")].map(|(id, machine)| NodeHello {
             node_id: NodeId(id),
             incarnation: Incarnation(0),

@@ -7,7 +7,7 @@
 use std::mem;
 
 use super::ShardHost;
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use crate::format::client::{RequestId, Response, SnapshotReply};
 use crate::id::ConnectionId;
 use crate::image::ShardLog;
@@ -81,7 +81,7 @@ impl ShardHost {
         (cell.mailbox.running_count, cell.mailbox.handled_count) = (0, 0);
         (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
         cell.schedule.is_timer_due |= turn.timer.is_some();
-        cell.schedule.state = RunState::Idle;
+        cell.schedule.state = TurnState::Idle;
         self.scheduler.wake_actor(turn.owner.slot, &mut cell.schedule);
     }
 }

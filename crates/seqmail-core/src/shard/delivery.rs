@@ -10,7 +10,7 @@ use bytes::Bytes;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::DecodeError;
 use crate::format::chunk::{DeliveryKind, DeliveryTag};
@@ -217,7 +217,7 @@ impl ShardHost {
             prefetch(&actor.inbound);
         }
         // An actor that an earlier delivery has queued is in the cache already.
-        for (cell, actor) in recipients.filter(|(cell, _)| cell.schedule.state == RunState::Idle) {
+        for (cell, actor) in recipients.filter(|(cell, _)| cell.schedule.state == TurnState::Idle) {
             actor.inbound.prefetch();
             cell.mailbox.prefetch_tail();
         }

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ShardHost;
 use super::inbox::Origin;
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
 use crate::format::peer::{Hold, LaneMessage, PeerMessage};
@@ -187,7 +187,7 @@ impl ShardHost {
     pub(super) fn return_early_votes(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
         let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
         let step = cell.step.as_mut().expect("only a step actor has votes");
-        let is_running = cell.schedule.state == RunState::Running;
+        let is_running = cell.schedule.state == TurnState::Running;
         let excess = step.remove_excess(min_count, is_running, &mut cell.mailbox, actor);
         if excess.is_empty() {
             return;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use super::steps::StepState;
 use super::{Cell, ShardHost};
 use crate::id::ActorId;
@@ -127,13 +127,13 @@ impl ShardHost {
 
 fn get_activity(now: WallTime, cell: &Cell) -> Activity {
     match cell.schedule.state {
-        RunState::Suspended => Activity::Suspended,
-        RunState::Running => {
+        TurnState::Suspended => Activity::Suspended,
+        TurnState::Running => {
             Activity::Running(Duration::from_micros(now.saturating_sub(cell.schedule.started_at)))
         }
-        RunState::Queued => Activity::Queued,
-        RunState::Idle if cell.schedule.is_waiting_for_room => Activity::WaitingForRoom,
-        RunState::Idle => Activity::Idle,
+        TurnState::Queued => Activity::Queued,
+        TurnState::Idle if cell.schedule.is_waiting_for_room => Activity::WaitingForRoom,
+        TurnState::Idle => Activity::Idle,
     }
 }
 

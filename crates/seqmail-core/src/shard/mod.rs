@@ -38,7 +38,7 @@ use self::mailbox::Mailbox;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::Session;
-use self::scheduler::{RunState, Schedule, Scheduler};
+use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::steps::StepState;
 use self::turns::Failures;
 use crate::format::client::Response;
@@ -107,7 +107,7 @@ impl Cell {
     fn is_slow(&self) -> bool {
         self.schedule.is_behind
             || self.step.is_some()
-            || matches!(self.schedule.state, RunState::Running | RunState::Suspended)
+            || matches!(self.schedule.state, TurnState::Running | TurnState::Suspended)
     }
 }
 

@@ -11,7 +11,7 @@ use rustc_hash::FxHashSet;
 use super::ShardHost;
 use super::inbox::Origin;
 use super::mailbox::Envelope;
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use crate::image::Slot;
 use crate::time::Instant;
 
@@ -41,7 +41,7 @@ impl ShardHost {
         let mailbox = &mut cell.mailbox;
         // An ordinary actor, a running turn and a held duplicate all depend on the mailbox's order.
         if cell.step.is_none()
-            || cell.schedule.state == RunState::Running
+            || cell.schedule.state == TurnState::Running
             || mailbox.has_duplicates()
         {
             return mailbox.get_length();

@@ -29,7 +29,7 @@ pub(super) struct Scheduler {
 pub(super) struct Schedule {
     /// A copy, so that starting a turn does not touch the actor's image.
     pub id: ActorId,
-    pub state: RunState,
+    pub state: TurnState,
     pub is_timer_due: bool,
     /// The next turn must be recorded, even if it only saves.
     pub is_save_due: bool,
@@ -46,7 +46,7 @@ pub(super) struct Schedule {
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(super) enum RunState {
+pub(super) enum TurnState {
     #[default]
     Idle,
     Queued,
@@ -92,8 +92,8 @@ impl Scheduler {
 
     #[inline(always)]
     pub fn wake_actor(&mut self, slot: Slot, schedule: &mut Schedule) {
-        if schedule.state == RunState::Idle {
-            schedule.state = RunState::Queued;
+        if schedule.state == TurnState::Idle {
+            schedule.state = TurnState::Queued;
             self.run_queue.push_back(slot);
         }
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::inbox::Origin;
 use super::mailbox::Envelope;
-use super::scheduler::RunState;
+use super::scheduler::TurnState;
 use super::{Cell, Room, ShardHost};
 use crate::config::{Limits, NodeConfig};
 use crate::format::codec::Reader;
@@ -82,7 +82,7 @@ impl ShardHost {
         self.prefetch_next_actors(log);
         let room = Room::new(admission, limits, self.shard, log);
         let cell = &mut self.cells[slot as usize];
-        (cell.schedule.state, cell.schedule.started_at) = (RunState::Running, now);
+        (cell.schedule.state, cell.schedule.started_at) = (TurnState::Running, now);
         turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
         turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
         turn.behavior = cell.behavior.take();
@@ -129,7 +129,7 @@ impl ShardHost {
     pub fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
         let cell = &mut self.cells[slot as usize];
-        cell.schedule.state = RunState::Idle;
+        cell.schedule.state = TurnState::Idle;
         cell.mailbox.running_count = 0;
         if let Some(error) = turn.error.take().or_else(|| find_patch_error(turn, log)) {
             self.roll_back(slot, error, turn);
@@ -269,9 +269,9 @@ impl ShardHost {
 
     pub(super) fn resume_actor(&mut self, slot: Slot) {
         let cell = &mut self.cells[slot as usize];
-        if cell.schedule.state == RunState::Suspended {
+        if cell.schedule.state == TurnState::Suspended {
             cell.failures = None;
-            cell.schedule.state = RunState::Idle;
+            cell.schedule.state = TurnState::Idle;
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
     }
@@ -358,7 +358,7 @@ impl ShardHost {
         *failure_count += 1;
         if *failure_count >= MAX_ATTEMPTS {
             tracing::error!(actor = %cell.schedule.id, error, "suspended an actor");
-            cell.schedule.state = RunState::Suspended;
+            cell.schedule.state = TurnState::Suspended;
             failures.suspension_error = Some(error);
         }
     }

@@ -116,7 +116,7 @@ pub fn prepare_fault(
             // The guarantee covers a copy that is older than the standbys' lag.
             testbed.sleep(draw_duration(random, 2500, 5000))?;
         }
-        // The controller shrinks for a drain, but not below three seats.
+        // The controller shrinks for a drain, but not below three members.
         Drain if testbed.list_running_machines(None).len() <= 3 => {
             let spare = find_stopped_spare(testbed).context("no spare machine is left")?;
             testbed.cluster.restart(spare)?;
@@ -362,8 +362,8 @@ fn find_partner(testbed: &Testbed, machine: usize, candidates: &[usize]) -> usiz
 
 fn has_controller_majority(testbed: &Testbed, machines: &[usize]) -> bool {
     let controllers = &testbed.table.controllers;
-    let seats = controllers.iter().filter_map(|node_id| testbed.find_machine(*node_id));
-    2 * seats.filter(|machine| machines.contains(machine)).count() > controllers.len()
+    let members = controllers.iter().filter_map(|node_id| testbed.find_machine(*node_id));
+    2 * members.filter(|machine| machines.contains(machine)).count() > controllers.len()
 }
 
 fn find_stopped_spare(testbed: &Testbed) -> Option<usize> {

@@ -20,7 +20,7 @@ impl TableChecker {
         self.tables.values().next_back()
     }
 
-    pub fn has_moved_controller_seat(&self) -> bool {
+    pub fn has_changed_controllers(&self) -> bool {
         let newest = self.get_newest().map(|table| &table.controllers);
         self.tables.values().any(|table| Some(&table.controllers) != newest)
     }
@@ -33,9 +33,10 @@ impl TableChecker {
         }
         self.machines.extend(table.members.iter().map(|(id, entry)| (*id, entry.machine.clone())));
         self.check_assignments(table)?;
-        let seats: BTreeSet<_> = table.controllers.iter().map(|id| self.machines.get(id)).collect();
+        let machines: BTreeSet<_> =
+            table.controllers.iter().map(|id| self.machines.get(id)).collect();
         ensure!(
-            seats.len() == table.controllers.len(),
+            machines.len() == table.controllers.len(),
             Placement,
             "controllers {} share a machine",
             describe_nodes(&table.controllers)

@@ -43,7 +43,7 @@ impl World {
         self.wait_until_none(Self::find_missing_redundancy)
     }
 
-    /// Returns a node, replica or controller seat that is not repaired yet, if there is one.
+    /// Returns a node, replica or controller member that is not repaired yet, if there is one.
     pub fn find_missing_redundancy(&self) -> Option<String> {
         let table = self.get_table();
         for index in self.iter_surviving_nodes() {
@@ -83,7 +83,7 @@ impl World {
                 && (member.is_up || (is_replaceable && table.controllers.contains(id)))
         });
         lost.map(|(node_id, _)| {
-            format!("lost disk {} is up or has a seat", describe_node(*node_id))
+            format!("lost disk {} is up or is a controller member", describe_node(*node_id))
         })
     }
 
@@ -96,9 +96,9 @@ impl World {
         let is_known = members.all(|index| {
             self.get_status(index).is_some_and(|status| status.controller_voters == voters)
         });
-        let is_seated =
+        let has_voter =
             |node_id: &NodeId| voters.contains(node_id) || self.find_node(*node_id).is_none();
-        (is_known && voters.len() <= controllers.len() && controllers.iter().all(is_seated))
+        (is_known && voters.len() <= controllers.len() && controllers.iter().all(has_voter))
             .then_some(voters)
     }
 

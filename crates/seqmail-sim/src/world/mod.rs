@@ -380,8 +380,8 @@ impl World {
         }
     }
 
-    pub(crate) fn has_moved_controller_seat(&self) -> bool {
-        self.environment.tables.has_moved_controller_seat()
+    pub(crate) fn has_changed_controllers(&self) -> bool {
+        self.environment.tables.has_changed_controllers()
     }
 
     pub(crate) fn draw_actor(&mut self) -> ActorId {

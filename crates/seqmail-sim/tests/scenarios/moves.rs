@@ -122,16 +122,21 @@ fn shard_moves_back_and_forth_while_tables_arrive_late() {
 }
 
 #[derive(Clone, Copy, Debug)]
-enum Victim {
+enum FailingNode {
     Source,
     Target,
-    Bystander,
+    Other,
     Leader,
 }
 
 /// Drains a shard's primary, and injects a fault after the shard's `step`-th change. Returns false
 /// if the move ends in fewer steps.
-fn interrupt_move(world: &mut World, step: usize, victim: Victim, is_delay: bool) -> Outcome<bool> {
+fn interrupt_move(
+    world: &mut World,
+    step: usize,
+    failing_node: FailingNode,
+    is_delay: bool,
+) -> Outcome<bool> {
     world.create_cluster()?;
     let leader = world.find_leader().unwrap();
     let subject = world.add_subject_apart(&[leader]);
@@ -151,15 +156,15 @@ fn interrupt_move(world: &mut World, step: usize, victim: Victim, is_delay: bool
         })?;
     }
     let replicas = world.get_replicas(subject.shard);
-    let node = match victim {
-        Victim::Source => subject.primary,
-        Victim::Target => subject.backup,
-        Victim::Bystander => (0..6)
+    let node = match failing_node {
+        FailingNode::Source => subject.primary,
+        FailingNode::Target => subject.backup,
+        FailingNode::Other => (0..6)
             .find(|node| {
                 *node != leader && *node != subject.primary && !replicas.contains(&Some(*node))
             })
             .unwrap(),
-        Victim::Leader => leader,
+        FailingNode::Leader => leader,
     };
     if is_delay {
         // Whatever the node reports about this step arrives after it has been evicted.
@@ -178,14 +183,17 @@ fn interrupt_move(world: &mut World, step: usize, victim: Victim, is_delay: bool
 
 #[test]
 fn move_ends_whichever_node_dies_or_answers_late_at_whichever_step() {
-    for victim in [Victim::Source, Victim::Target, Victim::Bystander, Victim::Leader] {
+    for failing_node in
+        [FailingNode::Source, FailingNode::Target, FailingNode::Other, FailingNode::Leader]
+    {
         for (seed, is_delay) in (0..4).zip([false, true].into_iter().cycle()) {
             let has_step = |step: &usize| {
                 let mut has_step = false;
                 let report = run_scenario(build_config(seed), |world| {
-                    interrupt_move(world, *step, victim, is_delay).map(|result| has_step = result)
+                    interrupt_move(world, *step, failing_node, is_delay)
+                        .map(|result| has_step = result)
                 });
-                assert!(report.result.is_ok(), "{victim:?}, step {step}: {report}");
+                assert!(report.result.is_ok(), "{failing_node:?}, step {step}: {report}");
                 has_step
             };
             // The node leaves as the primary, as the backup and as the standby.

@@ -23,16 +23,16 @@ fn pair_is_reclaimed_and_reused_across_takeovers_at_either_end() {
         world.create_cluster()?;
         let sender = world.add_subject_apart(&world.list_client_nodes());
         let recipient = world.add_subject(|[primary, ..]| primary == sender.backup);
-        for victim in [None, Some(sender), Some(recipient), None] {
+        for restarted in [None, Some(sender), Some(recipient), None] {
             let request = world.send(0, &[sender.actor, recipient.actor]);
             let message = world.wait_for_attempt(request)?.unwrap();
             world.wait_for_attempt(message)?;
             // The sender also has its pair with the client, which stays.
             let count_both = |world: &World| [sender, recipient].map(|end| count_pairs(world, end));
             assert_eq!(count_both(world), [Some(2), Some(1)]);
-            if let Some(victim) = victim {
+            if let Some(restarted) = restarted {
                 world.run_for(millis(50) * world.get_config().seed as u32)?;
-                world.restart_machine(world.get_primary(victim.actor))?;
+                world.restart_machine(world.get_primary(restarted.actor))?;
             }
             world.run_until("the pair is reclaimed", |world| {
                 count_both(world) == [Some(1), Some(0)]

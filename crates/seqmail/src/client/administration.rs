@@ -15,7 +15,7 @@ impl ClusterStatus {
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
     pub fn is_drained(&self, node_id: NodeId) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
-        self.table.as_ref().is_some_and(|table| list_duties(table, statuses, node_id).is_empty())
+        self.table.as_ref().is_some_and(|table| list_roles(table, statuses, node_id).is_empty())
     }
 }
 
@@ -35,7 +35,7 @@ impl Client {
         Ok(())
     }
 
-    /// Moves every replica and controller seat off the node, and waits until it has none. After a
+    /// Moves every replica and the controller role off the node, and waits until it has none. After a
     /// timeout the moves continue, and another call waits again.
     pub fn drain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("drain");
@@ -44,9 +44,9 @@ impl Client {
         self.poll_nodes(deadline, |table, answers| {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let Some(table) = table else { return Some("no node has a table".to_owned()) };
-            let duties = list_duties(table, statuses, node_id);
-            (!duties.is_empty())
-                .then(|| format!("node {node_id} still has {}", join_limited(duties.into_iter())))
+            let roles = list_roles(table, statuses, node_id);
+            (!roles.is_empty())
+                .then(|| format!("node {node_id} still has {}", join_limited(roles.into_iter())))
         })
     }
 
@@ -114,23 +114,23 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
 }
 
 /// Lists what keeps the node from being removed.
-fn list_duties<'a>(
+fn list_roles<'a>(
     table: &Table,
     statuses: impl Iterator<Item = &'a NodeStatus> + Clone,
     node_id: NodeId,
 ) -> Vec<String> {
-    let mut duties = Vec::new();
+    let mut roles = Vec::new();
     if table.controllers.contains(&node_id) {
-        duties.push("a controller seat".to_owned());
+        roles.push("the controller role".to_owned());
     } else if !is_controller_settled(table, statuses.clone())
         || (statuses.filter(|status| table.controllers.contains(&status.node_id)))
             .any(|status| status.controller_voters.contains(&node_id))
     {
         // The table names the members before Raft has moved the votes.
-        duties.push("to wait until the controller's members agree on its voters".to_owned());
+        roles.push("to wait until the controller's members agree on its voters".to_owned());
     }
     let shards = (table.iter_assignments())
         .filter(|(_, assignment)| assignment.iter_replicas().any(|other| other == node_id));
-    duties.extend(shards.map(|(shard, _)| format!("shard {shard}")));
-    duties
+    roles.extend(shards.map(|(shard, _)| format!("shard {shard}")));
+    roles
 }

@@ -44,7 +44,7 @@ pub struct NodeReport {
 }
 
 impl ClusterStatus {
-    /// Whether the controller's Raft group has caught up with the table's seats. Until it has, the
+    /// Whether the controller's Raft group has caught up with the table's members. Until it has, the
     /// loss of one more disk can cost the quorum for good.
     pub fn is_controller_settled(&self) -> bool {
         let statuses = self.nodes.iter().filter_map(|node| node.status.as_ref());
@@ -93,8 +93,8 @@ impl Client {
     }
 
     /// Waits until every shard has all of its replicas and each of their nodes answers, so that a
-    /// failure that the controller has not noticed yet does not pass, and until no controller seat
-    /// is moving. The cluster then tolerates the loss of another disk.
+    /// failure that the controller has not noticed yet does not pass, and until the controller's
+    /// membership is settled. The cluster then tolerates the loss of another disk.
     pub fn wait_until_redundant(&self) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("wait_until_redundant");
         self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
@@ -261,12 +261,12 @@ impl Client {
             return Some(format!("nodes with replicas are unreachable or not joined: {names}"));
         }
         (!is_controller_settled(table, statuses))
-            .then(|| "a controller member is unreachable, or its seat is moving".to_owned())
+            .then(|| "a controller member is unreachable, or the membership is changing".to_owned())
     }
 }
 
-/// A seat whose node is down stays in the table only while no machine can take it, and the voter
-/// that fills it may be an earlier disk.
+/// A member that is down stays in the table only while no machine can replace it, and its voter
+/// may be an earlier disk.
 pub(super) fn is_controller_settled<'a>(
     table: &Table,
     statuses: impl Iterator<Item = &'a NodeStatus>,
