@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{Phase, PhaseCost, ScaleConfig, run_scale_scenario};
+use seqmail_sim::{
+    Fault, Phase, PhaseCost, ScaleConfig, Violation, World, WorldConfig, run_scale_scenario,
+    run_scenario,
+};
 
 #[test]
 fn control_traffic_is_bounded_in_every_phase() {
@@ -28,4 +31,78 @@ fn control_traffic_is_bounded_in_every_phase() {
         let counts = [table_change_count, busiest_node.byte_count >> 10, clients.byte_count >> 10];
         assert!(counts.iter().zip(limits).all(|(count, limit)| *count <= limit), "{cost:#?}");
     }
+}
+
+#[test]
+fn controller_members_share_the_connections_of_a_creation() {
+    assert_large_scenario(|world| {
+        world.create_cluster()?;
+        let (nodes, _) = world.take_traffic();
+        let counts: Vec<_> =
+            list_controller_nodes(world).iter().map(|node| nodes[*node].connection_count).collect();
+        // Five for each node if every node dials every member.
+        assert!(counts.iter().sum::<u64>() < 3 * NODE_COUNT as u64, "{counts:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn cluster_restarts_without_one_controller_member() {
+    assert_large_scenario(|world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let lost_node = list_controller_nodes(world)[0];
+        restart_cluster(world, Fault::PowerLoss(lost_node))?;
+        wait_until_active(world, &[lost_node])
+    });
+}
+
+#[test]
+fn cluster_restarts_while_one_controller_member_cannot_reach_the_others() {
+    assert_large_scenario(|world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let members = list_controller_nodes(world);
+        let hosts: Vec<_> = members.iter().map(|node| world.get_node_host(*node)).collect();
+        let block = Fault::Block { sources: hosts[..1].into(), destinations: hosts[1..].into() };
+        restart_cluster(world, block)?;
+        wait_until_active(world, &members[..1])
+    });
+}
+
+/// Above 100 nodes, each sends its reports through one controller member. Node `i` is on machine `i`.
+const NODE_COUNT: usize = 120;
+
+fn assert_large_scenario(script: impl FnOnce(&mut World) -> Result<(), Violation>) {
+    let mut config = WorldConfig::new(1, NODE_COUNT);
+    config.limits.journal_target_bytes = 64 << 20;
+    let report = run_scenario(config, script);
+    assert!(report.result.is_ok(), "{report}");
+}
+
+fn list_controller_nodes(world: &World) -> Vec<usize> {
+    let controllers = &world.get_table().controllers;
+    controllers.iter().map(|node_id| world.find_node(*node_id).unwrap()).collect()
+}
+
+/// Restarts every machine. `lasting_fault` begins while they are down.
+fn restart_cluster(world: &mut World, lasting_fault: Fault) -> Result<(), Violation> {
+    world.inject_all((0..NODE_COUNT).map(Fault::PowerLoss).chain([lasting_fault]))?;
+    (0..NODE_COUNT).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))
+}
+
+/// Waits until every node but `faulty_nodes` has joined, and every shard commits.
+fn wait_until_active(world: &mut World, faulty_nodes: &[usize]) -> Result<(), Violation> {
+    let is_active = |world: &World| {
+        let has_joined = |node| world.get_status(node).is_some_and(|status| status.is_joined);
+        (0..NODE_COUNT).filter(|node| !faulty_nodes.contains(node)).all(has_joined)
+            && world.get_table().assignments.iter().all(|entry| entry.is_active())
+    };
+    for _ in 0..120 {
+        world.run_for(Duration::from_millis(250))?;
+        if is_active(world) {
+            return Ok(());
+        }
+    }
+    panic!("the cluster is not active 30 s after its restart");
 }
