@@ -4,6 +4,9 @@
 //! only after the previous one is repaired. Each seed enables a random subset of the kinds, which
 //! reaches deeper states than always mixing all of them.
 
+mod data_loss;
+mod liveness;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -15,7 +18,6 @@ use crate::checker::{Violation, ensure};
 use crate::disk::{DiskCondition, DiskImage};
 use crate::network::HostId;
 use crate::random::{Draw, Rng, micros, millis};
-use crate::workload::Reaction;
 use crate::world::{Fault, World};
 
 const MAX_NODE_COUNT: usize = 16;
@@ -385,139 +387,10 @@ impl FaultSchedule<'_> {
         Ok(())
     }
 
-    /// Returns whether the guarantee covers losing the machine's disks now, and if so expects it.
-    fn claim_data_loss(&mut self, machine: usize) -> bool {
-        if self.is_repair_pending && self.world.find_missing_redundancy().is_some() {
-            return false;
-        }
-        let is_covered = self.can_run_without(machine);
-        self.is_repair_pending |= is_covered;
-        is_covered
-    }
-
-    /// Whether two machines and a controller quorum remain without `machine`.
-    fn can_run_without(&self, machine: usize) -> bool {
-        // Only a leader knows the voters, unless they have never changed.
-        let founders = (!self.world.has_changed_controllers())
-            .then(|| self.world.get_table().controllers.clone());
-        let Some(voters) = founders.or_else(|| self.world.get_settled_voters()) else {
-            return false;
-        };
-        let survivor_count = (voters.iter().filter_map(|node_id| self.world.find_node(*node_id)))
-            .filter(|node| self.world.get_machine(*node) != machine)
-            .count();
-        2 * survivor_count > voters.len() && self.list_machines().len() > 2
-    }
-
     /// Ends every fault, and runs until the cluster has repaired itself.
     fn heal(&mut self) -> Result<(), Violation> {
         self.agenda.retain(|_, action| matches!(action, Action::PlaceGraph | Action::CopyDisks));
         self.world.lift_all()?;
         self.world.wait_until_redundant()
-    }
-
-    /// Checks that delivery goes on while one machine, node, disk or link stays faulty, also after
-    /// another machine has restarted meanwhile.
-    fn check_availability(&mut self, node: usize) -> Result<(), Violation> {
-        self.heal()?;
-        let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
-        let peer = self.draw_peer(node);
-        // Either end of a bad link may be evicted.
-        if ![node, peer].iter().all(|end| self.can_run_without(self.world.get_machine(*end))) {
-            return Ok(());
-        }
-        let duration = Duration::MAX;
-        match self.rng.u8(..8) {
-            0 => self.inject_for(Fault::Kill(node), duration)?,
-            1 => self.inject_for(Fault::PowerLoss(machine), duration)?,
-            2 => self.inject_for(Fault::Pause(node), duration)?,
-            3 => self.inject_for(Fault::Disk(node, DiskCondition::Hung), duration)?,
-            4 | 5 => self.partition(machine, 0.0, duration)?,
-            _ => self.block(vec![host], vec![self.world.get_node_host(peer)], duration)?,
-        }
-        let load_time = self.rng.draw_duration(millis(300), millis(3000));
-        self.world.run_for(load_time)?;
-        if self.rng.bool() {
-            let restarted = Fault::PowerLoss(self.world.get_machine(peer));
-            self.world.inject(restarted.clone())?;
-            self.world.run_for(load_time / 4)?;
-            self.world.lift(&restarted)?;
-        }
-        self.world.wait_until_delivered()?;
-        self.world.set_load(true);
-        self.world.lift_all()
-    }
-
-    fn check_isolation(&mut self) -> Result<(), Violation> {
-        self.heal()?;
-        let actor = self.world.add_actor(ShardId(self.rng.u16(..8)));
-        let is_hung = self.rng.bool();
-        self.world.inject(match is_hung {
-            true => Fault::SlowActor(actor, Duration::from_secs(86_400)),
-            false => Fault::FailingActor(actor),
-        })?;
-        for _ in 0..self.rng.usize(1..=4) {
-            let (sender, count) = (self.world.draw_actor(), self.rng.draw_scaled(1, 40));
-            self.world.submit_command(sender, Reaction::Multicast(vec![vec![actor]; count]));
-            self.world.run_for(self.rng.draw_duration(millis(10), millis(1000)))?;
-        }
-        self.world.check_isolation(actor)?;
-        self.world.set_load(true);
-        self.world.lift_all()?;
-        if is_hung {
-            // Only a restart ends the turn.
-            self.inject_for(Fault::Kill(self.world.get_primary(actor)), millis(1))?;
-        }
-        Ok(())
-    }
-
-    fn wipe(&mut self, target: usize) -> Result<(), Violation> {
-        let machine = self.world.get_machine(target);
-        let duration = self.draw_fault_duration();
-        self.inject_for(Fault::PowerLoss(machine), duration)?;
-        for node in self.list_nodes(machine) {
-            if node == target || self.rng.bool() {
-                self.world.wipe_disk(node);
-            }
-        }
-        Ok(())
-    }
-
-    /// Restores or corrupts the machine's disks. Such a disk can look like one that is up to date,
-    /// so the guarantee needs the other copy within `cold_start`: only a short fault overlaps.
-    fn roll_back_disks(&mut self, kind: Kind, machine: usize) -> Result<(), Violation> {
-        self.heal()?;
-        if !self.claim_data_loss(machine) {
-            return Ok(());
-        }
-        let mut machines = vec![machine];
-        if self.rng.draw_bool(0.4) {
-            machines.extend(self.list_machines().into_iter().filter(|other| *other != machine));
-        }
-        machines.iter().try_for_each(|machine| self.world.inject(Fault::PowerLoss(*machine)))?;
-        for node in self.list_nodes(machine) {
-            if kind == Kind::Corruption {
-                self.world.corrupt_disk(node);
-            } else if let Some(copy) = self.disk_copies.insert(node, self.world.copy_disk(node)) {
-                self.world.restore_disk(node, copy);
-            }
-        }
-        let downtime = self.draw_fault_duration();
-        self.world.run_for(downtime)?;
-        // The bad machine boots first, and the others follow within the controller's wait for them.
-        let max_interval = self.world.get_config().timeouts.cold_start / 2 / machines.len() as u32;
-        for machine in machines {
-            self.world.lift(&Fault::PowerLoss(machine))?;
-            let interval = self.rng.draw_duration(millis(1), max_interval);
-            self.world.run_for(interval)?;
-        }
-        if self.rng.bool() {
-            let node = self.draw_target();
-            let fault = if self.rng.bool() { Fault::Kill(node) } else { Fault::Pause(node) };
-            self.world.inject(fault)?;
-            let duration = self.rng.draw_duration(millis(50), millis(1200));
-            self.world.run_for(duration)?;
-        }
-        self.heal()
     }
 }
