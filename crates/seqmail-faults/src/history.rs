@@ -1,11 +1,11 @@
 //! What each client did and saw, in files that survive its SIGKILL.
 //!
-//! One process writes one file, `NAME.NUMBER.history`, as length-prefixed postcard entries. It
-//! writes an operation's start before the operation, so a torn last entry is of no consequence.
+//! One process writes one file, `NAME.NUMBER.history`, with one JSON entry on each line. It writes
+//! an operation's start before the operation, so a torn last entry is of no consequence.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
 use std::time::Duration;
 
@@ -61,6 +61,20 @@ pub enum Record {
         event_count: u64,
         fingerprint: u64,
     },
+    /// Each cell's step count and fingerprint, by key.
+    CellsRead {
+        cells: Vec<(u64, u64)>,
+    },
+    /// `totals` and `mismatches` are those of the cut. `before` and `after` come from reads.
+    Cut {
+        kind: CutKind,
+        before: Totals,
+        totals: Totals,
+        after: Totals,
+        mismatches: Vec<String>,
+    },
+    /// A cut timed out, which a fault may cause.
+    CutFailed,
     /// A worker's state after the load has stopped.
     FinalState {
         key: u64,
@@ -79,6 +93,21 @@ pub enum Outcome {
     Unknown,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum CutKind {
+    Audit,
+    Checkpoint,
+    /// A checkpoint after which the cluster stays stopped until `after` has been read.
+    Stop,
+}
+
+/// Message counts over the whole cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub accepted: u64,
+    pub handled: u64,
+}
+
 pub struct HistoryWriter {
     file: File,
     buffer: Vec<u8>,
@@ -95,9 +124,8 @@ impl HistoryWriter {
     /// Only buffers the record. Call `flush` before an operation that it announces.
     pub fn append(&mut self, record: Record) {
         let entry = Entry { time_us: read_clock_us(), record };
-        let bytes = postcard::to_stdvec(&entry).expect("every entry can be encoded");
-        self.buffer.extend((bytes.len() as u32).to_le_bytes());
-        self.buffer.extend(bytes);
+        serde_json::to_writer(&mut self.buffer, &entry).expect("every entry can be encoded");
+        self.buffer.push(b'\n');
     }
 
     pub fn flush(&mut self) -> Result<()> {
@@ -133,13 +161,10 @@ pub fn load_history(directory: &Path) -> Result<History> {
 const SUFFIX: &str = ".history";
 
 fn read_entries(path: &Path, entries: &mut Vec<Entry>) -> Result<()> {
-    let bytes = fs::read(path)?;
-    let mut remainder = &bytes[..];
-    while let Some((prefix, body)) = remainder.split_first_chunk()
-        && let Some((entry, next)) = body.split_at_checked(u32::from_le_bytes(*prefix) as usize)
-    {
-        entries.push(postcard::from_bytes(entry)?);
-        remainder = next;
+    let (mut reader, mut line) = (BufReader::new(File::open(path)?), Vec::new());
+    while reader.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+        entries.push(serde_json::from_slice(&line)?);
+        line.clear();
     }
     Ok(())
 }

@@ -1,5 +1,6 @@
 //! Fault tests that see a cluster as its users do. `docs/fault-testing.md` lists the checks.
 
+mod cell;
 mod checker;
 mod harness;
 mod history;

@@ -1,4 +1,4 @@
-//! The test application: one nondeterministic actor type that logs everything it does.
+//! The test application, and its nondeterministic actor type that logs everything it does.
 //!
 //! Each handled message or timer is an [`Event`] with a fresh random nonce, so no two executions
 //! look alike. Events leave through `emit`, and the state keeps a fingerprint of all of them. The
@@ -13,6 +13,8 @@ use bytes::Bytes;
 use seqmail::{Actor, ActorId, Address, App, Context, ReplyTo, Timer, TimerId};
 use serde::{Deserialize, Serialize};
 
+use crate::cell::Cell;
+
 /// Keys below it are ordinary workers. The rest sleep in their handlers, which causes refusals.
 pub const FAST_WORKER_COUNT: u64 = 512;
 pub const WORKER_COUNT: u64 = FAST_WORKER_COUNT + 3;
@@ -20,7 +22,7 @@ pub const WORKER_COUNT: u64 = FAST_WORKER_COUNT + 3;
 pub const AUDITOR_NAME: &str = "auditor";
 
 pub fn build_app() -> App {
-    App::new("seqmail-faults", 1).register::<Worker>()
+    App::new("seqmail-faults", 1).register::<Worker>().register_step_actor::<Cell>()
 }
 
 pub fn get_worker_id(key: u64) -> ActorId {
@@ -45,7 +47,8 @@ pub struct Worker {
     pub timers: BTreeMap<TimerId, u64>,
     pub handled_count: u64,
     pub worker_send_count: u64,
-    pub client_send_counts: BTreeMap<ActorId, u64>,
+    /// By the key of the client's address.
+    pub client_send_counts: BTreeMap<u64, u64>,
     chain: u64,
     /// Each event changes one word, so that a lost or misapplied state change stays visible.
     memory: Vec<u64>,
@@ -157,7 +160,7 @@ impl Actor for Worker {
                 Some(reply_to) => context.reply(reply_to, &reply).is_err(),
                 None => context.send_to(sender, &reply).is_err(),
             };
-            *self.client_send_counts.entry(sender).or_default() += u64::from(!is_refused);
+            *self.client_send_counts.entry(sender.key).or_default() += u64::from(!is_refused);
             event.effects.push(Effect::Send { recipient: sender, is_refused });
         }
         if let Some(hop_count) = message.hop_count.checked_sub(1) {
@@ -249,7 +252,10 @@ impl Worker {
             let count = self.unemitted_events.len().min(MAX_EMITTED_EVENTS);
             let events = self.unemitted_events[..count].to_vec();
             if context.emit(AUDITOR_NAME, &Output::Events { first_index, events }).is_ok() {
-                *self.client_send_counts.entry(ActorId::for_client(AUDITOR_NAME)).or_default() += 1;
+                *self
+                    .client_send_counts
+                    .entry(ActorId::for_client(AUDITOR_NAME).key)
+                    .or_default() += 1;
                 self.unemitted_events.drain(..count);
             }
         }
@@ -279,7 +285,7 @@ fn is_panic_allowed() -> bool {
     is_allowed
 }
 
-fn extend_chain(chain: u64, nonce: u64) -> u64 {
+pub fn extend_chain(chain: u64, nonce: u64) -> u64 {
     (chain ^ nonce).wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(29)
 }
 

@@ -1,11 +1,13 @@
 //! The history checker. It knows the guarantees and the test application, and nothing of the
 //! protocol.
 
+mod cuts;
 mod deliveries;
 mod events;
 mod reads;
 mod report;
 mod sends;
+mod steps;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -37,6 +39,8 @@ fn check_history(history: &History) -> Report {
             }
         }
     }
+    steps::check_steps(history, &mut report);
+    cuts::check_cuts(history, &mut report);
     let streams = streams::check_streams(history, &mut report);
     // Without the complete logs, every other check would report consequences.
     if let Some(logs) = events::rebuild_logs(history, &streams, &mut report) {

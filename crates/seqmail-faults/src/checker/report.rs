@@ -30,6 +30,11 @@ pub enum Violation {
     /// A timer fired twice, or after it was cancelled or replaced.
     TimerNotSet,
     TimerSkipped,
+    /// A step actor's state differs from the serial computation.
+    WrongStep,
+    /// An audit has a mismatch, or its totals are not between those read before and after it.
+    InconsistentCut,
+    RanAfterStop,
 }
 
 #[derive(Default)]

@@ -4,7 +4,9 @@ use seqmail::{Actor, ActorId};
 
 use super::check_history;
 use super::report::Violation::{self, *};
-use crate::history::{Entry, History, Outcome, Record};
+use super::steps::compute_step;
+use crate::cell::{CELL_COUNT, Cell};
+use crate::history::{CutKind, Entry, History, Outcome, Record, Totals};
 use crate::worker::{
     AUDITOR_NAME, Effect, Event, Fingerprint, Input, Output, WORKER_COUNT, Worker, get_worker_id,
 };
@@ -174,6 +176,40 @@ fn failed_or_incomplete_run_does_not_pass() {
         run.logs.iter_mut().for_each(Vec::clear);
         (run.client, run.auditor) = (Vec::new(), Vec::new());
     });
+}
+
+#[test]
+fn wrong_and_stale_steps_are_found() {
+    let mut cells: Vec<_> = (0..CELL_COUNT).map(Cell::create).collect();
+    let [first, second] = [(); 2].map(|()| {
+        compute_step(&mut cells);
+        Vec::from_iter(cells.iter().map(|cell| (cell.step_count, cell.compute_fingerprint())))
+    });
+    let add_reads = |run: &mut Run, reads: [&Vec<(u64, u64)>; 2]| {
+        run.reads.extend(reads.map(|cells| (LATE, Record::CellsRead { cells: cells.clone() })));
+    };
+    assert_violations(&[], |run| add_reads(run, [&first, &second]));
+    assert_violations(&[StaleRead], |run| add_reads(run, [&second, &first]));
+    let mut wrong = second.clone();
+    wrong[7].1 = first[7].1;
+    assert_violations(&[WrongStep], |run| add_reads(run, [&first, &wrong]));
+}
+
+#[test]
+fn wrong_cuts_are_found() {
+    let add_cut = |run: &mut Run, kind, (accepted, handled), mismatch: Option<&str>| {
+        let [before, after] = [10, 20].map(|count| Totals { accepted: count, handled: count - 5 });
+        let (totals, mismatches) =
+            (Totals { accepted, handled }, mismatch.into_iter().map(str::to_owned).collect());
+        run.reads.push((LATE, Record::Cut { kind, before, totals, after, mismatches }));
+    };
+    assert_violations(&[], |run| add_cut(run, CutKind::Checkpoint, (10, 5), None));
+    assert_violations(&[], |run| add_cut(run, CutKind::Stop, (20, 15), None));
+    assert_violations(&[RanAfterStop], |run| add_cut(run, CutKind::Stop, (20, 14), None));
+    assert_violations(&[InconsistentCut], |run| add_cut(run, CutKind::Audit, (10, 5), Some("gap")));
+    for totals in [(9, 5), (10, 4), (21, 15), (20, 16)] {
+        assert_violations(&[InconsistentCut], |run| add_cut(run, CutKind::Audit, totals, None));
+    }
 }
 
 const CLIENT_NAME: &str = "client";

@@ -8,7 +8,6 @@ use std::{fmt, fs, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use seqmail::{ActorFault, Client, ClientError, ClusterStatus, NodeId, Table};
-use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::{
     LocalCluster, LocalClusterOptions, MachineState, TerminationSignals,
 };
@@ -17,7 +16,7 @@ use super::RunOptions;
 use super::damage::remove_old_journals;
 use super::disks::Disk;
 use super::network::Network;
-use crate::load::{Load, list_workers};
+use crate::load::{Load, list_worker_ids};
 
 /// How many machines can be added to the initial ones.
 pub const SPARE_MACHINE_COUNT: usize = 2;
@@ -54,7 +53,7 @@ impl Testbed {
         let (machine_count, nodes_per_machine) =
             (usize::from(options.machine_count), usize::from(options.nodes_per_machine));
         let cluster_options = LocalClusterOptions {
-            program: CommandLine::from_current_executable()?,
+            program: options.workload.get_program()?,
             node_count: (machine_count + SPARE_MACHINE_COUNT) * nodes_per_machine,
             nodes_per_machine,
             parent_directory: options.data_directory.clone(),
@@ -172,7 +171,7 @@ impl Testbed {
         self.wait_until(Self::find_missing_redundancy)?;
         let mut first_counts = None;
         self.wait_until(|testbed| {
-            let Some(counts) = testbed.count_events_by_shard()? else {
+            let Some(counts) = testbed.count_handled_by_shard()? else {
                 return Ok(Some("reading the workers times out".to_owned()));
             };
             let first_counts = first_counts.get_or_insert_with(|| counts.clone());
@@ -228,16 +227,16 @@ impl Testbed {
     }
 
     /// Returns `None` after a timeout.
-    fn count_events_by_shard(&self) -> Result<Option<BTreeMap<u16, u64>>> {
-        let workers = list_workers();
-        let states = match self.client.read_many(&workers) {
+    fn count_handled_by_shard(&self) -> Result<Option<BTreeMap<u16, u64>>> {
+        let workers = list_worker_ids();
+        let pair_counts = match self.client.get_many_pair_counts(&workers) {
             Err(ClientError::Timeout { .. }) => return Ok(None),
             result => result?,
         };
         let mut counts = BTreeMap::new();
-        for (worker, state) in workers.into_iter().zip(states) {
-            let shard = self.table.shard_map.get_shard(worker.into());
-            *counts.entry(shard.0).or_default() += state.map_or(0, |state| state.event_count);
+        for (worker, pair_counts) in workers.into_iter().zip(pair_counts) {
+            let shard = self.table.shard_map.get_shard(worker);
+            *counts.entry(shard.0).or_default() += pair_counts.handled_total;
         }
         Ok(Some(counts))
     }

@@ -1,25 +1,28 @@
 //! The workload: client processes, and the supervisor that kills and restarts them.
 
+mod cuts;
 mod roles;
 mod sender;
 mod session;
 mod settle;
+mod stepper;
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::process::{Command, ExitStatus};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{Address, Client, ClusterFile};
+use seqmail::{ActorId, Client, ClusterFile};
+use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::ChildProcess;
 
 use self::roles::Role;
 pub use self::roles::{ClientOptions, run_client};
 use self::session::retry_until;
 use crate::history::{HistoryWriter, Record};
-use crate::worker::{AUDITOR_NAME, WORKER_COUNT, Worker};
+use crate::worker::{AUDITOR_NAME, WORKER_COUNT, get_worker_id};
 
 #[derive(clap::Args)]
 pub struct LoadOptions {
@@ -46,9 +49,25 @@ pub struct WorkloadOptions {
     /// How long the cluster may take to recover and to deliver its backlog once faults stop
     #[arg(long = "settle-timeout", value_name = "SECONDS", default_value_t = 120)]
     settle_timeout_s: u32,
+    /// Use Python actors and clients: the path of `python/faults/fault_workload.py`
+    #[arg(long, value_name = "FILE")]
+    python_script: Option<PathBuf>,
+    /// The interpreter for that script. It needs the seqmail package
+    #[arg(long = "python", value_name = "FILE", default_value = "python3")]
+    #[arg(requires = "python_script")]
+    python_path: PathBuf,
 }
 
 impl WorkloadOptions {
+    /// Returns the program that has the nodes and the clients.
+    pub fn get_program(&self) -> Result<CommandLine> {
+        let Some(script) = &self.python_script else {
+            return Ok(CommandLine::from_current_executable()?);
+        };
+        ensure!(script.is_file(), "--python-script {} is not a file", script.display());
+        Ok(CommandLine { executable: self.python_path.clone(), arguments: vec![script.into()] })
+    }
+
     pub fn get_settle_timeout(&self) -> Duration {
         Duration::from_secs(self.settle_timeout_s.into())
     }
@@ -74,8 +93,8 @@ pub fn create_empty_directory(path: &Path) -> Result<()> {
     Ok(())
 }
 
-pub fn list_workers() -> Vec<Address<Worker>> {
-    (0..WORKER_COUNT).map(Address::new).collect()
+pub fn list_worker_ids() -> Vec<ActorId> {
+    (0..WORKER_COUNT).map(get_worker_id).collect()
 }
 
 /// The running clients. Dropping it kills them.
@@ -93,7 +112,7 @@ impl Load {
     pub fn start(cluster_path: &Path, directory: &Path, options: &WorkloadOptions) -> Result<Self> {
         let client = Client::connect_anonymous(&ClusterFile::load(cluster_path)?)?;
         let deadline = Instant::now() + options.get_settle_timeout();
-        let states = retry_until(Some(deadline), || client.read_many(&list_workers()))?;
+        let states = retry_until(Some(deadline), || client.read_saved_states(list_worker_ids()))?;
         ensure!(
             states.iter().all(Option::is_none),
             "the cluster of {} has handled messages before: create a new one",
@@ -147,23 +166,42 @@ impl Load {
     pub fn finish(mut self, check_abort: &mut dyn FnMut() -> Result<()>) -> Result<()> {
         let deadline = Instant::now() + self.options.get_settle_timeout();
         self.stop_clients(deadline, check_abort)?;
-        let cluster = ClusterFile::load(&self.cluster_path)?;
-        let result = settle::record_final_state(&mut self, &cluster, check_abort);
+        let result = match self.options.python_script {
+            Some(_) => self.settle_in_python(check_abort),
+            None => settle::record_final_state(&mut self, check_abort),
+        };
         if let Err(error) = &result {
             self.writer.append(Record::Failed { reason: format!("{error:#}") });
         }
         self.writer.flush().and(result)
     }
 
+    fn settle_in_python(&self, check_abort: &mut dyn FnMut() -> Result<()>) -> Result<()> {
+        let clients: Vec<_> = (self.clients.iter().filter(|client| client.role.has_session()))
+            .map(|client| (client.name, client.role.get_name(), client.process_count))
+            .collect();
+        let mut command = build_command(&self.options.get_program()?, "settle");
+        command.arg(&self.cluster_path).arg(&self.directory);
+        command.args([self.options.settle_timeout_s.to_string(), serde_json::to_string(&clients)?]);
+        let mut process = spawn_process(command, &self.directory, "settle")?;
+        // At its own timeout, the script still records the final states.
+        let deadline = Instant::now() + self.options.get_settle_timeout() + Duration::from_secs(30);
+        let status = wait_for_exit(&mut process, deadline, check_abort)?;
+        ensure!(status.is_some_and(|status| status.success()), "no final state: see settle.log");
+        Ok(())
+    }
+
     fn start_client(&mut self, index: usize) -> Result<()> {
         let client = &mut self.clients[index];
-        let mut command = Command::new(std::env::current_exe()?);
-        command.args(["client", client.name, &format!("{:?}", client.role).to_lowercase()]);
+        let program = match client.role {
+            Role::Checkpointer => CommandLine::from_current_executable()?,
+            _ => self.options.get_program()?,
+        };
+        let mut command = build_command(&program, "client");
+        command.args([client.name, &client.role.get_name()]);
         command.arg(&self.cluster_path).arg(&self.directory);
         command.args([client.process_count, self.options.rate / 3].map(|value| value.to_string()));
-        let log_path = self.directory.join(format!("{}.log", client.name));
-        let log = File::options().create(true).append(true).open(log_path)?;
-        client.process = Some(ChildProcess::spawn(command, log)?);
+        client.process = Some(spawn_process(command, &self.directory, client.name)?);
         client.process_count += 1;
         client.next_change = Instant::now() + draw_duration(&mut self.random, 200, 30_000);
         Ok(())
@@ -179,11 +217,7 @@ impl Load {
         }
         for client in &mut self.clients {
             let Some(mut process) = client.process.take() else { continue };
-            while process.poll_exit()?.is_none() && Instant::now() < deadline {
-                check_abort()?;
-                thread::sleep(POLL_INTERVAL);
-            }
-            let reason = match process.poll_exit()? {
+            let reason = match wait_for_exit(&mut process, deadline, check_abort)? {
                 Some(status) if status.success() => continue,
                 Some(status) => format!("client {} failed ({status})", client.name),
                 None => format!("client {} made no progress after the faults", client.name),
@@ -204,7 +238,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Name, role, and whether it is killed. Restarts would hide a client that is stuck for good, so
 /// some clients never restart.
-const CLIENTS: [(&str, Role, bool); 7] = [
+const CLIENTS: [(&str, Role, bool); 9] = [
     (AUDITOR_NAME, Role::Auditor, true),
     ("steady-sender", Role::Sender, false),
     ("killed-sender", Role::Sender, true),
@@ -212,6 +246,8 @@ const CLIENTS: [(&str, Role, bool); 7] = [
     ("steady-requester", Role::Requester, false),
     ("killed-requester", Role::Requester, true),
     ("reader", Role::Reader, false),
+    ("stepper", Role::Stepper, false),
+    ("checkpointer", Role::Checkpointer, false),
 ];
 
 struct ClientProcess {
@@ -221,4 +257,28 @@ struct ClientProcess {
     process: Option<ChildProcess>,
     process_count: u32,
     next_change: Instant,
+}
+
+fn build_command(program: &CommandLine, subcommand: &str) -> Command {
+    let mut command = Command::new(&program.executable);
+    command.args(&program.arguments).arg(subcommand);
+    command
+}
+
+fn spawn_process(command: Command, directory: &Path, name: &str) -> Result<ChildProcess> {
+    let log = File::options().create(true).append(true).open(directory.join(format!("{name}.log")));
+    ChildProcess::spawn(command, log?).with_context(|| format!("cannot start process {name}"))
+}
+
+/// Returns `None` if the process still runs at `deadline`.
+fn wait_for_exit(
+    process: &mut ChildProcess,
+    deadline: Instant,
+    check_abort: &mut dyn FnMut() -> Result<()>,
+) -> Result<Option<ExitStatus>> {
+    while process.poll_exit()?.is_none() && Instant::now() < deadline {
+        check_abort()?;
+        thread::sleep(POLL_INTERVAL);
+    }
+    Ok(process.poll_exit()?)
 }

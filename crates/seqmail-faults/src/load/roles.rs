@@ -8,8 +8,10 @@ use std::{io, thread};
 use anyhow::{Result, bail};
 use seqmail::{Address, Client, ClientError, ClusterFile, RequestError, SendFailure};
 
+use super::cuts::run_checkpointer;
 use super::sender::Sender;
 use super::session::{CALL_TIMEOUT, Session, record_reads};
+use super::stepper::run_stepper;
 use crate::history::{HistoryWriter, Record};
 use crate::worker::{Message, WORKER_COUNT, Worker, choose_worker, generate_nonce};
 
@@ -35,6 +37,21 @@ pub enum Role {
     Requester,
     /// Reads without a name.
     Reader,
+    /// Starts the step actors, and reads them.
+    Stepper,
+    /// Takes audits and checkpoints, without a name.
+    Checkpointer,
+}
+
+impl Role {
+    /// Whether the client records its sends and its stream.
+    pub fn has_session(self) -> bool {
+        !matches!(self, Self::Reader | Self::Stepper | Self::Checkpointer)
+    }
+
+    pub fn get_name(self) -> String {
+        format!("{self:?}").to_lowercase()
+    }
 }
 
 pub fn run_client(options: &ClientOptions) -> Result<()> {
@@ -72,6 +89,11 @@ fn run_role(options: &ClientOptions, writer: &mut HistoryWriter) -> Result<()> {
         Role::Fencer => Sender::new(connect(writer)?, options.rate).run(Some((&cluster, name))),
         Role::Requester => run_requester(connect(writer)?),
         Role::Reader => run_reader(&Client::connect_anonymous(&cluster)?, writer),
+        Role::Stepper => run_stepper(&cluster, name, writer),
+        Role::Checkpointer => {
+            let client = Client::connect_anonymous(&cluster)?;
+            run_checkpointer(&client, &options.history_directory, writer)
+        }
     }
 }
 

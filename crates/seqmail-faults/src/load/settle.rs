@@ -4,22 +4,21 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{Actor, ActorId, Client, ClusterFile};
+use seqmail::{Actor, ActorId, Address, Client, ClusterFile};
 
-use super::roles::Role;
+use super::Load;
 use super::session::{Session, retry_until};
-use super::{Load, list_workers};
 use crate::history::{HistoryWriter, Record};
-use crate::worker::Worker;
+use crate::worker::{WORKER_COUNT, Worker};
 
 pub fn record_final_state(
     load: &mut Load,
-    cluster: &ClusterFile,
     check_abort: &mut dyn FnMut() -> Result<()>,
 ) -> Result<()> {
+    let cluster = &ClusterFile::load(&load.cluster_path)?;
     let timeout = load.options.get_settle_timeout();
     let deadline = Instant::now() + timeout;
-    let clients = load.clients.iter().filter(|client| client.role != Role::Reader);
+    let clients = load.clients.iter().filter(|client| client.role.has_session());
     let mut writers = clients
         .map(|client| {
             let writer = HistoryWriter::create(&load.directory, client.name, client.process_count)?;
@@ -74,7 +73,8 @@ fn drain_inbox(session: &mut Session) -> Result<()> {
 }
 
 fn read_states(client: &Client, deadline: Instant) -> Result<Vec<Worker>> {
-    let states = retry_until(Some(deadline), || client.read_many(&list_workers()))?;
+    let addresses: Vec<_> = (0..WORKER_COUNT).map(Address::<Worker>::new).collect();
+    let states = retry_until(Some(deadline), || client.read_many(&addresses))?;
     Ok((0..).zip(states).map(|(key, state)| state.unwrap_or_else(|| Worker::create(key))).collect())
 }
 
@@ -90,6 +90,7 @@ fn is_idle(states: &[Worker], client_send_count: u64) -> bool {
 }
 
 fn is_inbox_complete(states: &[Worker], id: ActorId, session: &Session) -> bool {
-    let sent_count: u64 = states.iter().filter_map(|state| state.client_send_counts.get(&id)).sum();
+    let sent_count: u64 =
+        states.iter().filter_map(|state| state.client_send_counts.get(&id.key)).sum();
     session.last_number >= sent_count
 }
