@@ -20,8 +20,14 @@ pub enum Header {
 impl Header {
     pub fn split_message(payload: &[u8]) -> PyResult<(Self, &[u8])> {
         postcard::take_from_bytes(payload).map_err(|_| {
-            let length = payload.len();
-            PyValueError::new_err(format!("a message of {length} bytes has no valid header"))
+            PyValueError::new_err(match payload {
+                [kind @ 2..=u8::MAX, ..] => {
+                    format!(
+                        "a message has header kind {kind}, but this program reads kinds 0 and 1"
+                    )
+                }
+                _ => format!("a message of {} bytes has no valid header", payload.len()),
+            })
         })
     }
 

@@ -63,6 +63,7 @@ impl Scan {
         files: Vec<Bytes>,
         handle_entry: impl FnMut(Lsn, &[Bytes]),
     ) -> Result<Self, JournalError> {
+        check_versions(node_id, &files)?;
         let mut headers = Vec::new();
         for (index, file) in files.iter().enumerate() {
             find_headers(node_id, index as u32, file, &mut headers)?;
@@ -99,6 +100,18 @@ struct Batch {
     body: Bytes,
 }
 
+/// Precedes every other check, because valid files of another version can look damaged.
+fn check_versions(node_id: NodeId, files: &[Bytes]) -> Result<(), JournalError> {
+    for (segment, file) in (0..).zip(files) {
+        for header in file.chunks(BLOCK_BYTES).filter_map(Header::decode) {
+            if header.node_id == node_id && header.version != FORMAT_VERSION {
+                return Err(JournalError::UnsupportedVersion { segment, version: header.version });
+            }
+        }
+    }
+    Ok(())
+}
+
 /// Examines every block, so that a destroyed header cannot hide the batches after it.
 fn find_headers(
     node_id: NodeId,
@@ -115,9 +128,6 @@ fn find_headers(
     }
     for (block, content) in file.chunks_exact(BLOCK_BYTES).enumerate() {
         let Some(header) = Header::decode(content) else { continue };
-        if header.node_id == node_id && header.version != FORMAT_VERSION {
-            return Err(JournalError::UnsupportedVersion { segment, version: header.version });
-        }
         if (header.node_id, header.segment, header.block as usize) != (node_id, segment, block) {
             // An entry can contain anything, but the first block never holds the middle of one.
             if block == 0 {

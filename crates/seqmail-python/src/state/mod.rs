@@ -11,7 +11,7 @@ mod type_filter;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use seqmail::{SaveFormat, StateSaver, load_state};
+use seqmail::{SaveFormat, StateSaver};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
 
@@ -36,7 +36,7 @@ impl ActorState {
     }
 
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
-        let (snapshot, saver) = load_state::<Snapshot>(saved_state)
+        let (snapshot, saver) = Snapshot::load_saved(saved_state)
             .map_err(|error| StateError::new_err(format!("invalid saved state: {error}")))?;
         let (object, generator) = snapshot.restore(actor_type.class.bind(py))?;
         Ok(Self { object, generator, snapshot, saver, is_new: false })

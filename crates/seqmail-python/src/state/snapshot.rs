@@ -2,7 +2,7 @@
 
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
-use seqmail::TrackedBuffer;
+use seqmail::{CodecError, State, StateSaver, TrackedBuffer, load_state};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -34,6 +34,20 @@ pub struct Snapshot {
 enum Version {
     #[default]
     First,
+}
+
+/// The encoded `Version` of a snapshot whose other fields may have any layout.
+struct VersionByte(Option<u8>);
+
+impl State for VersionByte {
+    fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
+        buffer.extend(self.0);
+        Ok(())
+    }
+
+    fn load(bytes: &[u8]) -> Result<Self, CodecError> {
+        Ok(Self(bytes.first().copied()))
+    }
 }
 
 /// The memory of one large `bytes` object, or of arrays that overlap.
@@ -74,6 +88,16 @@ pub enum Dtype {
 }
 
 impl Snapshot {
+    /// Like `load_state`, with an error that names an unknown version.
+    pub fn load_saved(bytes: &[u8]) -> Result<(Self, StateSaver), CodecError> {
+        load_state(bytes).map_err(|error| match load_state(bytes) {
+            Ok((VersionByte(Some(version @ 1..)), _)) => CodecError::new(format!(
+                "it has Python format version {version}, but this program reads version 0"
+            )),
+            _ => error,
+        })
+    }
+
     /// Returns a new actor and its generator. NumPy checks each layout against its segment.
     pub fn restore(&self, class: &Bound<'_, PyType>) -> PyResult<(Py<PyAny>, Option<Py<PyAny>>)> {
         let py = class.py();

@@ -56,6 +56,12 @@ impl Region {
 impl Layout {
     /// Returns the layout of the saved form `bytes`, and its `State` encoding.
     pub fn decode(bytes: &[u8]) -> Result<(Self, &[u8]), CodecError> {
+        if let Some(version) = bytes.last().filter(|version| **version > BUFFERS_FORMAT) {
+            return Err(CodecError::new(format!(
+                "the saved state has format version {version}, but this program reads versions \
+                 {PLAIN_FORMAT} and {BUFFERS_FORMAT}"
+            )));
+        }
         Self::parse(bytes).ok_or_else(|| {
             CodecError::new(format!("the saved state of {} bytes has no valid layout", bytes.len()))
         })

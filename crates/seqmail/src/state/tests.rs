@@ -244,3 +244,9 @@ fn state_over_the_limit_is_refused_with_its_size() {
     let error = StateSaver::default().save_state(&state, true, &mut Vec::new()).unwrap_err();
     assert_eq!(error, "the state has 134217747 bytes; the limit is 134217728");
 }
+
+#[test]
+fn a_state_of_a_later_format_is_refused_by_its_version() {
+    let error = load_state::<u8>(&[7, 2]).err().unwrap().to_string();
+    assert!(error.contains("has format version 2"), "{error}");
+}
