@@ -8,10 +8,10 @@
 //! `leadership` limit what its votes and acknowledgements count for until then.
 
 mod election;
-mod format;
+pub(crate) mod format;
 mod leadership;
 mod log;
-mod membership;
+pub(crate) mod membership;
 mod persistence;
 #[cfg(test)]
 mod tests;

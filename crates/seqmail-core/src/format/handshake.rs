@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{DecodeError, FORMAT_VERSION, append_value, decode_value};
+use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
 use crate::id::{Incarnation, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -27,7 +27,7 @@ pub struct NodeHello {
 /// Why a peer is rejected. Retrying does not help.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum HandshakeError {
-    #[error("the peer uses format version {0}, and this program uses {FORMAT_VERSION}")]
+    #[error("the peer uses wire format version {0}, and this program uses {WIRE_VERSION}")]
     FormatVersion(u32),
     #[error("the peer belongs to cluster {peer:016x}, not to cluster {local:016x}")]
     ClusterId { local: u64, peer: u64 },
@@ -40,7 +40,7 @@ pub enum HandshakeError {
 impl Hello {
     /// The version comes first, at a fixed size, so that every release can name a mismatch.
     pub fn encode(&self) -> Vec<u8> {
-        let mut buffer = FORMAT_VERSION.to_le_bytes().to_vec();
+        let mut buffer = WIRE_VERSION.to_le_bytes().to_vec();
         append_value(&mut buffer, self);
         buffer
     }
@@ -49,7 +49,7 @@ impl Hello {
     pub fn accept_peer(&self, frame: &[u8]) -> Result<Self, HandshakeError> {
         let (version, body) = frame.split_first_chunk().ok_or(DecodeError("truncated hello"))?;
         let version = u32::from_le_bytes(*version);
-        if version != FORMAT_VERSION {
+        if version != WIRE_VERSION {
             return Err(HandshakeError::FormatVersion(version));
         }
         let peer: Self = decode_value(body)?;

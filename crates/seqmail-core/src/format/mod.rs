@@ -7,6 +7,8 @@ pub(crate) mod chunk;
 pub mod client;
 pub mod codec;
 pub(crate) mod data;
+#[cfg(test)]
+mod golden_tests;
 pub mod handshake;
 pub mod message;
 pub mod patch;
@@ -14,8 +16,10 @@ pub mod peer;
 
 use serde::{Deserialize, Serialize};
 
-/// The version of every wire and journal encoding.
+/// The version of the data directory. `docs/journal-format.md` has the rule for changing it.
 pub const FORMAT_VERSION: u32 = 1;
+/// The version of the protocols in `docs/wire-format.md`. Changing it leaves stored data readable.
+pub const WIRE_VERSION: u32 = 1;
 
 /// Bytes from a peer or a disk do not follow the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

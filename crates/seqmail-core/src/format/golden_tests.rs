@@ -1,0 +1,450 @@
+//! Compares one encoding of each wire message with `golden_bytes.txt`. A difference needs a new
+//! `WIRE_VERSION`, and a new `FORMAT_VERSION` if the value is also stored.
+
+use std::any::type_name;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::{DeserializeOwned, value};
+
+use super::chunk::{DeliveryKind, DeliveryTag};
+use super::client::*;
+use super::handshake::{Hello, NodeHello};
+use super::message::Message;
+use super::peer::*;
+use super::{WIRE_VERSION, data, decode_value, encode_value};
+use crate::checkpoint::{ImportBatch, RunDescription};
+use crate::consensus::format as raft;
+use crate::consensus::membership::{Membership, MembershipChange};
+use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
+use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
+use crate::journal::Lsn;
+use crate::metrics::{Counters, MissingVote, NodeMetrics, SlowTurn};
+use crate::placement::*;
+use crate::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
+use crate::turn::{Pacing, SendError, Timer};
+
+const ACTOR: ActorId = ActorId { group: 3, key: 300 };
+const PEER: ActorId = ActorId { group: 4, key: 5 };
+const NODE: NodeId = NodeId(0x11);
+const OTHER_NODE: NodeId = NodeId(0x12);
+const INCARNATION: Incarnation = Incarnation(0x13);
+const SHARD: ShardId = ShardId(0x14);
+const EPOCH: Epoch = Epoch(0x15);
+const BASE: Position = Position { epoch: Epoch(0x16), index: 0x17 };
+const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
+const BODY: Bytes = Bytes::from_static(b"\xaa\xbb");
+const DURATION: Duration = Duration::new(0x1a, 0x1b);
+
+#[test]
+fn encodings_match_the_golden_bytes() {
+    let mut listing = Listing(vec![format!("WIRE_VERSION: {WIRE_VERSION}")]);
+    listing.add_framing();
+    listing.add_peer_messages();
+    listing.add_consensus_messages();
+    listing.add_requests();
+    listing.add_responses();
+    listing.add_reports();
+    let actual = listing.0.join("\n");
+    let expected: Vec<_> = include_str!("golden_bytes.txt").lines().collect();
+    let difference = listing.0.iter().find(|line| !expected.contains(&line.as_str()));
+    assert!(listing.0 == expected, "first new line: {difference:?}\nall lines:\n{actual}\n");
+}
+
+#[test]
+fn hello_of_another_version_is_rejected_by_its_number_whatever_follows() {
+    let error = build_hello().accept_peer(&[99, 0, 0, 0, 0xff]).unwrap_err().to_string();
+    assert!(error.contains("uses wire format version 99"), "{error}");
+}
+
+struct Listing(Vec<String>);
+
+impl Listing {
+    fn add_bytes(&mut self, label: &str, bytes: &[u8]) {
+        let digits: String = bytes.iter().map(|byte| format!("{byte:02x}")).collect();
+        self.0.push(format!("{label}: {digits}"));
+    }
+
+    fn add_value<T: Serialize + DeserializeOwned>(&mut self, label: &str, value: &T) {
+        let bytes = encode_value(value);
+        assert_eq!(encode_value(&decode_value::<T>(&bytes).unwrap()), bytes, "{label}");
+        self.add_bytes(label, &bytes);
+    }
+
+    /// `values` must have one of each variant, in the order of their tags.
+    fn add_enum<T: Serialize + DeserializeOwned>(&mut self, values: &[T]) {
+        // The error for an unknown name lists every variant, each in backquotes.
+        let error = T::deserialize(value::StrDeserializer::<value::Error>::new("")).err().unwrap();
+        let error = error.to_string();
+        let variants: Vec<_> = error.split('`').skip(3).step_by(2).collect();
+        let name = type_name::<T>().rsplit("::").next().unwrap();
+        let tags = values.iter().map(|value| usize::from(encode_value(value)[0]));
+        assert!(tags.eq(0..variants.len()), "expected one {name} for each of {variants:?}");
+        for (variant, value) in variants.iter().zip(values) {
+            self.add_value(&format!("{name}::{variant}"), value);
+        }
+    }
+
+    fn add_framing(&mut self) {
+        self.add_bytes("Hello", &build_hello().encode());
+        let mut body = Vec::new();
+        data::start_sections(&mut body);
+        let start = data::start_section(&mut body, SHARD, 1);
+        DeliveryTag::new(PEER, 1 << 30, DeliveryKind::First).write_with_offset(&mut body, 0);
+        data::finish_section(&mut body, start, 1, 34);
+        data::finish_sections(&mut body);
+        Message { actor: ACTOR, payload: &BODY }.write(&mut body);
+        let mut builder = FrameBuilder::default();
+        builder.push(&PeerMessage::Lane(LaneMessage::Data { table_version: 2 }), vec![body.into()]);
+        let header = FrameHeader {
+            table_version: 3,
+            graph_count: 4,
+            probe: 5,
+            echo: 6,
+            is_echo_requested: true,
+            is_disk_stalled: false,
+            idle_percent: 7,
+        };
+        self.add_bytes("Frame with data", &builder.finish(&header).parts.concat());
+        self.add_enum(&[DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close]);
+    }
+
+    fn add_peer_messages(&mut self) {
+        let report = ControlReport {
+            node_id: NODE,
+            incarnation: INCARNATION,
+            join: build_hello().node,
+            suspects: vec![(OTHER_NODE, 1)],
+            shards: vec![(SHARD, EPOCH, ShardReport::OldDisk)],
+        };
+        let (shard, primary_epoch, lane_id) = (SHARD, EPOCH, 1);
+        self.add_enum(&[
+            PeerMessage::Lane(LaneMessage::Data { table_version: 1 }),
+            PeerMessage::Replication { shard, epoch: EPOCH, message: ReplicationMessage::Mismatch },
+            PeerMessage::Table(TableMessage::Request { known_version: 1 }),
+            PeerMessage::Consensus,
+            PeerMessage::Report { report: report.into(), recipients: vec![OTHER_NODE] },
+            PeerMessage::Administer(Administration::SetDraining {
+                node_id: NODE,
+                is_draining: true,
+            }),
+            PeerMessage::Disk(DiskMessage::Query),
+        ]);
+        let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
+        let (sender, recipient) = (PEER, ACTOR);
+        self.add_enum(&[
+            LaneMessage::Open { shard, primary_epoch, lane_id },
+            LaneMessage::Data { table_version: 1 },
+            LaneMessage::Ack { shard, lane_id, section_count: 2, window_bytes: 3 },
+            LaneMessage::Rewind { shard, lane_id, holds: vec![hold], min_table_version: 2 },
+            LaneMessage::Release { shard, hold },
+            LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },
+        ]);
+        let fragment =
+            FragmentHeader { base: Some(BASE), end: END, is_first: true, is_last: false };
+        self.add_enum(&[
+            ReplicationMessage::Probe { nonce: 1 },
+            ReplicationMessage::ProbeReply { nonce: 1, applied: END, durable: BASE },
+            ReplicationMessage::Fetch { base: BASE },
+            ReplicationMessage::Update(fragment),
+            ReplicationMessage::Durable { position: END },
+            ReplicationMessage::Mismatch,
+        ]);
+        self.add_enum(&[
+            TableMessage::Request { known_version: 1 },
+            TableMessage::Delta(build_delta().into()),
+            TableMessage::Full(build_table().into()),
+        ]);
+        self.add_enum(&[
+            ShardReport::Complete { position: END },
+            ShardReport::StandbyReady { standby: NODE },
+            ShardReport::Stale { floor: BASE },
+            ShardReport::OldDisk,
+            ShardReport::Overloaded { target: NODE, table_version: 1 },
+        ]);
+        let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
+        self.add_enum(&[
+            DiskMessage::Synced(mark),
+            DiskMessage::Query,
+            DiskMessage::Observed(mark),
+        ]);
+    }
+
+    fn add_consensus_messages(&mut self) {
+        use raft::{Body, Eligibility, LogEntry, LogPosition, Payload, RaftMessage};
+        let [last, commit] = [(1, 2), (3, 4)].map(|(term, index)| LogPosition { term, index });
+        let eligibility = Eligibility::Current;
+        let report = raft::Report { term: 5, last, commit, observed_version: 6, eligibility };
+        let joint_voters = Some([vec![NODE], vec![OTHER_NODE]]);
+        let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
+        let snapshot = raft::Snapshot { position: last, membership, state: BODY };
+        let body = Body::RecoveryComplete { member: Incarnation(7) };
+        let envelope = raft::Envelope { incarnation: INCARNATION, is_recovering: true, body };
+        self.add_value("Envelope", &envelope);
+        self.add_enum(&[
+            Body::Raft { term: 7, message: RaftMessage::HeartbeatResponse },
+            Body::Poll { sent_at: 7, report },
+            Body::PollResponse { poller: INCARNATION, sent_at: 7, report },
+            Body::CommittedState { term: 7, snapshot: snapshot.clone() },
+            Body::Resignation { term: 7, successor: Some(NODE) },
+            envelope.body,
+        ]);
+        let entries = vec![LogEntry { term: 8, data: BODY }];
+        self.add_enum(&[
+            RaftMessage::Append { previous: last, entries, commit: 7 },
+            RaftMessage::AppendResponse { index: 7, rejection_hint: Some(last) },
+            RaftMessage::Heartbeat { commit: 7 },
+            RaftMessage::HeartbeatResponse,
+            RaftMessage::Snapshot(snapshot),
+            RaftMessage::VoteRequest { last },
+            RaftMessage::VoteResponse { is_granted: true },
+        ]);
+        self.add_enum(&[
+            Eligibility::Unavailable,
+            Eligibility::Recovering,
+            Eligibility::RecoveringPastGrace,
+            Eligibility::Current,
+        ]);
+        let change = MembershipChange::FinishReplacement;
+        self.add_enum(&[Payload::Barrier, Payload::Command(BODY), Payload::Membership(change)]);
+        self.add_enum(&[
+            MembershipChange::AddLearner(NODE),
+            MembershipChange::Promote(NODE),
+            MembershipChange::Remove(NODE),
+            MembershipChange::StartReplacement { voter: NODE, learner: OTHER_NODE },
+            change,
+        ]);
+    }
+
+    fn add_requests(&mut self) {
+        let (request_id, snapshot_id, shard) = (1, 2, SHARD);
+        let set_draining = Administration::SetDraining { node_id: NODE, is_draining: true };
+        let batch = ImportBatch { checkpoint_id: 2, shard, previous_item_count: 3, records: BODY };
+        self.add_enum(&[
+            Request::GetTable { known_version: u64::MAX },
+            Request::Create(build_table().into()),
+            Request::Administer(set_draining.clone()),
+            Request::GetStatus { request_id },
+            Request::Query { request_id, body: BODY },
+            Request::Read { request_id, shard, actors: vec![ACTOR], kind: ReadKind::State },
+            Request::Resume { request_id, actor: ACTOR },
+            Request::OpenSession {
+                name: "name".into(),
+                instance: 2,
+                attempt: 3,
+                is_reconnect: true,
+                predecessor: Some(SessionId { instance: 4, attempt: 5 }),
+            },
+            Request::Send { first_number: 1, messages: BODY },
+            Request::Consume { count: 1 },
+            Request::Snapshot { snapshot_id, shard, request: SnapshotRequest::Confirm },
+            Request::DiscardSnapshot { snapshot_id },
+            Request::Import { request_id, batch },
+        ]);
+        self.add_enum(&[
+            Administration::PlaceGraph { group: 1, shards: build_graph() },
+            set_draining,
+            Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
+        ]);
+        self.add_enum(&[
+            RunPhase::Running,
+            RunPhase::Paused { renewal_count: 1 },
+            RunPhase::Stopped,
+            RunPhase::Restoring { checkpoint_id: 1 },
+        ]);
+        self.add_enum(&[ReadKind::State, ReadKind::PairCounts, ReadKind::Inspection]);
+        self.add_enum(&[
+            SnapshotRequest::Take { content: SnapshotContent::Counters, min_table_version: 2 },
+            SnapshotRequest::Confirm,
+            SnapshotRequest::Read,
+        ]);
+        self.add_enum(&[SnapshotContent::Everything, SnapshotContent::Counters]);
+    }
+
+    fn add_responses(&mut self) {
+        let (request_id, attempt) = (1, 2);
+        self.add_enum(&[
+            Response::Table(build_table().into()),
+            Response::TableDeltas { version: 1, deltas: vec![build_delta()] },
+            Response::Status { request_id, status: build_status() },
+            Response::Query { request_id, body: BODY },
+            Response::Read { request_id, values: vec![None, Some(BODY)] },
+            Response::NotPrimary { request_id },
+            Response::SessionOpened { attempt, accepted_count: 3, consumed_count: 4 },
+            Response::SessionMoved { attempt },
+            Response::SessionFenced { attempt },
+            Response::Accepted { count: 1 },
+            Response::Refused { number: 1, error: SendError::OutboxFull },
+            Response::Messages { first_number: 1, messages: BODY },
+            Response::Consumed { count: 1 },
+            Response::SessionHeld { attempt, holder: SessionId { instance: 3, attempt: 4 } },
+            Response::Snapshot { snapshot_id: 2, shard: SHARD, reply: SnapshotReply::Failed },
+            Response::Imported { request_id },
+        ]);
+        let description = RunDescription {
+            application_name: "a".into(),
+            application_version: "1".into(),
+            configuration: "{}".into(),
+        };
+        self.add_enum(&[
+            SnapshotReply::Taken { table_version: 2, description: Some(description.into()) },
+            SnapshotReply::Confirmed,
+            SnapshotReply::Part { records: BODY, is_last: true },
+            SnapshotReply::Failed,
+        ]);
+        self.add_enum(&[
+            SendError::OutboxFull,
+            SendError::ShardBacklogged(SHARD),
+            SendError::RecipientBacklogged,
+            SendError::TooLarge(1),
+            SendError::UnknownGroup(1),
+            SendError::GraphNotPlaced(1),
+            SendError::VoteExpected(1),
+            SendError::NotAVoter(1),
+        ]);
+    }
+
+    fn add_reports(&mut self) {
+        let (accepted, handled) = (vec![(ACTOR, 1)], vec![(PEER, 2)]);
+        let counts = PairCounts { accepted, handled, accepted_total: 3, handled_total: 4 };
+        self.add_value("PairCounts", &counts);
+        let (voters, missing_voters) = (vec![ACTOR], vec![PEER]);
+        let inspection = ActorInspection {
+            activity: Activity::Queued,
+            state: Some(BODY),
+            mailbox_count: 2,
+            parked_count: 3,
+            mailbox_age: Some(DURATION),
+            timers: vec![Timer { id: 4, due: 5, pacing: Pacing::None }],
+            step: Some(StepInspection { voters, missing_voters, wait_time: DURATION }),
+            accepted_total: 6,
+            handled_total: 7,
+            senders: vec![InboundPair { sender: PEER, sequence: 8, mailbox_count: 9 }],
+            recipients: vec![(ACTOR, 10)],
+            faults: vec![],
+        };
+        self.add_value("ActorInspection", &inspection);
+        self.add_enum(&[
+            Activity::Idle,
+            Activity::Queued,
+            Activity::Running(DURATION),
+            Activity::WaitingForRoom,
+            Activity::Suspended,
+        ]);
+        self.add_enum(&[Pacing::None, Pacing::AllRecipients, Pacing::Recipient(ACTOR)]);
+        self.add_enum(&[
+            ActorFault::Suspended { actor: ACTOR, error: "e".into() },
+            ActorFault::SequenceGap { sender: PEER, recipient: ACTOR, expected: 1, received: 2 },
+        ]);
+    }
+}
+
+fn build_hello() -> Hello {
+    let (address, machine) = ("h:1".into(), "m".into());
+    let node =
+        NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
+    Hello { cluster_id: 1, application: Some("a 1".into()), node: Some(node) }
+}
+
+fn build_graph() -> GraphMap {
+    [0, 1, 1, 1].map(ShardId).to_vec().into()
+}
+
+fn build_delta() -> TableDelta {
+    let Table { mut members, mut assignments, run, .. } = build_table();
+    TableDelta {
+        base_version: 1,
+        members: vec![(NODE, members.remove(&NODE)), (OTHER_NODE, None)],
+        controllers: Some(vec![NODE]),
+        assignments: vec![(SHARD, assignments.remove(0))],
+        graphs: vec![(2, build_graph())],
+        run: Some(run),
+    }
+}
+
+fn build_table() -> Table {
+    let member = Member {
+        address: "h:1".into(),
+        machine: "m".into(),
+        incarnation: INCARNATION,
+        is_up: true,
+        is_draining: false,
+        join_version: 2,
+    };
+    let assignment = Assignment {
+        epoch: Epoch(3),
+        primary_epoch: Epoch(4),
+        primary: Some(NodeId(5)),
+        backup: Some(NodeId(6)),
+        standby: Some(NodeId(7)),
+        is_standby_ready: true,
+        complete: [NodeId(8), NodeId(9)],
+        complete_epoch: Epoch(10),
+        floor: BASE,
+        is_halted: false,
+        old_disk: Some(NodeId(11)),
+        home: NodeId(12),
+        load_home: Some(NodeId(13)),
+    };
+    Table {
+        version: 1,
+        members: [(NODE, member)].into(),
+        controllers: vec![NODE],
+        assignments: vec![assignment],
+        shard_map: ShardMap { shard_count: 2, graphs: [(14, build_graph())].into() },
+        run: RunState { generation: 15, phase: RunPhase::Stopped },
+    }
+}
+
+fn build_status() -> NodeStatus {
+    let counters = Counters {
+        sent_count: 1,
+        handled_count: 2,
+        turn_count: 3,
+        step_count: 4,
+        failed_turn_count: 5,
+        refusal_counts: [6, 7, 8, 9, 10],
+        failover_count: 11,
+        ..Counters::default()
+    };
+    let missing_vote = MissingVote {
+        voter: PEER,
+        sequence: 1,
+        waiter_count: 2,
+        waiter: ACTOR,
+        wait_time: DURATION,
+    };
+    let metrics = NodeMetrics {
+        uptime: DURATION,
+        counters,
+        slow_turns: vec![SlowTurn { actor: ACTOR, duration: DURATION, is_running: true }],
+        missing_votes: vec![missing_vote],
+    };
+    let shard = ShardStatus {
+        shard: SHARD,
+        actor_count: 1,
+        step_actor_count: 2,
+        pair_count: 3,
+        mailbox_count: 4,
+        outbox_bytes: 5,
+        parked_bytes: 6,
+        uncommitted_records: 7,
+        standby_lag: DURATION,
+        faults: vec![],
+    };
+    NodeStatus {
+        node_id: NODE,
+        incarnation: INCARNATION,
+        application: "a 1".into(),
+        is_joined: true,
+        is_controller_leader: false,
+        controller_voters: vec![OTHER_NODE],
+        table_version: 1,
+        journal_bytes: 2,
+        retransmitted_count: 3,
+        link_traffic: LinkTraffic { total_bytes: 4, ack_bytes: 5 },
+        metrics: metrics.into(),
+        shards: vec![shard],
+    }
+}
