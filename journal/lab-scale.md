@@ -1,10 +1,11 @@
-# First runs on 40 and 200 machines
+# The lab on 200 machines, and 1,000
 
-The goal is 300,000 actors and 75 million votes a second on two-core machines. It is not reached.
-This entry records how far the first attempt got, and what stopped it.
+The goal is 300,000 actors and 75 million votes a second on two-core machines. It is reached on
+four-core machines only. This entry records the attempts in order, and what stopped each.
 
 The machines are shared two-vCPU virtual machines (AMD EPYC), with a 60,000-byte MTU and an fsync under
-1 ms. Their traffic crosses user-space tunnels that run on the same two cores. Single runs, all verified.
+1 ms. Their traffic crosses user-space tunnels that run on the same cores. Single runs. Those of the first two
+sections were verified; the comparison runs were cut off before their verification unless a row says so.
 
 ## 40 machines
 
@@ -38,13 +39,84 @@ spent 33% of its samples in the node, 29% in the tunnel, 17% in virtual device w
 reported a fifth of its time as stolen. A typical machine had 36% idle. The node's own profile was flat:
 its largest item, delivery, was 7% of the node's time.
 
-## What to try next
+## Where a two-core machine's time goes
 
-- Count frames per link and tick. The design needs one; it was not counted.
-- Evictions under overload. A node that is heard from, but whose echo is late, is slow and not dead,
-  and evicting it adds load to its successors.
-- Table changes continued without evictions, probably from load rebalancing, which cannot help when
-  every machine is near its limit and sees no network saturation.
-- The start-up backlog: the first seconds touch fresh memory and open 320,000 lanes at once.
-- Resident memory stays at its peak after a backlog (`control-plane-scaling.md`).
-- The receiver's journal as the second copy (`receiver-copy.md`) and relays (`relays.md`) were measured on one machine only.
+Per-machine counters over 5 s, at `732de96` with switches. CPU is in percent of one vCPU, for the median
+machine.
+
+| Run | Packets/s, each way | MB/s | Node | Tunnel, devices and kernel | Stolen | Idle |
+|-|-:|-:|-:|-:|-:|-:|
+| 6 machines, lab density | 1,110 | 36 | 27 | 35 | 6 | 134 |
+| 200 machines, half density (verified) | 4,000 | 48 | 33 | 81 | 3 | 81 |
+| 200 machines, 70% | 4,040 | 68 | 41 | 91 | 12 | 56 |
+
+That fits about 0.4 points per MB/s and 0.016 per packet each way. Lab density is 95 MB/s and at least
+3,400 packets: one frame per link and tick, a TCP ack for every second one, and replication. The network
+and disk then take about 100 points before the node does anything, and the node needs about 50. The host
+throttles a machine at about 150, which shows as stolen time, and the slowest tenth of the machines has
+a quarter less. Those fell behind at 70%.
+
+## Frames
+
+210,000 actors on 200 two-core machines. Each row includes those above it.
+
+| Change | Frames/s | Packets/s | Idle | p50 | Kept |
+|-|-:|-:|-:|-:|-|
+| None | 3,447 | 5,188 | 34 | 174-252 ms | |
+| `TCP_QUICKACK` off after each write; heartbeats to non-partners three times slower | 3,496 | 5,115 | 37 | 176-231 ms | The heartbeats |
+| 2,400 data frames a second instead of 8,000 | 2,608 | 4,269 | 53 | 147-152 ms | As an adaptive budget |
+| CUBIC instead of BBR | 2,601 | 4,233 | 51 | 143-152 ms | No |
+| Gather arrivals three times longer; wait 80 ms instead of 48 for a round's commits | 2,451 | 4,164 | 60 | 137-152 ms | The first, on a saturated node |
+
+Wrong guess: that delayed TCP acks would save a quarter of the packets. They saved 1%.
+
+A node sent 17 rounds of frames a second, not 10, because one late backup costs a second frame on every
+link. Worse, a saturated node's lanes became congested, and it then sent 900 to 1,600 urgent acks a
+second and ran only 65 loop iterations. A fixed budget of 2,400 would cap a lock-step model on 200 fast
+machines at 12 steps a second, so the budget follows the node's median commit latency
+(`node/frame_budget.rs`), and urgent acks share it.
+
+## Evictions under overload
+
+Those runs logged 20 to 81 evictions each, some of them at the shutdown. Most of those sampled had one
+accuser out of 16 partners and a suspect that was itself reporting: the rule for a bad link fired on a
+congested one. Three changes, not measured apart:
+
+- A minority's report must last 3.2 s from one accuser, so that the link has been redialed. A primary
+  whose only fault is the link to its backup now stalls for about 4 s instead of 1.6.
+- A partner's timeout grows to twice its longest recent echo delay, up to 2.4 s.
+- Only partners count toward the majority of partners. Before, 9 slow strangers outvoted 16 partners.
+
+## Failover: pacing late timers did not help
+
+On 20 one-core machines, a silent node was evicted after 0.84 s and all its shards were active after
+1.03 s. Each affected node then fired eight late ticks within 3 ms, and commits took 120 to 175 ms. Commit
+`2b845a9` paces late timers at twice their own rate, and its successor removes that again. All verified.
+
+| Machines | Longest stall without, ms | With | Late votes between unaffected actors, without | With |
+|-|-|-|-|-|
+| 20, one core, 700 actors each | 1,597-1,826 (7 runs) | 1,504, 1,615, 1,916 | 6.5-12% | 5.2-10.7% |
+| 50, four cores, lab density | 1,289, 1,599 | 1,219, 1,271, 1,287 | 0.9%, 2.1% | 1.0-1.6% |
+
+A failure is one table change for the eviction, and then 10 to 40 small ones that record each new pair
+and standby.
+
+## 1,000 machines
+
+A rehearsal with 2,000 real nodes on 20 eight-core machines passed, so the control plane was thought
+ready. On 999 one-core machines no shard ever started. After the creation every node dialed all five
+controller members. A member accepted about 650 connections a second, lost its leadership within 2 s,
+and each handshake timed out after 2.4 s and was retried: 131,621 accepted connections in 200 s. The
+rehearsal had missed it because a member could use eight cores, and the simulator because it has no CPU
+time.
+
+| Attempt | Result |
+|-|-|
+| Default settings, `193dea7` | No shard served after 200 s |
+| `failure = "8s"` | 375 M votes/s and 1.68 M per CPU-second, verified. A destroyed machine stalled actors for 13 s. An earlier stall of 21 s, whose cause is unknown, began when the network was reconfigured. 14,992 votes were refused |
+| Default settings, with bulk reports sent to one member that forwards them | Redundant within 19 s of the creation. The run in `docs/failover-and-scale.md` |
+
+Every node reads the whole table after a change, so shard moves by choice now wait until the table has
+been unchanged for 0.5 ms per member. That is from arithmetic, and its gain was not measured.
+
+The receiver's journal as the second copy, and relays, are in `receiver-copy.md` and `relays.md`.
