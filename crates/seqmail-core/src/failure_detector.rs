@@ -96,15 +96,26 @@ pub(crate) fn find_suspects(
 ) -> Vec<(NodeId, u64)> {
     let suspects = links.iter_links().filter_map(|(peer, link)| {
         let member = table.members.get(&peer).filter(|member| member.is_up)?;
-        let timeout = if links.is_partner(peer) {
-            link.echo_delay.extend_timeout(timeout)
-        } else {
-            timeout * NON_PARTNER_TIMEOUT_FACTOR
-        };
-        let is_silent = link.unanswered_since.is_some_and(|since| now - since > timeout);
         let has_restarted =
             link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation);
-        (is_silent || link.has_exited || has_restarted).then_some((peer, member.join_version))
+        (is_unresponsive(now, timeout, links, peer) || has_restarted)
+            .then_some((peer, member.join_version))
     });
     suspects.collect()
+}
+
+/// Whether `peer` is silent or has exited. A peer that has restarted answers, though it is a suspect.
+pub(crate) fn is_unresponsive(
+    now: Instant,
+    timeout: Duration,
+    links: &Links,
+    peer: NodeId,
+) -> bool {
+    let Some(link) = links.get_link(peer) else { return false };
+    let timeout = if links.is_partner(peer) {
+        link.echo_delay.extend_timeout(timeout)
+    } else {
+        timeout * NON_PARTNER_TIMEOUT_FACTOR
+    };
+    link.has_exited || link.unanswered_since.is_some_and(|since| now - since > timeout)
 }

@@ -1,5 +1,6 @@
 //! The control plane's cost in a cluster that is large enough for its pacing to apply.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seqmail_sim::{
@@ -53,7 +54,12 @@ fn cluster_restarts_without_one_controller_member() {
         world.wait_until_redundant()?;
         let lost_node = list_controller_nodes(world)[0];
         restart_cluster(world, Fault::PowerLoss(lost_node))?;
-        wait_until_active(world, &[lost_node])
+        wait_until_active(world, &[lost_node])?;
+        // The nodes that had chosen the lost member found another within `cold_start`.
+        let members = world.get_table().members.values().filter(|member| member.is_up);
+        let join_versions: BTreeSet<_> = members.map(|member| member.join_version).collect();
+        assert_eq!(join_versions.len(), 1, "{join_versions:?}");
+        Ok(())
     });
 }
 

@@ -4,7 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
-use crate::failure_detector::find_suspects;
+use crate::failure_detector::{find_suspects, is_unresponsive};
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
@@ -90,8 +90,10 @@ impl Reporter {
         let Environment { now, config, links, .. } = environment;
         let timeout = config.timeouts.failure.max(self.get_startup_timeout(*now, table));
         let mut suspects = find_suspects(*now, timeout, links, table);
+        let is_usable =
+            |id: &NodeId| table.is_up(*id) && !is_unresponsive(*now, timeout, links, *id);
         let relay = (self.paced_interval > REPORT_INTERVAL)
-            .then(|| choose_relay(table, config.incarnation, &suspects));
+            .then(|| choose_relay(table, config.incarnation, is_usable));
         let mut join = None;
         if !is_joined {
             let is_ready = self.eviction_count == 0
@@ -176,12 +178,15 @@ impl Reporter {
     }
 }
 
-/// Returns this node's controller member, or the next one that it does not suspect. Each member then
+/// Returns this node's controller member, or the next one that is usable. Each member then
 /// serves a fifth of the connections, and a small machine keeps up with its heartbeats.
-fn choose_relay(table: &Table, incarnation: Incarnation, suspects: &[(NodeId, u64)]) -> NodeId {
+fn choose_relay(
+    table: &Table,
+    incarnation: Incarnation,
+    is_usable: impl Fn(&NodeId) -> bool,
+) -> NodeId {
     let controllers = &table.controllers;
     let start = (incarnation.0 % controllers.len() as u64) as usize;
     let mut candidates = controllers[start..].iter().chain(&controllers[..start]).copied();
-    let is_usable = |id: &NodeId| table.is_up(*id) && suspects.iter().all(|(other, _)| other != id);
     candidates.find(is_usable).unwrap_or(controllers[start])
 }
