@@ -5,6 +5,7 @@ import math
 import types
 
 import pandas as pd
+import pytest
 
 from seqmail._render import render_value
 
@@ -24,3 +25,43 @@ def test_data_frame_is_rendered_with_its_values() -> None:
     table = pd.DataFrame({"mass": [1.5, 2.5], "count": [3, 4]}, index=["a", "b"])
     expected = {"index": ["a", "b"], "columns": ["mass", "count"], "data": [[1.5, 3], [2.5, 4]]}
     assert json.loads(render_value(table)) == expected
+
+
+def test_series_is_rendered_with_its_index() -> None:
+    series = pd.Series([1.5, 2.5], index=["a", "b"], name="mass")
+    expected = {"name": "mass", "index": ["a", "b"], "data": [1.5, 2.5]}
+    assert json.loads(render_value(series)) == expected
+
+
+class Cached:
+    def __init__(self) -> None:
+        self.total, self.cache = 3, [1, 2]
+
+    def __getstate__(self) -> dict[str, int]:
+        return {"total": self.total}
+
+
+def test_attribute_that_is_not_saved_is_not_rendered() -> None:
+    assert json.loads(render_value(Cached())) == {"total": 3}
+
+
+class Vertex:
+    def __init__(self, key: int) -> None:
+        self.key = key
+        self.neighbors: list[Vertex] = []
+        self.weights = {self: 1.0}
+
+
+def test_shared_object_is_repeated_while_that_is_small() -> None:
+    assert json.loads(render_value([[0, 1]] * 3)) == [[0, 1]] * 3
+
+
+@pytest.mark.parametrize("vertex_count", [20, 300])
+def test_dense_graph_is_rendered_with_each_object_once(vertex_count: int) -> None:
+    vertices = [Vertex(key) for key in range(vertex_count)]
+    for vertex in vertices:
+        vertex.neighbors = vertices.copy()
+    rendered = json.loads(render_value({"a/b": vertices}))["a/b"]
+    references = [{"$ref": f"#/a~1b/{key}"} for key in range(vertex_count)]
+    assert [vertex["key"] for vertex in rendered] == list(range(vertex_count))
+    assert all(vertex["neighbors"] == references for vertex in rendered)
