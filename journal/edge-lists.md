@@ -26,7 +26,23 @@ whitespace-separated files need a decision per line, and errors need exact line 
   source shifted the columns; and one bad target made an index column pass for the source.
 - Of 20 files written by pandas and NumPy, one was misread at first: a shuffled frame with its index and no
   header. The test for an index was "ascends", and is now "never repeats".
-- Undetectable: the header `0,1` that pandas writes with `index=False` is also the most common first edge.
+
+## The first row `0,1`
+
+pandas writes it for unnamed columns with `index=False`, and it is also the most common first edge. The two
+files can be equal byte for byte, so only the rest of the graph is evidence.
+
+| Rule | Outcome |
+|-|-|
+| Always an edge (the first version) | Adds an edge to a graph from pandas, without any sign |
+| Always an error | Refuses nearly every sorted file without a header |
+| An edge if the rows are sorted | The header sorts first too |
+| An edge if key 0 or the edge `1,0` occurs again | True of most graphs from pandas whose keys start at 0 |
+| An edge if it recurs, or makes the degrees balanced or regular; otherwise an error (chosen) | Wrong only if the file from pandas lacks exactly that edge of such a graph. An irregular directed graph needs a header or the option. |
+
+The first version of that rule accepted any constant degree. With the header as an edge, a tree of
+`child,parent` rows and a ring of keys from 1 both have the out-degree 1 everywhere, so it must be at least 2.
+A test then showed that it closes a path from 0 to 1 into a cycle, so a constant total degree must be at least 3.
 
 ## Cost
 

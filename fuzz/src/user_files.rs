@@ -19,7 +19,8 @@ pub fn fuzz_edge_list(input: &[u8]) {
         let options = EdgeListOptions { columns, ..EdgeListOptions::default() };
         if let Ok(topology) = Topology::read(bytes, &options) {
             let rows = topology.iter_edges().map(|(source, target)| format!("{source},{target}\n"));
-            let saved = Topology::read(rows.collect::<String>().as_bytes(), &Default::default());
+            let options = EdgeListOptions { has_numeric_header: Some(false), ..Default::default() };
+            let saved = Topology::read(rows.collect::<String>().as_bytes(), &options);
             assert_eq!(saved.unwrap(), topology);
         }
     }

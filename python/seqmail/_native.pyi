@@ -181,7 +181,11 @@ class Topology:
     def __new__(cls, edges: _Edges) -> Self: ...
     @staticmethod
     def load(
-        path: _Path, *, columns: tuple[int, int] | None = None, skipped_line_count: int = 0
+        path: _Path,
+        *,
+        columns: tuple[int, int] | None = None,
+        skipped_line_count: int = 0,
+        has_numeric_header: bool | None = None,
     ) -> Topology: ...
     @property
     def keys(self) -> NDArray[np.int64]: ...

@@ -27,16 +27,18 @@ impl Topology {
     }
 
     /// Reads a text file with one edge on each line. `columns` are the indexes of the source and
-    /// the target, if the file leaves them ambiguous.
+    /// the target, if the file leaves them ambiguous. `has_numeric_header` says whether a first row
+    /// of numbers is a header, such as pandas' `0,1`.
     #[staticmethod]
-    #[pyo3(signature = (path, *, columns = None, skipped_line_count = 0))]
+    #[pyo3(signature = (path, *, columns = None, skipped_line_count = 0, has_numeric_header = None))]
     fn load(
         py: Python<'_>,
         path: PathBuf,
         columns: Option<[usize; 2]>,
         skipped_line_count: u64,
+        has_numeric_header: Option<bool>,
     ) -> PyResult<Self> {
-        let options = EdgeListOptions { columns, skipped_line_count };
+        let options = EdgeListOptions { columns, skipped_line_count, has_numeric_header };
         convert_result(py.detach(|| seqmail::Topology::load_with_options(path, &options)))
     }
 

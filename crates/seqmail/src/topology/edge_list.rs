@@ -5,7 +5,8 @@ use std::io::Read;
 use super::fields::{WHITESPACE, parse_key};
 use super::layout::{Layout, detect_layout};
 use super::lines::{Line, LineReader, quote_text};
-use super::{Builder, EdgeListOptions, TopologyError};
+use super::numeric_header::build_checked_topology;
+use super::{Builder, EdgeListOptions, Topology, TopologyError};
 
 /// The lines from which the layout is detected.
 const SAMPLE_LINE_COUNT: usize = 1000;
@@ -13,7 +14,7 @@ const SAMPLE_LINE_COUNT: usize = 1000;
 pub(super) fn read_edges(
     reader: impl Read,
     options: &EdgeListOptions,
-) -> Result<Builder, TopologyError> {
+) -> Result<Topology, TopologyError> {
     if let Some(columns) = options.columns.filter(|[source, target]| source == target) {
         return Err(TopologyError::Format(format!("columns {columns:?} must differ")));
     }
@@ -29,14 +30,26 @@ pub(super) fn read_edges(
     if sample.iter().all(|line| line.get_comment().is_some()) {
         return Err(TopologyError::Format("the file has no edges".to_owned()));
     }
-    let layout = detect_layout(&sample, options.columns)?;
+    let mut layout = detect_layout(&sample, options)?;
     let rows = &sample[layout.first_index..];
+    let is_settled = options.has_numeric_header.is_some()
+        || options.skipped_line_count > 0
+        || layout.header.is_some();
+    let first_row = rows.iter().find(|row| row.get_comment().is_none()).filter(|_| !is_settled);
+    let first_row = first_row.map(|row| (row, layout.splitter.split_to_strings(&row.text)));
     let mut parser = RowParser { layout, builder: Builder::default() };
     rows.iter().try_for_each(|line| parser.add_row(line))?;
     while reader.read_row(&mut line)? {
         parser.add_row(&line)?;
     }
-    Ok(parser.builder)
+    let Some((row, fields)) = first_row else { return Ok(parser.builder.build()) };
+    build_checked_topology(parser.builder, &fields).map_err(|header| {
+        row.build_error(format!(
+            "{} may be an edge, or {header}; start the file with the header `source,target`, in \
+             place of that line if it is not an edge, or set `has_numeric_header`",
+            quote_text(&row.text)
+        ))
+    })
 }
 
 struct RowParser {

@@ -4,9 +4,9 @@
 
 use std::collections::HashSet;
 
-use super::TopologyError;
 use super::fields::{Splitter, WHITESPACE, parse_key, parse_number};
 use super::lines::{Line, quote_text};
+use super::{EdgeListOptions, TopologyError};
 
 pub struct Layout {
     pub splitter: Splitter,
@@ -21,14 +21,15 @@ pub struct Layout {
 }
 
 /// `sample` has no blank lines, and at least one that is not a comment.
-pub fn detect_layout(
-    sample: &[Line],
-    columns: Option<[usize; 2]>,
-) -> Result<Layout, TopologyError> {
+pub fn detect_layout(sample: &[Line], options: &EdgeListOptions) -> Result<Layout, TopologyError> {
+    let columns = options.columns;
     let (mut splitter, mut first_index) = find_first_row(sample, columns)?;
     let data_lines = sample[first_index..].iter().filter(|line| line.get_comment().is_none());
     let mut rows: Vec<_> = data_lines.map(|line| splitter.split_to_strings(&line.text)).collect();
-    let header_index = if has_numbered_header(&rows) {
+    let header_index = if options.has_numeric_header == Some(true) || has_numbered_header(&rows) {
+        if rows.len() == 1 {
+            return Err(TopologyError::Format("the file has no edges".to_owned()));
+        }
         rows.remove(0);
         Some(first_index)
     } else {

@@ -4,6 +4,7 @@ mod edge_list;
 mod fields;
 mod layout;
 mod lines;
+mod numeric_header;
 #[cfg(test)]
 mod tests;
 
@@ -28,8 +29,11 @@ pub struct Topology {
 pub struct EdgeListOptions {
     /// The indexes, from 0, of the source column and the target column.
     pub columns: Option<[usize; 2]>,
-    /// How many lines to ignore at the start, for a header that consists of numbers.
+    /// How many lines to ignore at the start.
     pub skipped_line_count: u64,
+    /// Whether a first row of numbers is a header, such as pandas' `0,1`, and not an edge. With
+    /// `None`, a file that allows both readings is an error.
+    pub has_numeric_header: Option<bool>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,7 +85,7 @@ impl Topology {
 
     /// Like [`Topology::load_with_options`], for any stream, such as a decompressor.
     pub fn read(reader: impl Read, options: &EdgeListOptions) -> Result<Self, TopologyError> {
-        edge_list::read_edges(reader, options).map(Builder::build)
+        edge_list::read_edges(reader, options)
     }
 
     /// Returns the graph with each edge in both directions.

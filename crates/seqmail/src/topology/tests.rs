@@ -5,7 +5,7 @@ use proptest::test_runner::RngSeed;
 
 use super::*;
 
-const EDGES: [(u64, u64); 4] = [(0, 1), (0, 2), (2, 1), (100_000, 0)];
+const EDGES: [(u64, u64); 4] = [(0, 2), (0, 3), (2, 1), (100_000, 0)];
 
 fn parse(bytes: impl AsRef<[u8]>) -> Result<Vec<(u64, u64)>, String> {
     parse_with_options(bytes, &EdgeListOptions::default())
@@ -143,9 +143,52 @@ fn errors_name_the_line_and_the_cause() {
 
 #[test]
 fn options_settle_an_ambiguous_file() {
-    let options = EdgeListOptions { columns: Some([2, 1]), skipped_line_count: 1 };
+    let options =
+        EdgeListOptions { columns: Some([2, 1]), skipped_line_count: 1, ..Default::default() };
     let text = format_file("0,1,2\n", "{i},{t},{s}");
     assert_eq!(parse_with_options(text, &options), Ok(EDGES.to_vec()));
+}
+
+#[test]
+fn first_row_that_may_be_a_header_needs_a_setting() {
+    for (header, rows, cause) in [
+        ("0,1\n", "0,5\n5,2\n2,1\n", "pandas"),
+        ("0\t1\r\n", "1\t2\r\n2\t3\r\n3\t1\r\n", "pandas"),
+        ("0,1\n", "1,2\n2,1\n", "pandas"),
+        ("0,1\n", "0,2\n2,0\n1,2\n2,1\n", "pandas"),
+        ("0,1\n", "1,0\n2,0\n3,1\n", "pandas"),
+        ("0,1,2\n", "4,5,0.5\n4,6,0.5\n", "pandas"),
+        ("4 3\n", "0 1\n1 2\n2 3\n", "the numbers of keys and edges"),
+    ] {
+        let text = format!("{header}{rows}");
+        let error = parse(&text).expect_err(&text);
+        assert!(error.starts_with("line 1: ") && error.contains(cause), "{error}");
+        assert!(error.contains("has_numeric_header"), "{error}");
+        let count_edges = |has_header| {
+            let options =
+                EdgeListOptions { has_numeric_header: Some(has_header), ..Default::default() };
+            parse_with_options(&text, &options).unwrap().len()
+        };
+        let row_count = rows.lines().count();
+        assert_eq!([count_edges(true), count_edges(false)], [row_count, row_count + 1]);
+    }
+}
+
+#[test]
+fn first_row_is_an_edge_if_the_file_confirms_it() {
+    for text in [
+        "0,1\n",
+        "0,1\n1,2\n2,0\n",
+        "0,1\n1,0\n1,2\n2,1\n",
+        "0 1\n0 2\n0 3\n1 2\n1 3\n2 3\n",
+        "0,1\n0,2\n1,0\n1,2\n2,0\n2,1\n3,0\n3,1\n",
+        "0,1\n0,1\n1,2\n",
+        "0.0,1.0\n1,2\n",
+        "0,1,0.5\n1,2,0.5\n",
+        "# source,target\n0,1\n1,2\n",
+    ] {
+        assert_eq!(parse(text).map(|edges| edges[0]), Ok((0, 1)), "{text:?}");
+    }
 }
 
 #[test]
