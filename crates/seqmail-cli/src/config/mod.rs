@@ -101,6 +101,8 @@ pub(crate) struct LaunchSettings {
     pub checkpoint_interval: Interval,
     #[serde(rename = "export")]
     pub should_export: bool,
+    #[serde(rename = "verify_input")]
+    pub should_verify_input: bool,
 }
 
 impl LaunchSettings {
@@ -123,6 +125,7 @@ impl Default for LaunchSettings {
             suspension_timeout: Interval(Duration::from_secs(10)),
             checkpoint_interval: Interval(Duration::MAX),
             should_export: true,
+            should_verify_input: true,
         }
     }
 }

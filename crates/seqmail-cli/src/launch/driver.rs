@@ -16,8 +16,8 @@ use super::Launch;
 use super::lease::Terms;
 use super::monitor::Monitor;
 use super::records::{
-    CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, RESULTS_DIRECTORY_NAME, Status,
-    StopRequest,
+    CLUSTER_FILE_NAME, Created, INPUT_DIRECTORY_NAME, LaunchDirectory, Outcome,
+    RESULTS_DIRECTORY_NAME, Status, StopRequest,
 };
 use super::run::{Run, poll_until};
 use super::shared_file::{create_directory, read_text, replace_text};
@@ -113,6 +113,9 @@ impl Driver {
         create_directory(&results_directory)?;
         let run = Run::connect(&self.cluster, &program.app, config.clone(), results_directory)?;
         self.check_parameters(&run)?;
+        if config.get_launch_settings().should_verify_input {
+            run.open_input_log(&directory.run_directory.join(INPUT_DIRECTORY_NAME))?;
+        }
         if let Some(supply_input) = &program.input_hook {
             supply_input(&run).context("the input hook failed")?;
         }

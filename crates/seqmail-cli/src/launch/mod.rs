@@ -8,6 +8,7 @@ mod disk;
 mod driver;
 mod history;
 mod hosts;
+mod input_log;
 mod lease;
 mod monitor;
 mod nodes;

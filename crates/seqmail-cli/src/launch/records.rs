@@ -122,6 +122,7 @@ impl Status {
 }
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
+pub const INPUT_DIRECTORY_NAME: &str = "input-digests";
 pub const RESULTS_DIRECTORY_NAME: &str = "results";
 
 impl Record for Plan {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, bail};
 use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, PendingSend};
 
+use super::input_log::InputLog;
 use crate::Config;
 
 /// A connection to a launched run. Clones share it.
@@ -36,6 +37,7 @@ impl Run {
             client: input_client,
             skip_counts: counts.accepted.into_iter().filter(|(_, count)| *count > 0).collect(),
             pending_sends: VecDeque::new(),
+            log: None,
             error: None,
         };
         let (client, input) = (Arc::new(client), Mutex::new(input));
@@ -69,22 +71,15 @@ impl Run {
     pub fn send_to<M: Payload + ?Sized>(&self, recipient: ActorId, message: &M) -> Result<()> {
         let mut input = self.lock_input();
         input.settle_sends(PendingSend::is_resolved)?;
-        match input.skip_counts.get_mut(&recipient) {
-            Some(1) => drop(input.skip_counts.remove(&recipient)),
-            Some(count) => *count -= 1,
-            None => {
-                let send = input.client.start_send_to(recipient, message);
-                input.pending_sends.push_back((recipient, send));
-            }
-        }
-        Ok(())
+        let result = message.encode_with(|payload| input.send_payload(recipient, payload))?;
+        result.inspect_err(|error| input.error = Some(format!("{error:#}")))
     }
 
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
     /// holds. Returns at once if an earlier run of the hook has sent input after this point.
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
         let mut input = self.lock_input();
-        input.settle_sends(|_| true)?;
+        input.flush_sends()?;
         let has_passed = !input.skip_counts.is_empty();
         drop(input);
         if has_passed { Ok(()) } else { poll_until(condition) }
@@ -93,7 +88,7 @@ impl Run {
     /// Waits until all input is accepted. No more can be sent.
     pub fn close_input(&self) -> Result<()> {
         let mut input = self.lock_input();
-        input.settle_sends(|_| true)?;
+        input.flush_sends()?;
         input.error = Some("only the input hook can send input".to_owned());
         match input.skip_counts.iter().min() {
             Some((recipient, count)) => bail!(
@@ -104,13 +99,20 @@ impl Run {
         }
     }
 
+    /// Has the skipped messages compared with the accepted ones. Call it before the first send.
+    pub(super) fn open_input_log(&self, directory: &Path) -> Result<()> {
+        let mut input = self.lock_input();
+        input.log = Some(InputLog::open(directory, &input.skip_counts)?);
+        Ok(())
+    }
+
     /// Meaningful before the first send.
     pub(super) fn has_earlier_input(&self) -> bool {
         !self.lock_input().skip_counts.is_empty()
     }
 
     fn lock_input(&self) -> MutexGuard<'_, Input> {
-        // A message that cannot be encoded panics before anything has changed.
+        // A message whose encoder panics does so before anything has changed.
         self.0.input.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
@@ -141,11 +143,31 @@ struct Input {
     /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
     skip_counts: HashMap<ActorId, u64>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
+    log: Option<InputLog>,
     /// Fails every later send, because one after a refusal would take the refused one's number.
     error: Option<String>,
 }
 
 impl Input {
+    fn send_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+        let Some(skip_count) = self.skip_counts.get_mut(&recipient) else {
+            self.log.as_mut().map_or(Ok(()), |log| log.record_message(recipient, payload))?;
+            let send = self.client.start_send_to(recipient, payload);
+            self.pending_sends.push_back((recipient, send));
+            return Ok(());
+        };
+        *skip_count -= 1;
+        if *skip_count == 0 {
+            self.skip_counts.remove(&recipient);
+        }
+        self.log.as_mut().map_or(Ok(()), |log| log.verify_message(recipient, payload))
+    }
+
+    fn flush_sends(&mut self) -> Result<()> {
+        self.log.as_mut().map_or(Ok(()), InputLog::sync_file)?;
+        self.settle_sends(|_| true)
+    }
+
     fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
         while self.error.is_none()
             && let Some((recipient, send)) = self.pending_sends.front()

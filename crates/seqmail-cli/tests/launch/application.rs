@@ -20,6 +20,8 @@ pub const HANDLER_BUG_FILE: &str = "handler-bug";
 pub const HOOK_BUG_FILE: &str = "hook-bug";
 /// Makes the input hook send nothing.
 pub const NO_INPUT_FILE: &str = "no-input";
+/// Makes the input hook send another first message to each actor.
+pub const CHANGED_INPUT_FILE: &str = "changed-input";
 /// In the results directory: what each actor has received.
 pub const RESULT_FILE: &str = "received.json";
 
@@ -67,7 +69,8 @@ fn supply_input(run: &Run) -> Result<()> {
                     Ok(!Path::new(HOLD_FILE).exists())
                 })?;
             }
-            run.send(Address::<Recorder>::new(key), &value)?;
+            let is_changed = value == 0 && Path::new(CHANGED_INPUT_FILE).exists();
+            run.send(Address::<Recorder>::new(key), &(value + u64::from(is_changed)))?;
         }
     }
     Ok(())

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use nix::sys::signal::Signal;
 
-use crate::application::{HOLD_FILE, NO_INPUT_FILE};
+use crate::application::{CHANGED_INPUT_FILE, HOLD_FILE, NO_INPUT_FILE};
 use crate::harness::{HOSTS, Workspace, expect_exits};
 
 pub fn local_run_finishes_and_is_never_repeated() {
@@ -51,6 +51,9 @@ pub fn changed_input_is_refused() {
     workspace.create_file(NO_INPUT_FILE);
     workspace.start_launcher("").expect_exit(1, "actor 1/0 26 fewer messages");
     workspace.remove_file(NO_INPUT_FILE);
+    workspace.create_file(CHANGED_INPUT_FILE);
+    workspace.start_launcher("").expect_exit(1, "the first 25 input messages to actor 1/10 differ");
+    workspace.remove_file(CHANGED_INPUT_FILE);
     workspace.expect_complete_run(vec![workspace.start_launcher("")]);
 }
 
