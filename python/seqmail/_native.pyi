@@ -165,6 +165,7 @@ class Received:
 @final
 class Run:
     CLIENT_NAME: ClassVar[str]
+    RESULTS_NAME: ClassVar[str]
     def __new__(
         cls, cluster_file: _Path, app: App, results_directory: _Path, config: str = ""
     ) -> Self: ...

@@ -18,7 +18,7 @@ def test_tutorial_runs(tmp_path: Path) -> None:
         # The first line names the file.
         with (tmp_path / code.split()[1]).open("a") as file:
             file.write(f"{code}\n\n")
-    assert len(commands) == 4
+    assert len(commands) == 3
     search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     for command in [*commands, "python -m mypy --strict model.py test_model.py"]:
         subprocess.run(

@@ -46,6 +46,10 @@ impl Run {
     #[classattr]
     const CLIENT_NAME: &str = seqmail_cli::Run::CLIENT_NAME;
 
+    /// The client name, for `Context.emit`, whose outputs `launch` stores and exports in any amount.
+    #[classattr]
+    const RESULTS_NAME: &str = seqmail_cli::Run::RESULTS_NAME;
+
     /// A client for `place_graph`, reads, requests and outputs. What it sends is sent again when a
     /// hook runs again, so supply input with `Run.send`.
     #[getter]

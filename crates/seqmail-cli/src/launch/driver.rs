@@ -14,7 +14,8 @@ use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile
 
 use super::Launch;
 use super::lease::Terms;
-use super::monitor::Monitor;
+use super::monitor::{Monitor, spawn_final_task};
+use super::output_log::{read_outputs, store_outputs};
 use super::records::{
     CLUSTER_FILE_NAME, Created, INPUT_DIRECTORY_NAME, LaunchDirectory, Outcome,
     RESULTS_DIRECTORY_NAME, Status, StopRequest,
@@ -89,6 +90,10 @@ impl Driver {
         })
     }
 
+    pub fn get_client_backlog_bytes(&self) -> Result<usize> {
+        Ok(self.launch.config.build_node_options(PathBuf::new())?.limits.client_backlog_bytes)
+    }
+
     fn drive(self: &Arc<Self>, program: &Program) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         if !directory.is_cluster_created(plan)? {
@@ -116,6 +121,7 @@ impl Driver {
         if config.get_launch_settings().should_verify_input {
             run.open_input_log(&directory.run_directory.join(INPUT_DIRECTORY_NAME))?;
         }
+        self.start_storing_outputs(&program.app)?;
         if let Some(supply_input) = &program.input_hook {
             supply_input(&run).context("the input hook failed")?;
         }
@@ -132,6 +138,16 @@ impl Driver {
             write_results(&run).context("the results hook failed")?;
         }
         self.finish(&program.app, run.get_results_directory())
+    }
+
+    fn start_storing_outputs(self: &Arc<Self>, app: &App) -> Result<()> {
+        let timeout = self.launch.config.get_launch_settings().client_timeout.0;
+        let client = Client::connect_with_timeout(&self.cluster, app, Run::RESULTS_NAME, timeout)?;
+        spawn_final_task("seqmail-outputs", self.clone(), move |driver| {
+            let directory = driver.launch.directory.get_output_directory();
+            store_outputs(&client, &directory, driver.get_client_backlog_bytes()?)
+                .context("cannot store the outputs")
+        })
     }
 
     fn create_cluster(&self, app: &App) -> Result<()> {
@@ -203,7 +219,8 @@ impl Driver {
                 return Ok(Outcome { status: Status::Failed, message, is_cluster_needed: true });
             }
             if self.launch.config.get_launch_settings().should_export {
-                replace_export(&checkpoint, app, &results_directory.join("export"))?;
+                let outputs = self.launch.directory.get_output_directory();
+                replace_export(&checkpoint, app, &outputs, &results_directory.join("export"))?;
             }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",
@@ -230,12 +247,19 @@ impl Driver {
 }
 
 /// An earlier driver may have died during its export.
-fn replace_export(checkpoint: &Checkpoint, app: &App, directory: &Path) -> Result<()> {
+fn replace_export(
+    checkpoint: &Checkpoint,
+    app: &App,
+    output_directory: &Path,
+    directory: &Path,
+) -> Result<()> {
     if directory.exists() {
         fs::remove_dir_all(directory)
             .with_context(|| format!("cannot remove {}", directory.display()))?;
     }
-    for table in checkpoint.export_results(app, directory).context("cannot export the results")? {
+    let outputs = read_outputs(output_directory);
+    let tables = checkpoint.export_results_with_outputs(app, directory, Run::RESULTS_NAME, outputs);
+    for table in tables.context("cannot export the results")? {
         if let Some(error) = table.render_error {
             tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());
         }

@@ -4,6 +4,7 @@
 //! files in the run directory. One of them at a time also runs the driver, a process that creates
 //! the cluster and calls the application's hooks. `journal/launcher.md` explains the design.
 
+mod backlog;
 mod disk;
 mod driver;
 mod history;
@@ -13,6 +14,7 @@ mod lease;
 mod monitor;
 mod nodes;
 mod outcome;
+mod output_log;
 mod records;
 mod rendezvous;
 mod run;

@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use seqmail::{ActorFault, ActorId, Checkpoint, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
+use super::backlog::BacklogMonitor;
 use super::driver::Driver;
 use super::history::describe_abandoning;
 use super::records::{Outcome, Status, StopRequest};
@@ -36,6 +37,7 @@ impl Monitor {
     }
 
     fn watch_cluster(mut self) -> Result<()> {
+        let mut backlogs = BacklogMonitor::new(self.driver.get_client_backlog_bytes()?);
         loop {
             let status = self.client.get_status()?;
             let launch = &self.driver.launch;
@@ -48,6 +50,8 @@ impl Monitor {
                 );
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
+            let timeout = launch.config.get_launch_settings().suspension_timeout.0;
+            backlogs.report_stalled_backlogs(&status, timeout);
             self.check_availability(&status)?;
             if let Some(reason) = self.find_lasting_fault(&status) {
                 self.driver
@@ -125,7 +129,7 @@ fn replace_checkpoint(driver: &Driver, latest: &mut Option<Checkpoint>) -> Resul
 }
 
 /// Exits the process when `task` returns.
-fn spawn_final_task(
+pub fn spawn_final_task(
     name: &str,
     driver: Arc<Driver>,
     task: impl FnOnce(&Driver) -> Result<()> + Send + 'static,

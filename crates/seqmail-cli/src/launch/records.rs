@@ -82,6 +82,10 @@ impl LaunchDirectory {
         self.run_directory.join("checkpoints")
     }
 
+    pub fn get_output_directory(&self) -> PathBuf {
+        self.run_directory.join("outputs")
+    }
+
     pub fn get_cluster_launch(&self, plan: &Plan) -> Self {
         Self::new(&self.run_directory, plan.cluster_launch)
     }

@@ -19,6 +19,8 @@ pub struct Run(Arc<Shared>);
 impl Run {
     /// The name of [`Run::get_client`], for `Context::emit`.
     pub const CLIENT_NAME: &str = "launch";
+    /// The client name, for `Context::emit`, whose outputs `launch` stores and exports in any amount.
+    pub const RESULTS_NAME: &str = "launch-results";
 
     /// Fences any earlier `Run` of the cluster. `launch` calls it, and so can a test of the hooks.
     pub fn connect(

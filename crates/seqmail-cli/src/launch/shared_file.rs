@@ -21,14 +21,18 @@ pub fn publish_record(path: &Path, record: &impl Serialize) -> Result<bool> {
 }
 
 pub fn publish_text(path: &Path, text: &str) -> Result<bool> {
-    match write_file(path, text, |file| Ok(file.persist_noclobber(path)?)) {
+    match write_file(path, text.as_bytes(), |file| Ok(file.persist_noclobber(path)?)) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
         result => result.map(|()| true).with_context(|| format!("cannot write {}", path.display())),
     }
 }
 
 pub fn replace_text(path: &Path, text: &str) -> Result<()> {
-    write_file(path, text, |file| Ok(file.persist(path)?))
+    replace_bytes(path, text.as_bytes())
+}
+
+pub fn replace_bytes(path: &Path, bytes: &[u8]) -> Result<()> {
+    write_file(path, bytes, |file| Ok(file.persist(path)?))
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
@@ -88,14 +92,14 @@ struct RecordFile<T> {
 
 fn write_file(
     path: &Path,
-    text: &str,
+    bytes: &[u8],
     persist: impl FnOnce(NamedTempFile) -> io::Result<File>,
 ) -> io::Result<()> {
     // The umask applies, as for any file.
     let permissions = Permissions::from_mode(0o666);
     let mut file =
         tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path))?;
-    file.write_all(text.as_bytes())?;
+    file.write_all(bytes)?;
     file.as_file().sync_all()?;
     persist(file)?;
     File::open(get_parent(path))?.sync_all()

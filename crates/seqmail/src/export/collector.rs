@@ -13,7 +13,7 @@ use super::shape::ScalarType;
 use super::table::{RowLocation, Spool, Table};
 use super::{ExportedTable, TableKind};
 use crate::reply::split_reply;
-use crate::{ActorId, App, CodecError};
+use crate::{ActorId, App, CodecError, Received};
 
 const STATE_COLUMNS: &[(&str, ScalarType)] = &[("actor_key", ScalarType::Unsigned)];
 const OUTPUT_COLUMNS: &[(&str, ScalarType)] = &[
@@ -68,6 +68,25 @@ impl<'a> Collector<'a> {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// Inserts the outputs that `client` has acknowledged. Call it after the last record.
+    pub fn add_acknowledged(
+        &mut self,
+        client: ActorId,
+        mut outputs: impl Iterator<Item = io::Result<Received>>,
+    ) -> io::Result<()> {
+        let Some(inbox) = self.outputs.get_mut(&client) else { return Ok(()) };
+        let mut rows = Vec::new();
+        for number in 1..=std::mem::take(&mut inbox.builder.summary.acknowledged_count) {
+            let output = outputs.next().transpose()?.filter(|output| output.number == number);
+            let Received { sender, payload, .. } = output
+                .ok_or_else(|| io::Error::other(format!("stored_outputs lacks output {number}")))?;
+            let (app, spool) = (self.app, &mut self.spool);
+            rows.push(inbox.add_row(app, Some(number), [sender, client], &payload, spool)?);
+        }
+        inbox.parked.splice(..0, rows);
         Ok(())
     }
 
@@ -129,10 +148,8 @@ impl<'a> Collector<'a> {
             return Ok(());
         }
         let number = is_parked.then_some(inbox.last_number);
-        let fixed_values =
-            [json!(number), get_type_name(self.app, sender.group).into(), sender.key.into()];
-        let value = inbox.builder.choose_value(self.app.render_output(recipient, payload), payload);
-        let location = inbox.builder.table.add_row(&fixed_values, &value, &mut self.spool)?;
+        let location =
+            inbox.add_row(self.app, number, [sender, recipient], payload, &mut self.spool)?;
         if is_parked {
             inbox.parked.push(location);
         } else {
@@ -171,6 +188,20 @@ impl Inbox {
             parked: Vec::new(),
             sent: BTreeMap::new(),
         }
+    }
+
+    fn add_row(
+        &mut self,
+        app: &App,
+        number: Option<u64>,
+        [sender, client]: [ActorId; 2],
+        payload: &[u8],
+        spool: &mut Spool,
+    ) -> io::Result<RowLocation> {
+        let fixed_values =
+            [json!(number), get_type_name(app, sender.group).into(), sender.key.into()];
+        let value = self.builder.choose_value(app.render_output(client, payload), payload);
+        self.builder.table.add_row(&fixed_values, &value, spool)
     }
 }
 

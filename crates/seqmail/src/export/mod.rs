@@ -21,7 +21,7 @@ use self::collector::{Collector, TableBuilder};
 pub(crate) use self::outputs::OutputTypes;
 use self::table::claim_name;
 use crate::data_directory::{PathContext, create_directory, sync_path};
-use crate::{App, Checkpoint, CheckpointError, Client};
+use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
 
 /// The version of the files' layout and columns.
 const EXPORT_VERSION: u32 = 1;
@@ -39,7 +39,7 @@ pub struct ExportedTable {
     /// Relative to the output directory.
     pub path: PathBuf,
     pub row_count: u64,
-    /// The messages that the client has acknowledged. The cluster no longer has them.
+    /// The messages that the client has acknowledged, and that the table therefore lacks.
     pub acknowledged_count: u64,
     /// Why some rows have only `encoded_hex` in place of their fields.
     pub render_error: Option<String>,
@@ -86,10 +86,32 @@ impl Checkpoint {
         app: &App,
         output_directory: impl AsRef<Path>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        check_unused(output_directory.as_ref())?;
-        let mut export = PendingExport::create(app, &self.manifest, output_directory.as_ref())?;
-        self.visit_records(|record| export.add_record(&record))?;
+        Ok(self.collect_rows(app, output_directory.as_ref())?.publish()?)
+    }
+
+    /// Like [`Checkpoint::export_results`], with the outputs that `client_name` has acknowledged.
+    /// `stored_outputs` must have them in order, from number 1. Any later ones are not read.
+    pub fn export_results_with_outputs(
+        &self,
+        app: &App,
+        output_directory: impl AsRef<Path>,
+        client_name: &str,
+        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+    ) -> Result<Vec<ExportedTable>, CheckpointError> {
+        let mut export = self.collect_rows(app, output_directory.as_ref())?;
+        export.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
         Ok(export.publish()?)
+    }
+
+    fn collect_rows<'a>(
+        &self,
+        app: &'a App,
+        output_directory: &'a Path,
+    ) -> Result<PendingExport<'a>, CheckpointError> {
+        check_unused(output_directory)?;
+        let mut export = PendingExport::create(app, &self.manifest, output_directory)?;
+        self.visit_records(|record| export.add_record(&record))?;
+        Ok(export)
     }
 }
 

@@ -1,0 +1,86 @@
+"""`launch` exports more outputs than the cluster can hold, across a failure and a checkpoint."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pandas as pd
+
+import seqmail
+from seqmail import Address, Context, Run, Timer
+
+app = seqmail.App("emitters")
+ACTOR_COUNT, OUTPUT_COUNT = 10, 500
+CONFIG = """
+launch.suspension_timeout = 0.1
+limits = {client_backlog_bytes = "256KiB", journal_segment_bytes = "1MiB"}
+"""
+
+
+@app.actor(group=1)
+class Emitter:
+    def __init__(self, key: int) -> None:
+        self.count = 0
+
+    def handle(self, context: Context, sender: Address, client_name: str) -> None:
+        self.client_name = client_name
+        context.set_timer(0, 0, paced=True)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        assert (context.key, self.count) != (0, OUTPUT_COUNT // 2) or not Path("bug").exists()
+        context.emit(self.client_name, {"index": self.count, "text": "x" * 1000})
+        self.count += 1
+        if self.count < OUTPUT_COUNT:
+            context.set_timer(0, 0, paced=True)
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    client_name = "absent" if Path("absent").exists() else Run.RESULTS_NAME
+    for key in range(ACTOR_COUNT):
+        run.send(Address(Emitter, key), client_name)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    emitters = run.client.read_many(Emitter, range(ACTOR_COUNT))
+    is_complete = all(emitter and emitter.count == OUTPUT_COUNT for emitter in emitters)
+    # A short burst can pass the limit before its senders are paused.
+    return is_complete and not Path("absent").exists()
+
+
+def start_launch(directory: Path, *arguments: str) -> subprocess.Popen[str]:
+    (directory / "config.toml").write_text(CONFIG)
+    command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
+    return subprocess.Popen(
+        [*command, *arguments], cwd=directory, stderr=subprocess.PIPE, text=True
+    )
+
+
+def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
+    (tmp_path / "bug").touch()
+    for arguments, expected_status in [([], 1), (["--local=4"], 0)]:
+        launch = start_launch(tmp_path, *arguments)
+        _, log = launch.communicate(timeout=300)
+        assert launch.returncode == expected_status, log
+        (tmp_path / "bug").unlink(missing_ok=True)
+    assert len(list((tmp_path / "run/outputs").iterdir())) > 100
+    outputs = pd.read_parquet(tmp_path / "run/results/export/outputs/launch-results.parquet")
+    numbers = outputs["output_number"].dropna().tolist()
+    assert numbers == list(range(1, len(numbers) + 1))
+    indexes = outputs.groupby("sender_key")["index"].agg(list).tolist()
+    assert indexes == [list(range(OUTPUT_COUNT))] * ACTOR_COUNT
+
+
+def test_outputs_without_a_receiver_are_reported(tmp_path: Path) -> None:
+    (tmp_path / "absent").touch()
+    with start_launch(tmp_path) as launch:
+        assert launch.stderr
+        is_reported = any("limits.client_backlog_bytes" in line for line in launch.stderr)
+        launch.terminate()
+        launch.communicate(timeout=300)
+    assert is_reported
+
+
+if __name__ == "__main__":
+    app.main()
