@@ -36,9 +36,30 @@ None of the others was built. The lease needs no safety: connecting under a clie
 driver, and returns how many messages each recipient has had accepted. `Run::send` skips that many. So
 "start exactly once" needs no marker, and it holds in the middle of the input and across a checkpoint. A marker
 file would have been wrong: it can be written after the checkpoint's cut. The price is that the hook must be
-deterministic. Only the count is checked, because the cluster keeps no digest of a pair's content.
+deterministic.
 
 The driver is a child process, so that a blocked hook can be killed, and so that Python's hooks get a main thread.
+
+## Changed input
+
+At first only the count was checked, so an edited input file spliced two runs, and the audit passed.
+
+| Option | Outcome |
+|-|-|
+| A digest for each pair in the cluster | A cost on every message's path, for the sake of one sender. Not built. |
+| Digests in the run directory, written at each checkpoint | Misses a driver's failover. Not built. |
+| A record in the run directory, synced before each send | Puts the shared storage's latency on all input. Not built. |
+| A record written before each send, and synced every 100 ms and before each wait (chosen) | Only a power loss of the driver's host leaves the last messages unverified |
+
+The comparison is of bytes, so a `HashMap` or a pickled tensor can differ with equal content. That is an
+error which names `launch.verify_input`: a refused resume costs less than a wrong result.
+
+## More outputs than the cluster holds
+
+A model of 40 actors that emitted 500 bytes a step stopped at step 611, with 16 MiB of outputs and no
+message. A higher limit would only move that point, and keeps every output in memory on three nodes. The
+driver now stores the outputs of one name in files of 1 MiB, and acknowledges each file once it is durable.
+That name differs from the hooks' client, because a hook may receive its own outputs.
 
 ## What a second command may do
 

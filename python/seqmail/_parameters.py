@@ -11,7 +11,11 @@ def parse_parameters(config_text: str, parameter_type: type) -> Any:
     if not dataclasses.is_dataclass(parameter_type):
         raise TypeError(f"parameter_type must be a dataclass, not {parameter_type!r}")
     table = tomllib.loads(config_text.removeprefix("\ufeff")).get("application", {})
-    return _convert_table("application", table, parameter_type)
+    try:
+        return _convert_table("application", table, parameter_type)
+    except ValueError as error:
+        advice = "" if config_text else "; pass a file with --config"
+        raise ValueError(f"{error}{advice}") from None
 
 
 def _convert_table(name: str, table: dict[str, Any], table_type: Any) -> Any:

@@ -5,9 +5,10 @@ import sys
 from pathlib import Path
 
 import pandas as pd
+import pytest
 
 import seqmail
-from seqmail import Address, Context, Run, Timer
+from seqmail import Address, Batch, Context, Run, Timer
 
 app = seqmail.App("emitters")
 ACTOR_COUNT, OUTPUT_COUNT = 10, 500
@@ -34,8 +35,22 @@ class Emitter:
             context.set_timer(0, 0, paced=True)
 
 
+@app.actor(group=2)
+class Waiter:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, voter: int) -> None:
+        context.set_voters({Waiter: [voter]})
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        pass
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
+    if Path("no-vote").exists():
+        return run.send(Address(Waiter, 0), 1)
     client_name = "absent" if Path("absent").exists() else Run.RESULTS_NAME
     for key in range(ACTOR_COUNT):
         run.send(Address(Emitter, key), client_name)
@@ -72,11 +87,15 @@ def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
     assert indexes == [list(range(OUTPUT_COUNT))] * ACTOR_COUNT
 
 
-def test_outputs_without_a_receiver_are_reported(tmp_path: Path) -> None:
-    (tmp_path / "absent").touch()
+@pytest.mark.parametrize(
+    ("file_name", "expected"),
+    [("absent", "limits.client_backlog_bytes"), ("no-vote", "waits for vote 1 of actor 2/1")],
+)
+def test_stall_is_reported(tmp_path: Path, file_name: str, expected: str) -> None:
+    (tmp_path / file_name).touch()
     with start_launch(tmp_path) as launch:
         assert launch.stderr
-        is_reported = any("limits.client_backlog_bytes" in line for line in launch.stderr)
+        is_reported = any(expected in line for line in launch.stderr)
         launch.terminate()
         launch.communicate(timeout=300)
     assert is_reported

@@ -73,9 +73,15 @@ impl ExportArguments {
             Source::Cluster(client) => client.export_results(app, directory)?,
             Source::Checkpoint(checkpoint) => checkpoint.export_results(app, directory)?,
         };
-        for ExportedTable { path, row_count, render_error, .. } in tables {
+        for ExportedTable { path, row_count, acknowledged_count, render_error, .. } in tables {
             let path = directory.join(path);
             write_output(format_args!("Wrote {row_count} rows to {}.\n", path.display()))?;
+            if acknowledged_count > 0 {
+                write_output(format_args!(
+                    "The client has acknowledged {acknowledged_count} earlier messages, which the \
+                     cluster no longer has.\n"
+                ))?;
+            }
             if let Some(error) = render_error {
                 eprintln!("warning: rows of {} have only `encoded_hex`: {error}", path.display());
             }

@@ -53,8 +53,10 @@ impl Config {
         let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
         // A misspelled key also causes a missing one, which is the less helpful error.
         ensure!(unknown_keys.is_empty(), "unknown key `{}` in [application]", unknown_keys[0]);
-        result
-            .map_err(|error| anyhow::anyhow!("invalid [application]: {}", error.to_string().trim()))
+        let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };
+        result.map_err(|error| {
+            anyhow::anyhow!("invalid [application]: {}{advice}", error.to_string().trim())
+        })
     }
 
     /// Returns the `[application]` section, unchecked.

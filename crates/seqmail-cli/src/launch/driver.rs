@@ -209,10 +209,13 @@ impl Driver {
     fn finish(&self, app: &App, results_directory: &Path) -> Result<()> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
-            let counts = format!(
+            let mut counts = format!(
                 "{} messages were accepted, {} handled and {} queued",
                 report.accepted_count, report.handled_count, report.queued_count
             );
+            if report.queued_output_count > 0 {
+                counts += &format!(", of which {} are outputs", report.queued_output_count);
+            }
             if let Some(mismatch) = report.mismatches.first() {
                 let count = report.mismatch_count;
                 let message = format!("the audit found {count} mismatches. The first: {mismatch}");

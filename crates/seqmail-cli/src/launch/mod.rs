@@ -4,7 +4,6 @@
 //! files in the run directory. One of them at a time also runs the driver, a process that creates
 //! the cluster and calls the application's hooks. `journal/launcher.md` explains the design.
 
-mod backlog;
 mod disk;
 mod driver;
 mod history;
@@ -20,6 +19,7 @@ mod rendezvous;
 mod run;
 mod shared_file;
 mod signals;
+mod stalls;
 mod supervisor;
 
 use std::num::NonZeroU16;

@@ -10,10 +10,10 @@ use anyhow::{Result, ensure};
 use seqmail::{ActorFault, ActorId, Checkpoint, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
-use super::backlog::BacklogMonitor;
 use super::driver::Driver;
 use super::history::describe_abandoning;
 use super::records::{Outcome, Status, StopRequest};
+use super::stalls::StallMonitor;
 use crate::status::check_serving;
 
 /// Turns a run that cannot finish into a failure, so that it does not use up its allocation.
@@ -37,7 +37,8 @@ impl Monitor {
     }
 
     fn watch_cluster(mut self) -> Result<()> {
-        let mut backlogs = BacklogMonitor::new(self.driver.get_client_backlog_bytes()?);
+        let timeout = self.driver.launch.config.get_launch_settings().suspension_timeout.0;
+        let mut stalls = StallMonitor::new(timeout, self.driver.get_client_backlog_bytes()?);
         loop {
             let status = self.client.get_status()?;
             let launch = &self.driver.launch;
@@ -50,8 +51,7 @@ impl Monitor {
                 );
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
-            let timeout = launch.config.get_launch_settings().suspension_timeout.0;
-            backlogs.report_stalled_backlogs(&status, timeout);
+            stalls.report_stalls(&status);
             self.check_availability(&status)?;
             if let Some(reason) = self.find_lasting_fault(&status) {
                 self.driver
