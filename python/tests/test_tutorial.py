@@ -1,4 +1,4 @@
-"""Writes the tutorial's files, and runs its commands."""
+"""Writes the files of the tutorial and the README, and runs their commands."""
 
 import os
 import re
@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+README_PATH = Path(__file__).parents[2] / "README.md"
 TUTORIAL_PATH = Path(__file__).parents[2] / "docs/tutorial-python.md"
 
 
@@ -19,12 +20,20 @@ def test_tutorial_runs(tmp_path: Path) -> None:
         with (tmp_path / code.split()[1]).open("a") as file:
             file.write(f"{code}\n\n")
     assert len(commands) == 3
-    search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
     for command in [*commands, "python -m mypy --strict model.py test_model.py"]:
-        subprocess.run(
-            ["bash", "-ec", command],
-            cwd=tmp_path,
-            env={**os.environ, "PATH": search_path},
-            check=True,
-            timeout=300,
-        )
+        run_commands(command, tmp_path)
+
+
+def test_readme_example_runs(tmp_path: Path) -> None:
+    _, example = README_PATH.read_text().split("```python\n", 1)
+    code, _, commands, *_ = example.split("```")
+    (tmp_path / "counter.py").write_text(code)
+    assert "5050" in run_commands(commands.removeprefix("sh"), tmp_path)
+
+
+def run_commands(commands: str, directory: Path) -> str:
+    search_path = f"{Path(sys.executable).parent}{os.pathsep}{os.environ['PATH']}"
+    environment = {**os.environ, "PATH": search_path}
+    return subprocess.check_output(
+        ["bash", "-ec", commands], cwd=directory, env=environment, text=True, timeout=300
+    )
