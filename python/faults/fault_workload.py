@@ -123,7 +123,9 @@ def _run_requester(session: Session) -> None:
 def _run_stepper(client: Client, writer: HistoryWriter) -> None:
     edges = [(key, neighbor) for key in range(CELL_COUNT) for neighbor in list_neighbors(key)]
     retry_call(lambda: client.place_graph(Cell, edges))
-    for send in [client.start_send(Address(Cell, key), None) for key in range(CELL_COUNT)]:
+    addresses = [Address(Cell, key) for key in range(CELL_COUNT)]
+    new_addresses = retry_call(lambda: [a for a in addresses if client.get_accepted_count(a) == 0])
+    for send in [client.start_send(address, None) for address in new_addresses]:
         send.wait(24 * 3600)
 
     def record_cells() -> list[int]:

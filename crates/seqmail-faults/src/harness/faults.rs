@@ -12,6 +12,7 @@ use seqmail_cli::local_cluster::MachineState;
 use super::damage::{clear_directory, copy_directory, flip_bit};
 use super::disks::Disk;
 use super::network::{Action, CLIENTS, FilterId, list_links};
+use super::restore::restore_run;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
 use crate::load::draw_duration;
 
@@ -34,6 +35,7 @@ pub enum FaultKind {
     RestartAllWithBitFlip,
     AddMachine,
     Drain,
+    Restore,
     // These and the rest need privileges.
     PowerLoss,
     Isolate,
@@ -63,11 +65,11 @@ impl FaultKind {
 
     /// Whether another machine is running until the fault is lifted.
     pub fn allows_overlap(self) -> bool {
-        !self.stops_all() && self != RollingRestart
+        !self.stops_all() && !matches!(self, RollingRestart | Restore)
     }
 
     pub fn has_one_target(self) -> bool {
-        !matches!(self, RestartAll | RollingRestart | AddMachine)
+        !matches!(self, RestartAll | RollingRestart | AddMachine | Restore)
     }
 
     fn stops_all(self) -> bool {
@@ -185,6 +187,7 @@ impl ActiveFault {
                     testbed.sleep(draw_duration(random, 20, 2000))?;
                 }
             }
+            Restore => restore_run(testbed, random, machine)?,
             AddMachine => testbed.cluster.restart(machine)?,
             Drain => {
                 for node_id in list_nodes(testbed, machine) {
@@ -301,7 +304,7 @@ impl ActiveFault {
 }
 
 /// With privileges, this also discards what the file systems have not written out.
-fn cut_power(testbed: &mut Testbed, machines: &[usize]) -> Result<()> {
+pub fn cut_power(testbed: &mut Testbed, machines: &[usize]) -> Result<()> {
     testbed.faulty_machines.extend(machines);
     // No node may see another's connections close.
     machines.iter().try_for_each(|machine| testbed.cluster.pause(*machine))?;
@@ -393,7 +396,7 @@ fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
     Ok(())
 }
 
-fn wipe_machine(testbed: &mut Testbed, machine: usize) -> Result<()> {
+pub fn wipe_machine(testbed: &mut Testbed, machine: usize) -> Result<()> {
     testbed.cluster.kill(machine);
     testbed.cluster.get_data_directories(machine).iter().try_for_each(|path| clear_directory(path))
 }

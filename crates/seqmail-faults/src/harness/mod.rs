@@ -5,6 +5,7 @@ mod disks;
 mod faults;
 mod namespace;
 mod network;
+mod restore;
 mod testbed;
 
 use std::collections::BTreeMap;

@@ -24,7 +24,7 @@ pub const SPARE_MACHINE_COUNT: usize = 2;
 pub struct Testbed {
     // The fields drop in this order: the clients end first, and a frozen node can end only after
     // its disk has thawed.
-    load: Load,
+    pub load: Load,
     /// Indexed by machine. Empty, like `network`, without privileges.
     pub disks: Vec<Vec<Disk>>,
     pub network: Option<Network>,
@@ -38,7 +38,7 @@ pub struct Testbed {
     pub exiting_machine: Option<usize>,
     leader_address: Arc<Mutex<Option<String>>>,
     eviction_count: u32,
-    directory: PathBuf,
+    pub directory: PathBuf,
     signals: TerminationSignals,
     settle_timeout: Duration,
     start_time: Instant,
@@ -70,13 +70,10 @@ impl Testbed {
         (0..machine_count).try_for_each(|machine| cluster.restart(machine))?;
         let settle_timeout = options.workload.get_settle_timeout();
         Client::create_cluster(cluster.get_cluster_file(), settle_timeout)?;
-        let client = Arc::new(Client::connect_anonymous(cluster.get_cluster_file())?);
-        let load = Load::start(&cluster.get_cluster_file_path(), directory, &options.workload)?;
-        client.set_timeout(Duration::from_secs(1));
-        let table = client.get_status()?.table.context("the new cluster has no table")?;
         let leader_address = Arc::default();
-        let weak_references = (Arc::downgrade(&client), Arc::downgrade(&leader_address));
-        thread::spawn(move || track_leader(&weak_references.0, &weak_references.1));
+        let client = connect_client(&cluster, &leader_address)?;
+        let load = Load::start(&cluster.get_cluster_file_path(), directory, &options.workload)?;
+        let table = client.get_status()?.table.context("the new cluster has no table")?;
         let mut testbed = Self {
             load,
             disks,
@@ -109,6 +106,12 @@ impl Testbed {
             Err(error) if error.is::<Interrupted>() => Err(error),
             _ => self.cluster.check_processes().and_then(|()| check_logs(&self.directory)),
         }
+    }
+
+    /// Replaces `client`, which cannot follow a run to a new cluster.
+    pub fn connect_again(&mut self) -> Result<()> {
+        self.client = connect_client(&self.cluster, &self.leader_address)?;
+        Ok(())
     }
 
     pub fn log(&self, message: fmt::Arguments) {
@@ -260,6 +263,17 @@ impl fmt::Display for Interrupted {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("interrupted by a signal")
     }
+}
+
+fn connect_client(
+    cluster: &LocalCluster,
+    leader_address: &Arc<Mutex<Option<String>>>,
+) -> Result<Arc<Client>> {
+    let client = Arc::new(Client::connect_anonymous(cluster.get_cluster_file())?);
+    client.set_timeout(Duration::from_secs(1));
+    let weak_references = (Arc::downgrade(&client), Arc::downgrade(leader_address));
+    thread::spawn(move || track_leader(&weak_references.0, &weak_references.1));
+    Ok(client)
 }
 
 /// Runs on its own thread, because asking for the status waits for paused nodes.

@@ -68,7 +68,7 @@ fn take_cut(client: &Client, directory: &Path, kind: CutKind) -> Result<Record> 
 }
 
 /// Returns `None` for the errors that a fault may cause.
-fn tolerate_faults<T>(result: Result<T, CheckpointError>) -> Result<Option<T>> {
+pub fn tolerate_faults<T>(result: Result<T, CheckpointError>) -> Result<Option<T>> {
     match result {
         Err(CheckpointError::Client(ClientError::Timeout { .. })) => Ok(None),
         Err(CheckpointError::Unstable(_)) => Ok(None),

@@ -18,8 +18,8 @@ use seqmail::{ActorId, Client, ClusterFile};
 use seqmail_cli::CommandLine;
 use seqmail_cli::local_cluster::ChildProcess;
 
-use self::roles::Role;
-pub use self::roles::{ClientOptions, run_client};
+pub use self::cuts::tolerate_faults;
+pub use self::roles::{ClientOptions, Role, run_client};
 use self::session::retry_until;
 use crate::history::{HistoryWriter, Record};
 use crate::worker::{AUDITOR_NAME, WORKER_COUNT, get_worker_id};
@@ -122,6 +122,7 @@ impl Load {
             name,
             role,
             is_killed,
+            is_suspended: false,
             process: None,
             process_count: 0,
             next_change: Instant::now(),
@@ -154,11 +155,31 @@ impl Load {
                 }
                 client.process = None;
                 client.next_change = Instant::now() + draw_duration(&mut self.random, 10, 3000);
-            } else if is_due {
+            } else if is_due && !client.is_suspended {
                 self.start_client(index)?;
             }
         }
         Ok(())
+    }
+
+    /// Kills the selected clients. They start again after `resume_clients`.
+    pub fn suspend_clients(&mut self, is_selected: impl Fn(Role) -> bool) {
+        for client in self.clients.iter_mut().filter(|client| is_selected(client.role)) {
+            (client.process, client.is_suspended) = (None, true);
+        }
+    }
+
+    pub fn resume_clients(&mut self) {
+        for client in &mut self.clients {
+            (client.next_change, client.is_suspended) = (Instant::now(), false);
+        }
+    }
+
+    /// Starts the workload's `restore` subcommand.
+    pub fn start_restore(&self, checkpoint_directory: &Path) -> Result<ChildProcess> {
+        let mut command = build_command(&self.options.get_program()?, "restore");
+        command.arg("--cluster").arg(&self.cluster_path).arg(checkpoint_directory);
+        spawn_process(command, &self.directory, "restore")
     }
 
     /// Stops the clients, waits for the backlog, and records the final states and outputs.
@@ -254,6 +275,7 @@ struct ClientProcess {
     name: &'static str,
     role: Role,
     is_killed: bool,
+    is_suspended: bool,
     process: Option<ChildProcess>,
     process_count: u32,
     next_change: Instant,

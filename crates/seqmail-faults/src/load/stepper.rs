@@ -17,7 +17,12 @@ pub fn run_stepper(cluster: &ClusterFile, name: &str, writer: &mut HistoryWriter
     let edges = (0..CELL_COUNT).flat_map(|key| list_neighbors(key).map(|other| (key, other)));
     retry_until(None, || client.place_graph::<Cell>(edges.clone()))?;
     let addresses: Vec<_> = (0..CELL_COUNT).map(Address::<Cell>::new).collect();
-    let sends: Vec<_> = addresses.iter().map(|address| client.start_send(*address, &())).collect();
+    let mut sends = Vec::new();
+    for &address in &addresses {
+        if retry_until(None, || client.get_accepted_count(address))? == 0 {
+            sends.push(client.start_send(address, &()));
+        }
+    }
     for send in sends {
         let result = send.wait_timeout(START_TIMEOUT);
         ensure!(result.is_ok(), "a cell's first message was not accepted: {result:?}");
