@@ -51,6 +51,9 @@ At first only the count was checked, so an edited input file spliced two runs, a
 | A record in the run directory, synced before each send | Puts the shared storage's latency on all input. Not built. |
 | A record written before each send, and synced every 100 ms and before each wait (chosen) | Only a power loss of the driver's host leaves the last messages unverified |
 
+The record costs a `write` and 15 bytes. For 500,000 messages of 200 bytes from Python, in three alternating runs
+of a development build, the hook took 2.9 µs of CPU for each with it, and 0.7 to 0.8 µs without.
+
 The comparison is of bytes, so a `HashMap` or a pickled tensor can differ with equal content. That is an
 error which names `launch.verify_input`: a refused resume costs less than a wrong result.
 

@@ -80,3 +80,10 @@ fn refusal_fails_every_later_send() {
         assert!(error.contains("actor 9/0") && error.contains("no group 9"), "{error}");
     }
 }
+
+#[test]
+fn client_of_the_hooks_refuses_sends_that_would_be_repeated() {
+    let cluster = start_cluster();
+    let error = connect(&cluster).get_client().send(RECORDER, &1).unwrap_err().to_string();
+    assert!(error.contains("use run.send"), "{error}");
+}

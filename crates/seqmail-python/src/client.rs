@@ -80,7 +80,10 @@ impl Client {
     fn start_send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<PendingSend> {
         let (Address(recipient), py) = (recipient, message.py());
         let payload = self.registry.encode_message(recipient.group, message)?;
-        let send = self.call(py, |client| Ok(client.start_send_to(recipient, &payload[..])))?;
+        let send = self.call(py, |client| {
+            client.check_sends_enabled()?;
+            Ok(client.start_send_to(recipient, &payload[..]))
+        })?;
         Ok(PendingSend { send, recipient })
     }
 

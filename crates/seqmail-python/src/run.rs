@@ -50,8 +50,8 @@ impl Run {
     #[classattr]
     const RESULTS_NAME: &str = seqmail_cli::Run::RESULTS_NAME;
 
-    /// A client for `place_graph`, reads, requests and outputs. What it sends is sent again when a
-    /// hook runs again, so supply input with `Run.send`.
+    /// A client for `place_graph`, reads, requests and outputs. It refuses sends, which would be
+    /// repeated when a hook runs again, as requests are. Supply input with `Run.send`.
     #[getter]
     fn client(&self) -> Client {
         Client::new(self.run.get_client().clone(), self.registry.clone())

@@ -31,7 +31,8 @@ impl Run {
     ) -> Result<Self> {
         let timeout = config.get_launch_settings().client_timeout.0.min(INPUT_TIMEOUT);
         let connect = |name| Client::connect_with_timeout(cluster, app, name, timeout);
-        let (client, input_client) = (connect(Self::CLIENT_NAME)?, connect(INPUT_CLIENT_NAME)?);
+        let (mut client, input_client) = (connect(Self::CLIENT_NAME)?, connect(INPUT_CLIENT_NAME)?);
+        client.disable_sends("a hook can run again and would repeat the message; use run.send");
         let counts = input_client.get_pair_counts(input_client.get_id().expect("it is named"))?;
         input_client.set_timeout(INPUT_TIMEOUT);
         input_client.set_backpressure_timeout(INPUT_TIMEOUT);
@@ -46,8 +47,8 @@ impl Run {
         Ok(Self(Arc::new(Shared { client, config, results_directory, input })))
     }
 
-    /// Returns a client for `place_graph`, reads, requests and outputs. What it sends is sent again
-    /// when a hook runs again, so supply input with [`Run::send`].
+    /// Returns a client for `place_graph`, reads, requests and outputs. It refuses sends, which
+    /// would be repeated when a hook runs again, as requests are. Supply input with [`Run::send`].
     pub fn get_client(&self) -> &Arc<Client> {
         &self.0.client
     }

@@ -27,6 +27,8 @@ pub enum ClientError {
     NameLength { length: usize, limit: usize },
     #[error("an anonymous client cannot send or receive: connect with a name")]
     Anonymous,
+    #[error("this client cannot send: {0}")]
+    SendsDisabled(&'static str),
     #[error("data of actor {actor}: {error}")]
     Decode { actor: ActorId, error: CodecError },
     #[error("cannot acknowledge message {number}: it has not been received")]

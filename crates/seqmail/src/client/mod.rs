@@ -49,6 +49,8 @@ pub struct Client {
     shared: Arc<Shared>,
     driver: Option<JoinHandle<()>>,
     name: Option<String>,
+    /// See [`Client::disable_sends`].
+    disabled_send_reason: Option<&'static str>,
 }
 
 impl Client {
@@ -173,7 +175,12 @@ impl Client {
     ) -> Result<Self, ClientError> {
         let (shared, driver) = driver::start_driver(cluster, application, name)
             .map_err(|error| ClientError::Driver(error.to_string()))?;
-        Ok(Self { shared, driver: Some(driver), name: name.map(str::to_owned) })
+        Ok(Self {
+            shared,
+            driver: Some(driver),
+            name: name.map(str::to_owned),
+            disabled_send_reason: None,
+        })
     }
 
     fn read_values(

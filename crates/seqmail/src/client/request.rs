@@ -59,7 +59,7 @@ impl Client {
         let request_id = self.shared.lock().replies.register_request();
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
-        let send = self.start_send_to(recipient, message.borrow());
+        let send = self.queue_message(recipient, message.borrow());
         PendingRequest {
             shared: self.shared.clone(),
             recipient,

@@ -52,6 +52,27 @@ impl Client {
         recipient: ActorId,
         message: &M,
     ) -> PendingSend {
+        match self.check_sends_enabled() {
+            Ok(()) => self.queue_message(recipient, message),
+            Err(error) => PendingSend(Err(Box::new(error))),
+        }
+    }
+
+    /// Makes every later send fail with `reason`. Requests still work.
+    pub fn disable_sends(&mut self, reason: &'static str) {
+        self.disabled_send_reason = Some(reason);
+    }
+
+    /// Fails after [`Client::disable_sends`].
+    pub fn check_sends_enabled(&self) -> Result<(), ClientError> {
+        self.disabled_send_reason.map_or(Ok(()), |reason| Err(ClientError::SendsDisabled(reason)))
+    }
+
+    pub(super) fn queue_message<M: Payload + ?Sized>(
+        &self,
+        recipient: ActorId,
+        message: &M,
+    ) -> PendingSend {
         let payload = expect_encoded(message.encode_with(<[u8]>::to_vec));
         let slot = Arc::new(SendSlot { outcome: OnceLock::new() });
         PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
