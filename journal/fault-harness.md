@@ -45,3 +45,31 @@ of everything without one machine.
 Two results were the harness's own errors. It counted 4 evictions of healthy nodes after a split,
 having assumed that the controller's majority is on the larger side. And seed 7 stopped when a drain
 found no sixth machine; it passed with a third spare. `bugs-found-by-fault-tests.md` has the review of both.
+
+## Python, steps and checkpoints
+
+A second reader listed the promises of the finished docs again. The checker had nothing for the Python
+package, step actors, paced timers, graph placement, `TrackedBuffer`, audits, checkpoints or restores.
+
+- **Python.** The supervisor, the faults and the checker stay in Rust, and only the actors and the
+  clients' calls exist twice, since those are what is tested. The supervisor now reads pair counters
+  and no states. Histories changed from `postcard` to JSON lines, so Python needs no encoder.
+- **Steps.** The workers are random, so steps got their own deterministic actors. The checker computes
+  them serially, and needs no log.
+- **Cuts.** A checkpoint's states cannot be read through the public API without an export, so a live cut
+  is checked by its audit and by its totals. The `restore` fault checks the content: whatever a
+  checkpoint with a stop omits or repeats shows in the continued histories.
+- **Cuts during outages.** At first each cut followed a read of every shard, so none began during an
+  outage, and 2 of 637 timed out. With half of them using an earlier read, 11 of 236 did.
+
+Two changes to a copy of the Python actors stood in for a faulty load of a state. Replacing the view
+by a copy gave 8 `UncommittedTurn`, and zeroing one word gave 496 `WrongStep`, in one run of 3 kills.
+
+| Workload | Seeds | Faults | Of them restores | Events | Steps | Cuts | Violations |
+|-|-|-|-|-|-|-|-|
+| Rust | 201-204, 401, 402, 411-414, 421-424 | 753 | 12 | 35.6 million | 2.7 million | 640 | 0 |
+| Python | 301, 302, 451, 461, 471 | 244 | 8 | 9.3 million | 0.66 million | 220 | 0 |
+
+All ran as root on five machines, on a shared 32-core host with a load average of 35 to 70. Seeds below
+400 preceded the `restore` fault, and 451 drew from five kinds only. No healthy node was evicted. The
+slowest recovery took 14.8 s.

@@ -22,13 +22,16 @@ pub fn run_checkpointer(
     let directory = directory.join("checkpoints");
     let kinds = [CutKind::Audit, CutKind::Checkpoint, CutKind::Stop];
     for kind in kinds.into_iter().cycle() {
+        let earlier = read_totals(client)?;
         let start_time = Instant::now() + Duration::from_millis(fastrand::u64(..MAX_INTERVAL_MS));
         while Instant::now() < start_time && !is_stopping() {
             thread::sleep(Duration::from_millis(10));
         }
         // Once the faults have ended, a cut must succeed.
         let is_last = is_stopping();
-        let record = take_cut(client, &directory, kind)?;
+        // A fresh read is the tighter bound, but it delays the cut until every shard is available.
+        let before = if fastrand::bool() { earlier } else { read_totals(client)? };
+        let record = take_cut(client, &directory, kind, before)?;
         let is_complete = matches!(record, Record::Cut { .. });
         writer.append(record);
         writer.flush()?;
@@ -43,8 +46,7 @@ pub fn run_checkpointer(
 const CUT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_INTERVAL_MS: u64 = 6000;
 
-fn take_cut(client: &Client, directory: &Path, kind: CutKind) -> Result<Record> {
-    let before = read_totals(client)?;
+fn take_cut(client: &Client, directory: &Path, kind: CutKind, before: Totals) -> Result<Record> {
     let checkpoint = match kind {
         CutKind::Audit => None,
         CutKind::Checkpoint => tolerate_faults(client.write_checkpoint(directory))?,
