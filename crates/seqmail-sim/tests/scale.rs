@@ -42,7 +42,7 @@ fn controller_members_share_the_connections_of_a_creation() {
         let counts: Vec<_> =
             list_controller_nodes(world).iter().map(|node| nodes[*node].connection_count).collect();
         // Five for each node if every node dials every member.
-        assert!(counts.iter().sum::<u64>() < 3 * NODE_COUNT as u64, "{counts:?}");
+        assert!(counts.iter().sum::<u64>() < 3 * MEMBER_COUNT as u64, "{counts:?}");
         Ok(())
     });
 }
@@ -77,10 +77,10 @@ fn cluster_restarts_while_one_controller_member_cannot_reach_the_others() {
 }
 
 /// Above 100 nodes, each sends its reports through one controller member. Node `i` is on machine `i`.
-const NODE_COUNT: usize = 120;
+const MEMBER_COUNT: usize = 120;
 
 fn assert_large_scenario(script: impl FnOnce(&mut World) -> Result<(), Violation>) {
-    let mut config = WorldConfig::new(1, NODE_COUNT);
+    let mut config = WorldConfig::new(1, MEMBER_COUNT);
     config.limits.journal_target_bytes = 64 << 20;
     let report = run_scenario(config, script);
     assert!(report.result.is_ok(), "{report}");
@@ -93,15 +93,15 @@ fn list_controller_nodes(world: &World) -> Vec<usize> {
 
 /// Restarts every machine. `lasting_fault` begins while they are down.
 fn restart_cluster(world: &mut World, lasting_fault: Fault) -> Result<(), Violation> {
-    world.inject_all((0..NODE_COUNT).map(Fault::PowerLoss).chain([lasting_fault]))?;
-    (0..NODE_COUNT).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))
+    world.inject_all((0..MEMBER_COUNT).map(Fault::PowerLoss).chain([lasting_fault]))?;
+    (0..MEMBER_COUNT).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))
 }
 
 /// Waits until every node but `faulty_nodes` has joined, and every shard commits.
 fn wait_until_active(world: &mut World, faulty_nodes: &[usize]) -> Result<(), Violation> {
     let is_active = |world: &World| {
         let has_joined = |node| world.get_status(node).is_some_and(|status| status.is_joined);
-        (0..NODE_COUNT).filter(|node| !faulty_nodes.contains(node)).all(has_joined)
+        (0..MEMBER_COUNT).filter(|node| !faulty_nodes.contains(node)).all(has_joined)
             && world.get_table().assignments.iter().all(|entry| entry.is_active())
     };
     for _ in 0..120 {
