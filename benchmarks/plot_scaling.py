@@ -61,17 +61,18 @@ def draw_plot(series: dict[str, list[Run]]) -> Iterator[str]:
     for index, (label, runs) in enumerate(series.items()):
         color = COLORS[index % len(COLORS)]
         yield draw_text(LEFT + 10, TOP + 18 + 16 * index, label, color=color, anchor="start")
-        yield from draw_series(sorted(runs), color, label_offset=-9 if index % 2 else 17)
+        yield from draw_series(sorted(runs), color)
     yield "</svg>"
 
 
-def draw_series(runs: list[Run], color: str, *, label_offset: int) -> Iterator[str]:
+def draw_series(runs: list[Run], color: str) -> Iterator[str]:
     points = [(compute_x(run.machine_count), compute_y(run.votes_per_second)) for run in runs]
     path = "L".join(f"{x} {y}" for x, y in points)
     yield f'<path d="M{path}" stroke="{color}" fill="none"/>'
     for (x, y), run in zip(points, runs, strict=True):
         yield f'<circle cx="{x}" cy="{y}" r="3.5" fill="{color}"/>'
-        yield draw_text(x, y + label_offset, format_count(run.votes_per_cpu_second), color=color)
+        label = format_count(run.votes_per_cpu_second)
+        yield draw_text(x + 6, y + 13, label, color=color, anchor="start")
 
 
 def compute_x(machine_count: float) -> float:

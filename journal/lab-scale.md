@@ -119,4 +119,26 @@ time.
 Every node reads the whole table after a change, so shard moves by choice now wait until the table has
 been unchanged for 0.5 ms per member. That is from arithmetic, and its gain was not measured.
 
-The receiver's journal as the second copy, and relays, are in `receiver-copy.md` and `relays.md`.
+A review then found that after a restart of the whole cluster a node kept a dead member as its relay
+(`3f72e9e`). That fix has run only in the simulator, at 120 nodes.
+
+## The result on two cores
+
+With all of the above and that day's cheaper data path, 200 two-core machines handled 73.8 M of 75 M votes/s,
+against 55.3 M before, with no eviction. The median machine keeps up at a p50 of 300 ms. The slowest do not.
+
+`distinct` on 50 machines is set by the slowest one whatever the size. On four cores p99 was 2.3 s. With two
+nodes a machine, and on six cores, one machine had about 1.8 vCPUs stolen and fell 18 to 29 s behind; those
+two runs were cut off before their verification. No shard moved in any of them, because a node counts as
+overloaded only while turns wait. Counting a slow commit as load is the next thing to try.
+
+The prototype of `receiver-copy.md` was tried on 50 two-core machines, beside its own baseline. Both predate
+the changes above, and only the two runs with a p99 reached their verification.
+
+| `distinct` | Copy at the receiver, `06a1ddf` | Its baseline, `9a4106f` | `2190332` |
+|-|-|-|-|
+| 18.75 M offered | About 4.5 M | 5-9 M | Not run |
+| 9.4 M offered | About 4 M | 8.0 M, p99 10.7 s | 9.4 M, p99 182 ms |
+
+So the saving in bytes did not make it fit. Its second round of frames to every peer is the likely cost,
+where packets are scarcer than bytes.

@@ -134,7 +134,7 @@ holder, so one paused peer or one broken link holds it up, against the isolation
 
 Keep the sender's backup. The receiver's copy is the faster design for large volumes of distinct payloads: 21-25%
 less CPU at the two highest loads, and about 105 MB/s a machine at 375,000 votes/s, which is under the 130 that two
-cores carried. It was not run on such machines. But it gains nothing on multicasts, which are the main job, gains
+cores carried. On 50 such machines it was slower than its baseline (`lab-scale.md`). It gains nothing on multicasts, which are the main job, gains
 no CPU at the link volume of 200 machines, and costs 42% more on thin links. And it gives up two properties that
 no benchmark shows: most double faults lose nothing, and a takeover involves three machines.
 
