@@ -9,6 +9,7 @@ mod edit;
 mod files;
 mod interceptor;
 mod journal;
+mod launch_files;
 mod state;
 mod user_files;
 mod workload;
@@ -23,6 +24,7 @@ use crate::cluster::run_cluster;
 pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
 use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
+pub use crate::launch_files::{fuzz_input_digests, fuzz_stored_outputs};
 pub use crate::state::fuzz_saved_state;
 pub use crate::user_files::{fuzz_config_file, fuzz_edge_list};
 
@@ -100,10 +102,12 @@ mod tests {
             fuzz_framing,
             fuzz_hello,
             fuzz_identity_file,
+            fuzz_input_digests,
             fuzz_journal_entries,
             fuzz_journal_files,
             fuzz_peer_frames,
             fuzz_saved_state,
+            fuzz_stored_outputs,
             fuzz_updates,
         ];
         for (index, target) in targets.into_iter().enumerate() {

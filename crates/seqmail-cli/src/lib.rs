@@ -35,6 +35,14 @@ pub use launch::Run;
 pub use process::CommandLine;
 pub use program::{Program, parse_and_run};
 
+/// Private decoders, for `fuzz/`.
+#[cfg(feature = "fuzzing")]
+#[doc(hidden)]
+pub mod fuzzing {
+    pub use crate::launch::input_log::InputLog;
+    pub use crate::launch::output_log::{decode_file, encode_file};
+}
+
 /// It keeps the heap in huge pages and reuses large buffers. An application with its own global
 /// allocator turns off this crate's default features.
 #[cfg(feature = "mimalloc")]

@@ -54,6 +54,19 @@ pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Receive
     })
 }
 
+pub fn encode_file(outputs: &[Received]) -> Result<Vec<u8>> {
+    let rows: Vec<_> = outputs.iter().map(|output| (output.sender, &output.payload)).collect();
+    let body = postcard::to_stdvec(&rows)?;
+    Ok([HEADER, &crc32_iscsi(&body).to_le_bytes(), &body].concat())
+}
+
+pub fn decode_file(bytes: &[u8]) -> io::Result<Vec<(ActorId, Vec<u8>)>> {
+    (bytes.strip_prefix(HEADER).and_then(<[u8]>::split_first_chunk))
+        .filter(|(checksum, body)| **checksum == crc32_iscsi(body).to_le_bytes())
+        .and_then(|(_, body)| postcard::from_bytes(body).ok())
+        .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "invalid header or checksum"))
+}
+
 const HEADER: &[u8] = b"seqmail outputs, version 1\n";
 /// Delivery to a client pauses while several MiB are unacknowledged.
 const MAX_FILE_BYTES: usize = 1 << 20;
@@ -62,17 +75,4 @@ const OUTPUT_OVERHEAD_BYTES: usize = 64;
 
 fn build_path(directory: &Path, first_number: u64) -> PathBuf {
     directory.join(format!("{first_number:012}.outputs"))
-}
-
-fn encode_file(outputs: &[Received]) -> Result<Vec<u8>> {
-    let rows: Vec<_> = outputs.iter().map(|output| (output.sender, &output.payload)).collect();
-    let body = postcard::to_stdvec(&rows)?;
-    Ok([HEADER, &crc32_iscsi(&body).to_le_bytes(), &body].concat())
-}
-
-fn decode_file(bytes: &[u8]) -> io::Result<Vec<(ActorId, Vec<u8>)>> {
-    (bytes.strip_prefix(HEADER).and_then(<[u8]>::split_first_chunk))
-        .filter(|(checksum, body)| **checksum == crc32_iscsi(body).to_le_bytes())
-        .and_then(|(_, body)| postcard::from_bytes(body).ok())
-        .ok_or_else(|| io::Error::new(ErrorKind::InvalidData, "invalid header or checksum"))
 }

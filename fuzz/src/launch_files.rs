@@ -1,0 +1,77 @@
+//! The binary files in a launch's run directory: input digests and stored outputs.
+
+use std::collections::HashMap;
+use std::fs;
+use std::sync::LazyLock;
+
+use crc_fast::crc32_iscsi;
+use seqmail::{ActorId, Received};
+use seqmail_cli::fuzzing::{InputLog, decode_file, encode_file};
+use tempfile::tempdir;
+
+use crate::edit::apply_edits;
+use crate::parse_input;
+
+/// Edits a valid file, and takes the input as the records after a valid header.
+pub fn fuzz_input_digests(input: &[u8]) {
+    const FILE_NAME: &str = "1.digests";
+    static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        let directory = tempdir().unwrap();
+        let mut log = InputLog::open(directory.path(), &HashMap::new()).unwrap();
+        for (recipient, payload) in list_messages() {
+            log.record_message(recipient, &payload).unwrap();
+        }
+        fs::read(directory.path().join(FILE_NAME)).unwrap()
+    });
+    let header = get_header(&VALID_FILE);
+    let accepted_counts = ACTORS.map(|actor| (actor, PAYLOADS.len() as u64)).into();
+    for content in [apply_edits(&parse_input(input), VALID_FILE.clone()), [header, input].concat()]
+    {
+        let directory = tempdir().unwrap();
+        fs::write(directory.path().join(FILE_NAME), &content).unwrap();
+        let result = InputLog::open(directory.path(), &accepted_counts);
+        assert_eq!(result.is_ok(), content.starts_with(header));
+        let Ok(mut log) = result else { continue };
+        let [unchanged_recipient, changed_recipient] = ACTORS;
+        for payload in PAYLOADS {
+            log.verify_message(unchanged_recipient, payload).expect("the input is the same");
+        }
+        let result = PAYLOADS.iter().try_for_each(|_| log.verify_message(changed_recipient, b"x"));
+        assert!(result.is_err() || !content.starts_with(&VALID_FILE), "other input was accepted");
+    }
+}
+
+/// Edits a valid file, and takes its edited body and the input as bodies under a valid checksum.
+pub fn fuzz_stored_outputs(input: &[u8]) {
+    let (valid_file, edits) = (encode_outputs(list_messages()), parse_input(input));
+    let edited_file = apply_edits(&edits, valid_file.clone());
+    assert_eq!(decode_file(&edited_file).ok(), (edited_file == valid_file).then(list_messages));
+
+    let header = get_header(&valid_file);
+    let valid_body = &valid_file[header.len() + size_of::<u32>()..];
+    for body in [input, &apply_edits(&edits, valid_body.to_vec())] {
+        match decode_file(&[header, &crc32_iscsi(body).to_le_bytes(), body].concat()) {
+            Ok(rows) => assert_eq!(decode_file(&encode_outputs(rows.clone())).unwrap(), rows),
+            Err(error) => assert_ne!(body, valid_body, "{error}"),
+        }
+    }
+}
+
+const ACTORS: [ActorId; 2] =
+    [ActorId { group: 1, key: 0 }, ActorId { group: u16::MAX, key: u64::MAX }];
+const PAYLOADS: [&[u8]; 3] = [b"first", b"", &[0xff; 130]];
+
+fn list_messages() -> Vec<(ActorId, Vec<u8>)> {
+    PAYLOADS.iter().flat_map(|payload| ACTORS.map(|actor| (actor, payload.to_vec()))).collect()
+}
+
+fn encode_outputs(rows: Vec<(ActorId, Vec<u8>)>) -> Vec<u8> {
+    let build_output =
+        |(number, (sender, payload))| Received { number, sender, payload: Vec::into(payload) };
+    encode_file(&(1..).zip(rows).map(build_output).collect::<Vec<_>>()).unwrap()
+}
+
+/// Both formats start with one line of text.
+fn get_header(file: &[u8]) -> &[u8] {
+    file.split_inclusive(|byte| *byte == b'\n').next().unwrap()
+}
