@@ -73,3 +73,15 @@ by a copy gave 8 `UncommittedTurn`, and zeroing one word gave 496 `WrongStep`, i
 All ran as root on five machines, on a shared 32-core host with a load average of 35 to 70. Seeds below
 400 preceded the `restore` fault, and 451 drew from five kinds only. No healthy node was evicted. The
 slowest recovery took 14.8 s.
+
+The checks were repeated at `aab31a8` with release builds, after the last change to the runtime.
+
+| Where | Faults | Violations |
+|-|-|-|
+| One host, Rust, seeds 501-504 | 216 | 0 |
+| One host, Python, seed 601 | 54 | 0 |
+| Five separate machines, both languages at once | 45: power loss of one and of all, pauses, full and one-way partitions, packet loss, slow disks and clock steps. After the last power loss of all, one machine never returned | 0 |
+| Simulator, seeds from 20,000,000 | 100,000 seeds, 12,000 with `--steps` and 6,000 with `--checkpoints` | 0 |
+
+All 32 planted bugs were caught. The Python run evicted one healthy node, during a kill that followed a hung
+disk on another machine, while compilers saturated the host. Its cause was not found.
