@@ -8,6 +8,7 @@ use tempfile::TempDir;
 use ureq::Agent;
 
 use super::{INSTALL_HINT, build_agent};
+use crate::process::ports::reserve_ports;
 
 /// The browser resolves this name to loopback, as it would after DNS rebinding.
 pub const REBOUND_HOST: &str = "rebound.test";
@@ -23,12 +24,18 @@ pub struct Browser {
 impl Browser {
     pub fn start() -> Self {
         let directory = TempDir::new().unwrap();
+        // With `--port=0` it exits if the port that it gets for one IP version is taken for the other.
+        let reservation = reserve_ports("127.0.0.1", None, 1).unwrap();
+        let port = reservation[0].get_port();
         let mut command = Command::new("chromedriver");
-        command.arg("--port=0").env("TMPDIR", directory.path()).stdout(Stdio::piped());
-        let mut driver = command.spawn().expect(INSTALL_HINT);
-        let port = (BufReader::new(driver.stdout.as_mut().unwrap()).lines().map(Result::unwrap))
-            .find_map(|line| Some(line.split_once("successfully on port ")?.1.replace('.', "")));
-        let session_url = format!("http://127.0.0.1:{}/session", port.unwrap());
+        command.arg(format!("--port={port}")).env("TMPDIR", directory.path());
+        let mut driver = command.stdout(Stdio::piped()).spawn().expect(INSTALL_HINT);
+        let (mut reader, mut output) =
+            (BufReader::new(driver.stdout.as_mut().unwrap()), String::new());
+        while !output.contains("successfully on port") {
+            assert!(reader.read_line(&mut output).unwrap() > 0, "chromedriver exited: {output}");
+        }
+        let session_url = format!("http://127.0.0.1:{port}/session");
         let mut browser = Self { agent: build_agent(), session_url, driver, _directory: directory };
 
         // No other name resolves, so the page cannot depend on an external asset.
