@@ -68,14 +68,8 @@ def draw_plot(samples: dict[str, list[float]]) -> Iterator[str]:
     logarithms = [math.log10(value) for values in samples.values() for value in values]
     exponents = range(math.floor(min(logarithms)), math.floor(max(logarithms)) + 2)
     axis_bottom = AXIS_TOP + len(rows) * ROW_HEIGHT
-    yield (
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {axis_bottom + 30}" '
-        f'width="{WIDTH}" font-family="sans-serif">'
-    )
-    yield '<rect width="100%" height="100%" fill="white"/>'
-    yield draw_text(16, 26, "Votes per CPU-second", size=16, anchor="start")
     legend = "Median and range, on a logarithmic scale. Hollow circles are the hardware limit."
-    yield draw_text(16, 46, legend, color=NOTE_COLOR, anchor="start")
+    yield from draw_header(axis_bottom + 30, "Votes per CPU-second", legend)
     for value in (10**exponent for exponent in exponents):
         x = compute_x(value, exponents)
         yield f'<path d="M{x} {AXIS_TOP}V{axis_bottom}" stroke="#ddd"/>'
@@ -90,6 +84,16 @@ def draw_plot(samples: dict[str, list[float]]) -> Iterator[str]:
             yield from draw_range(samples[floor_name], exponents, y, FLOOR_COLOR, is_floor=True)
         yield from draw_range(samples[name], exponents, y, color, is_floor=False)
     yield "</svg>"
+
+
+def draw_header(height: int, title: str, legend: str) -> Iterator[str]:
+    yield (
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {height}" '
+        f'width="{WIDTH}" font-family="sans-serif">'
+    )
+    yield '<rect width="100%" height="100%" fill="white"/>'
+    yield draw_text(16, 26, title, size=16, anchor="start")
+    yield draw_text(16, 46, legend, color=NOTE_COLOR, anchor="start")
 
 
 def draw_range(

@@ -12,11 +12,11 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
-from plot import NOTE_COLOR, draw_text, format_count
+from plot import NOTE_COLOR, draw_header, draw_text, format_count
 
 # Machines, cores, profile, actors, votes per second, and votes per CPU-second.
 TABLE_ROW = re.compile(r"\| (\d+) \| (\d) \| `(\w+)` \| [\d,]+ \| ([\d.]+) M \| ([\d.]+) M \|")
-WIDTH, HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 820, 440, 70, 770, 70, 390
+HEIGHT, LEFT, RIGHT, TOP, BOTTOM = 440, 70, 770, 70, 390
 MACHINE_TICKS = [10, 20, 50, 100, 200, 500, 1000]
 RATE_TICKS = [3e6, 10e6, 30e6, 100e6, 300e6, 1000e6]
 COLORS = ["#0b62c4", "#c2570c", "#2b8a3e", "#862e9c", "#444", "#c92a2a"]
@@ -43,14 +43,8 @@ def main() -> None:
 
 
 def draw_plot(series: dict[str, list[Run]]) -> Iterator[str]:
-    yield (
-        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {HEIGHT}" '
-        f'width="{WIDTH}" font-family="sans-serif">'
-    )
-    yield '<rect width="100%" height="100%" fill="white"/>'
-    yield draw_text(16, 26, "Votes per second, by machines", size=16, anchor="start")
     legend = "Verified runs, on logarithmic scales. Each label is the votes per CPU-second."
-    yield draw_text(16, 46, legend, color=NOTE_COLOR, anchor="start")
+    yield from draw_header(HEIGHT, "Votes per second, by machines", legend)
     for count in MACHINE_TICKS:
         yield f'<path d="M{compute_x(count)} {TOP}V{BOTTOM}" stroke="#ddd"/>'
         yield draw_text(compute_x(count), BOTTOM + 18, f"{count:,}", color=NOTE_COLOR)

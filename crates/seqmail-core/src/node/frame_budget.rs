@@ -6,6 +6,7 @@
 
 use std::time::Duration;
 
+use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
 /// From 8,000 frames a second down to 800.
@@ -17,12 +18,17 @@ const BURST: Duration = Duration::from_millis(10);
 /// Each commit moves the estimate of the median by this fraction of its value.
 const MEDIAN_STEP_DIVISOR: u32 = 8;
 
-#[derive(Default)]
 pub(super) struct FrameBudget {
     /// An estimate of the median, which one slow backup does not move.
     commit_latency: Duration,
-    /// When every frame so far is paid for.
-    paid_at: Instant,
+    /// In microseconds, because the cost of a frame varies.
+    limit: RateLimit,
+}
+
+impl Default for FrameBudget {
+    fn default() -> Self {
+        Self { commit_latency: Duration::ZERO, limit: RateLimit::new(1_000_000, BURST) }
+    }
 }
 
 impl FrameBudget {
@@ -37,13 +43,13 @@ impl FrameBudget {
     }
 
     pub fn get_ready_at(&self) -> Instant {
-        Instant(self.paid_at.0.saturating_sub(BURST.as_micros() as u64))
+        self.limit.get_ready_at()
     }
 
     pub fn charge(&mut self, now: Instant, frame_count: usize) {
         let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
             .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
-        self.paid_at = self.paid_at.max(now) + interval * frame_count as u32;
+        self.limit.charge(now, (interval * frame_count as u32).as_micros() as usize);
     }
 }
 

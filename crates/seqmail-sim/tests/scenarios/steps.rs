@@ -15,6 +15,14 @@ pub fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
     StepGraph { vertices: voters.iter().map(build_vertex).collect(), step_count }
 }
 
+/// Actor 0 has `source_count` voters, which have none.
+fn build_fan_in_graph(source_count: usize, step_count: usize) -> StepGraph {
+    let sources: Vec<_> = (1..=source_count).collect();
+    let mut voters = vec![&[][..]; source_count + 1];
+    voters[0] = &sources;
+    build_graph(&voters, step_count)
+}
+
 pub fn get_vertex(world: &World, index: usize) -> ActorId {
     world.get_config().workload.step_graph.get_actor(index)
 }
@@ -113,10 +121,7 @@ fn link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes() {
     const STEP_COUNT: usize = 300;
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
-        let sources: Vec<_> = (1..=SOURCE_COUNT).collect();
-        let mut voters = vec![&[][..]; SOURCE_COUNT + 1];
-        voters[0] = &sources;
-        config.workload.step_graph = build_graph(&voters, STEP_COUNT);
+        config.workload.step_graph = build_fan_in_graph(SOURCE_COUNT, STEP_COUNT);
         let limits = &mut config.limits;
         (limits.actor_backlog_bytes, limits.shard_inbox_bytes) = (1 << 10, 2 << 10);
         (limits.shard_outbox_bytes, limits.receive_window_bytes) = (1 << 10, 16 << 10);
@@ -196,10 +201,7 @@ fn early_votes_that_are_returned_during_a_long_timer_turn_stay_in_order() {
     const STEP_COUNT: usize = 100;
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
-        let sources: Vec<_> = (1..=SOURCE_COUNT).collect();
-        let mut voters = vec![&[][..]; SOURCE_COUNT + 1];
-        voters[0] = &sources;
-        config.workload.step_graph = build_graph(&voters, STEP_COUNT);
+        config.workload.step_graph = build_fan_in_graph(SOURCE_COUNT, STEP_COUNT);
         (config.limits.actor_backlog_bytes, config.limits.shard_inbox_bytes) = (1, 1);
         config.timeouts.park_delay = millis(20);
         config
