@@ -11,6 +11,7 @@ mod interceptor;
 mod journal;
 mod launch_files;
 mod state;
+mod tls;
 mod user_files;
 mod workload;
 
@@ -26,6 +27,7 @@ use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
 pub use crate::launch_files::{fuzz_input_digests, fuzz_stored_outputs};
 pub use crate::state::fuzz_saved_state;
+pub use crate::tls::fuzz_tls_records;
 pub use crate::user_files::{fuzz_config_file, fuzz_edge_list};
 
 pub fn fuzz_hello(input: &[u8]) {
@@ -108,6 +110,7 @@ mod tests {
             fuzz_peer_frames,
             fuzz_saved_state,
             fuzz_stored_outputs,
+            fuzz_tls_records,
             fuzz_updates,
         ];
         for (index, target) in targets.into_iter().enumerate() {

@@ -70,4 +70,6 @@ pub use topology::{EdgeListOptions, Topology, TopologyError};
 #[doc(hidden)]
 pub mod fuzzing {
     pub use crate::transport::framing::FrameDecoder;
+    pub use crate::transport::session::Session;
+    pub use crate::transport::tls::{TlsConfig, generate_credentials};
 }

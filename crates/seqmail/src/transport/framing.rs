@@ -7,7 +7,6 @@ use bytes::{Buf, Bytes};
 use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
 
 use super::MAX_IDLE_CAPACITY;
-use super::tls::RECORD_BYTES;
 
 const HEADER_BYTES: usize = 4;
 /// The most address space that a header reserves. A longer frame grows as its bytes arrive.
@@ -31,41 +30,29 @@ impl FrameQueue {
         self.pieces.is_empty()
     }
 
-    /// Removes the next bytes of the stream and passes them to `consume`: at most `max_bytes`,
-    /// which is at least `RECORD_BYTES`. Whole records of one part are passed without a copy, and
-    /// smaller pieces are gathered in `staging`, so that they share a record.
-    pub fn pop_chunk<T>(
-        &mut self,
-        max_bytes: usize,
-        staging: &mut Vec<u8>,
-        consume: impl FnOnce(&[u8]) -> Result<T, CloseReason>,
-    ) -> Result<T, CloseReason> {
-        if let Some(Piece::Part(part)) = self.pieces.front()
-            && part.len() >= RECORD_BYTES
-        {
-            let length = part.len().min(max_bytes) / RECORD_BYTES * RECORD_BYTES;
-            let result = consume(&part[..length]);
-            self.advance_part(length);
-            return result;
-        }
-        staging.clear();
+    /// Moves the next bytes of the stream to the start of `output`, and returns their number.
+    /// This is the only copy of an outgoing byte in user space: `output` is encrypted in place.
+    pub fn pop_bytes(&mut self, output: &mut [u8]) -> Result<usize, CloseReason> {
+        let mut offset = 0;
         while let Some(piece) = self.pieces.front() {
-            let free_bytes = RECORD_BYTES - staging.len();
+            let free = &mut output[offset..];
             match piece {
-                &Piece::Header { frame_bytes } if free_bytes >= HEADER_BYTES => {
+                &Piece::Header { frame_bytes } if free.len() >= HEADER_BYTES => {
                     check_frame_length(frame_bytes)?;
-                    staging.extend_from_slice(&(frame_bytes as u32).to_le_bytes());
+                    free[..HEADER_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
+                    offset += HEADER_BYTES;
                     self.pieces.pop_front();
                 }
-                Piece::Part(part) if free_bytes > 0 => {
-                    let length = part.len().min(free_bytes);
-                    staging.extend_from_slice(&part[..length]);
+                Piece::Part(part) if !free.is_empty() => {
+                    let length = part.len().min(free.len());
+                    free[..length].copy_from_slice(&part[..length]);
+                    offset += length;
                     self.advance_part(length);
                 }
                 _ => break,
             }
         }
-        consume(staging)
+        Ok(offset)
     }
 
     /// The frame bytes, headers excluded, that were popped since the last call.
@@ -152,6 +139,7 @@ mod tests {
     use proptest::test_runner::RngSeed;
 
     use super::*;
+    use crate::transport::records::RECORD_BYTES;
     use crate::transport::tests::generate_bytes;
 
     fn generate_part() -> impl Strategy<Value = Bytes> {
@@ -165,18 +153,18 @@ mod tests {
         #[test]
         fn decodes_what_was_queued(
             frames in vec(vec(generate_part(), 0..4), 1..6),
-            max_bytes in RECORD_BYTES..4 * RECORD_BYTES,
             read_bytes in prop_oneof![1..6usize, 1..50_000usize],
         ) {
             let mut queue = FrameQueue::default();
             frames.iter().for_each(|parts| queue.push_frame(Frame { parts: parts.clone() }));
             let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
             while !queue.is_empty() {
-                let consume = |chunk: &[u8]| {
-                    assert!((1..=max_bytes).contains(&chunk.len()));
-                    chunk.chunks(read_bytes).try_for_each(|input| decoder.decode(input, &mut decoded))
-                };
-                queue.pop_chunk(max_bytes, &mut Vec::new(), consume).unwrap();
+                let mut output = [0; RECORD_BYTES];
+                let length = queue.pop_bytes(&mut output).unwrap();
+                prop_assert!(length > 0);
+                for input in output[..length].chunks(read_bytes) {
+                    decoder.decode(input, &mut decoded).unwrap();
+                }
             }
             let expected: Vec<Vec<u8>> = frames.iter().map(|parts| parts.concat()).collect();
             prop_assert!(decoded == expected);

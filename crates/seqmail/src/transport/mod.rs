@@ -6,7 +6,9 @@
 mod dialer;
 pub(crate) mod framing;
 mod listener;
+mod records;
 mod resolver;
+pub(crate) mod session;
 mod setup;
 mod stream;
 #[cfg(test)]

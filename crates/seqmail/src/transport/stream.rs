@@ -8,7 +8,8 @@ use mio::net::TcpStream;
 use seqmail_core::io::CloseReason;
 
 use super::framing::{FrameDecoder, FrameQueue};
-use super::tls::{RECORD_BYTES, Session, get_ciphertext_bound};
+use super::records::{MAX_SEALED_BYTES, RECORD_BYTES};
+use super::session::Session;
 
 /// The most bytes in one read or write, and so one connection's share of a scheduling round.
 /// It holds the largest typical frame.
@@ -19,18 +20,14 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
 const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
 
-/// Buffers that all streams share. They hold nothing between calls.
+/// The buffer that all streams share. It holds nothing between calls.
 pub struct Scratch {
     ciphertext: Box<[u8]>,
-    plaintext: Vec<u8>,
 }
 
 impl Scratch {
     pub fn new() -> Self {
-        Self {
-            ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into(),
-            plaintext: Vec::with_capacity(RECORD_BYTES),
-        }
+        Self { ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into() }
     }
 }
 
@@ -72,7 +69,7 @@ impl Stream {
     }
 
     pub fn is_handshaking(&self) -> bool {
-        self.session.is_handshaking()
+        !self.session.is_established()
     }
 
     pub fn can_read(&self) -> bool {
@@ -143,18 +140,12 @@ impl Stream {
         if !self.backlog.is_empty() {
             return Ok(self.write_backlog());
         }
-        const {
-            assert!(
-                get_ciphertext_bound(BATCH_BYTES + RECORD_BYTES)
-                    <= BATCH_BYTES + MAX_REMAINDER_BYTES
-            )
-        };
+        let Some(records) = self.session.get_record_layer() else { return Ok(0) };
+        const { assert!(MAX_SEALED_BYTES <= MAX_REMAINDER_BYTES) };
         let mut length = 0;
         while length < BATCH_BYTES && !queue.is_empty() {
-            let max_bytes = (BATCH_BYTES - length).next_multiple_of(RECORD_BYTES);
-            length += queue.pop_chunk(max_bytes, &mut scratch.plaintext, |chunk| {
-                self.session.encrypt(chunk, &mut self.remainder, &mut scratch.ciphertext[length..])
-            })?;
+            let output = &mut scratch.ciphertext[length..];
+            length += records.seal_data(output, |plaintext| queue.pop_bytes(plaintext))?;
         }
         let written_bytes = self.write_socket(&scratch.ciphertext[..length]);
         if written_bytes < length {

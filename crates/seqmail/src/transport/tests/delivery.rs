@@ -9,6 +9,7 @@ use rustls::{SupportedCipherSuite, Tls13CipherSuite};
 use seqmail_core::io::MAX_FRAME_BYTES;
 
 use super::*;
+use crate::transport::records::RECORD_BYTES;
 
 #[test]
 fn delivers_frames_of_every_size_in_both_directions() {
@@ -131,7 +132,7 @@ fn both_aes_implementations_interoperate() {
         pair.client.transport.tls_config = configure(client_suite);
         pair.server.transport.tls_config = configure(server_suite);
         let (outbound, inbound) = pair.open_connection();
-        let frame = generate_bytes(1, 3 * tls::RECORD_BYTES);
+        let frame = generate_bytes(1, 3 * RECORD_BYTES);
         pair.client.send_frame(outbound, frame.clone());
         pair.server.send_frame(inbound, frame.clone());
         pair.run_until(|client, server| client.received.len() + server.received.len() == 2);
@@ -141,7 +142,7 @@ fn both_aes_implementations_interoperate() {
 
 #[test]
 fn refreshes_traffic_keys_at_record_limit() {
-    // rustls makes the same decision at 2^24 records of the real suite.
+    // The real suite has a limit of 2^24 records.
     let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap();
     let suite = Box::leak(Box::new(Tls13CipherSuite {
         common: CipherSuiteCommon { confidentiality_limit: 50, ..suite.common },
@@ -157,7 +158,7 @@ fn refreshes_traffic_keys_at_record_limit() {
     let (outbound, inbound) = pair.open_connection();
     let start_count = EXPANSION_COUNT.load(Ordering::Relaxed);
 
-    let frame = generate_bytes(1, 100 * tls::RECORD_BYTES);
+    let frame = generate_bytes(1, 100 * RECORD_BYTES);
     for round in 1..=30 {
         pair.client.send_frame(outbound, frame.clone());
         // The server is silent at first: a refresh must not depend on its answer.

@@ -3,6 +3,7 @@
 mod authentication;
 mod delivery;
 mod node;
+mod records;
 mod setup;
 
 use std::collections::HashMap;
