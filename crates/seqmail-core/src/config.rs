@@ -51,6 +51,9 @@ pub struct Limits {
     pub part_bytes: usize,
     /// The rate of full copies and large deltas to standbys, which leaves room for live traffic.
     pub repair_bytes_per_second: usize,
+    /// The rate of sent and received messages at which a node waits longest, 16 ms, to make its
+    /// batches larger. Below a sixteenth of it the node never waits.
+    pub batching_messages_per_second: usize,
     /// The journal is truncated to this size, or to three times its live data if that is larger.
     pub journal_target_bytes: usize,
     /// The size of one journal file. A multiple of 4,096.
@@ -69,6 +72,7 @@ impl Default for Limits {
             uncommitted_bytes: 8 << 20,
             part_bytes: 512 << 10,
             repair_bytes_per_second: 48 << 20,
+            batching_messages_per_second: 800_000,
             journal_target_bytes: 256 << 20,
             journal_segment_bytes: 32 << 20,
         }

@@ -117,5 +117,5 @@ pub(crate) fn is_unresponsive(
     } else {
         timeout * NON_PARTNER_TIMEOUT_FACTOR
     };
-    link.has_exited || link.unanswered_since.is_some_and(|since| now - since > timeout)
+    link.has_exited || link.is_echo_overdue(now, timeout)
 }

@@ -25,4 +25,9 @@ impl RateLimit {
         let cost = Duration::from_micros(units as u64 * 1_000_000 / self.units_per_second);
         self.paid_at = self.paid_at.max(now) + cost;
     }
+
+    /// Forgives what would not be paid for within `max_debt`.
+    pub fn limit_debt(&mut self, now: Instant, max_debt: Duration) {
+        self.paid_at = self.paid_at.min(now + max_debt);
+    }
 }

@@ -157,6 +157,11 @@ impl Journal {
         (self.queue.get_bytes() + self.outstanding_bytes.unwrap_or(0)) as usize
     }
 
+    /// Returns whether an entry, or the rest of one, is not part of any write yet.
+    pub fn has_unwritten_entry(&self) -> bool {
+        !self.queue.is_empty()
+    }
+
     /// Returns the next write, unless one is outstanding or no entry is queued.
     pub fn poll_write(&mut self) -> Option<JournalWrite> {
         if self.outstanding_bytes.is_some() || self.queue.is_empty() {

@@ -88,6 +88,8 @@ pub(crate) struct Links {
     pub traffic: LinkTraffic,
     /// This node's, for its frames.
     pub idle_percent: u8,
+    /// The backlog below which a background message waits for its link's next frame.
+    pub max_deferred_bytes: usize,
     pub loopback: VecDeque<(PeerMessage, Bytes)>,
     pub commands: VecDeque<NetworkCommand>,
     pub events: VecDeque<LinkEvent>,
@@ -97,7 +99,11 @@ impl Link {
     /// Whether the current connection has carried an echo, and none is overdue by `timeout`.
     pub fn is_working(&self, now: Instant, timeout: Duration) -> bool {
         self.established.as_ref().is_some_and(|established| established.received_echo > 0)
-            && self.unanswered_since.is_none_or(|since| now - since <= timeout)
+            && !self.is_echo_overdue(now, timeout)
+    }
+
+    pub fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
+        self.unanswered_since.is_some_and(|since| now - since > timeout)
     }
 
     pub fn get_hello(&self) -> Option<&NodeHello> {
@@ -121,6 +127,7 @@ impl Links {
             next_dial_at: Instant::NEVER,
             traffic: LinkTraffic::default(),
             idle_percent: 0,
+            max_deferred_bytes: 0,
             loopback: VecDeque::new(),
             commands: VecDeque::new(),
             events: VecDeque::new(),
@@ -174,6 +181,14 @@ impl Links {
             self.due.insert(peer);
         }
         self.send_with_next_frame(peer, message, body);
+    }
+
+    /// Queues a message that no commit waits for. On a busy node it causes no frame of its own.
+    pub fn send_in_background(&mut self, peer: NodeId, message: PeerMessage, body: Vec<Bytes>) {
+        self.send_with_next_frame(peer, message, body);
+        if self.get_backlog(peer) > self.max_deferred_bytes {
+            self.due.insert(peer);
+        }
     }
 
     /// Queues a message whose frame waits for [`Links::release_paced`], unless another leaves first.

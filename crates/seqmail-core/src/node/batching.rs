@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use crate::config::Limits;
 use crate::id::NodeId;
 use crate::time::{Instant, Now};
+use crate::turn::Turn;
 
-/// The delay reaches its maximum at about 400,000 messages a second in each direction.
-const DELAY_NANOS_PER_DELIVERY_PER_SECOND: u64 = 20;
 /// A timer's turn saves and replicates its actor, so it counts as this many deliveries.
 const DELIVERIES_PER_TIMER: u64 = 24;
 const MAX_DELAY: Duration = Duration::from_millis(16);
@@ -27,6 +27,7 @@ const PEER_MEMORY: Duration = Duration::from_millis(250);
 #[derive(Default)]
 pub(super) struct Batching {
     delay: Duration,
+    timer_delay: Duration,
     rate_measured_at: Instant,
     measured_count: u64,
     /// Since when arrivals have been waiting for those of other peers.
@@ -36,6 +37,8 @@ pub(super) struct Batching {
     gathered_count: usize,
     /// The timers that have fired since `rate_measured_at`.
     timer_count: u64,
+    /// The deliveries that timers have sent since `rate_measured_at`.
+    timer_delivery_count: u64,
     timer_start: Instant,
     /// Since when late timers have been waiting for the node to drain.
     pub late_since: Option<Instant>,
@@ -44,6 +47,19 @@ pub(super) struct Batching {
 impl Batching {
     pub fn get_delay(&self) -> Duration {
         self.delay
+    }
+
+    /// Returns the part of the delay that timers cause. They fire whether or not their last
+    /// messages have arrived, so this wait lowers no rate, as it would for requests or steps.
+    pub fn get_timer_delay(&self) -> Duration {
+        self.timer_delay
+    }
+
+    #[inline]
+    pub fn record_turn(&mut self, turn: &Turn) {
+        if turn.timer.is_some() {
+            self.timer_delivery_count += turn.context.recipients.len() as u64;
+        }
     }
 
     /// Returns the number of peers that have sent data recently.
@@ -58,14 +74,15 @@ impl Batching {
     }
 
     /// `delivery_count` is the total that the node has sent and received.
-    pub fn handle_tick(&mut self, now: Instant, delivery_count: u64) {
+    pub fn handle_tick(&mut self, now: Instant, delivery_count: u64, limits: &Limits) {
         let elapsed = now - self.rate_measured_at;
         if elapsed >= RATE_INTERVAL {
-            let count = delivery_count - mem::replace(&mut self.measured_count, delivery_count)
-                + mem::take(&mut self.timer_count) * DELIVERIES_PER_TIMER;
-            let rate = (count as f64 / elapsed.as_secs_f64()) as u64;
-            let delay = Duration::from_nanos(rate * DELAY_NANOS_PER_DELIVERY_PER_SECOND);
-            self.delay = if delay < MIN_DELAY { Duration::ZERO } else { delay.min(MAX_DELAY) };
+            let timer_cost = mem::take(&mut self.timer_count) * DELIVERIES_PER_TIMER;
+            let count = delivery_count - mem::replace(&mut self.measured_count, delivery_count);
+            // Each delivery is counted once as sent and once as received.
+            let timer_share = (2 * mem::take(&mut self.timer_delivery_count)).min(count);
+            self.delay = compute_delay(timer_cost + count, elapsed, limits);
+            self.timer_delay = compute_delay(timer_cost + timer_share, elapsed, limits);
             self.rate_measured_at = now;
         }
         self.peers.retain(|_, (data_at, is_gathered)| *is_gathered || now - *data_at < PEER_MEMORY);
@@ -90,6 +107,10 @@ impl Batching {
         }
     }
 
+    pub fn is_gathering(&self) -> bool {
+        self.gathering_since.is_some()
+    }
+
     pub fn finish_gathering(&mut self) {
         (self.gathering_since, self.gathered_count) = (None, 0);
         self.peers.values_mut().for_each(|(_, is_gathered)| *is_gathered = false);
@@ -104,9 +125,15 @@ impl Batching {
     /// loads therefore fire together, and their records share journal writes and wake-ups.
     pub fn handle_timers_fired(&mut self, now: Now, timer_count: usize) {
         self.timer_count += timer_count as u64;
-        if timer_count > 0 && !self.delay.is_zero() {
+        if !self.delay.is_zero() {
             let period = (self.delay.as_micros() as u64 * 3 / 4).next_power_of_two();
             self.timer_start = now.monotonic + Duration::from_micros(period - now.wall % period);
         }
     }
+}
+
+fn compute_delay(delivery_count: u64, elapsed: Duration, limits: &Limits) -> Duration {
+    let rate = delivery_count as f64 / elapsed.as_secs_f64();
+    let delay = MAX_DELAY.mul_f64((rate / limits.batching_messages_per_second as f64).min(1.0));
+    if delay < MIN_DELAY { Duration::ZERO } else { delay }
 }

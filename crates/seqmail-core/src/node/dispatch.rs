@@ -1,17 +1,22 @@
-//! When waiting work starts: arrivals, timers and transmission.
+//! When waiting work starts: arrivals, timers, transmission, journal writes and socket reads.
 
 use std::time::Duration;
 
-use super::Node;
 use super::shards::LocalShard;
+use super::{Node, Output};
 use crate::replication::Environment;
 use crate::shard::Room;
+use crate::storage::Priority;
 use crate::time::{Instant, WallTime};
 
 /// A commit older than this is stalled, and other shards' data does not wait for it.
 const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
 /// Late timers wait no longer than this, so a node that never drains still fires them.
 const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
+/// How long a busy node's background entries wait for a commit's write.
+const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
+/// A node that waits for more frames reads them once in this fraction of the batching delay.
+const READ_DELAY_DIVISOR: u32 = 8;
 
 impl Node {
     /// Queues the actors that have arrivals, due timers or the room that they waited for.
@@ -19,7 +24,8 @@ impl Node {
         let now = self.get_now();
         let is_congested = (self.shards.iter())
             .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
-        let deliver_at = self.batching.get_arrival_deadline(self.frame_budget.get_commit_latency());
+        let deliver_at =
+            self.batching.get_arrival_deadline(self.environment.frame_budget.get_commit_latency());
         let should_deliver = is_congested || deliver_at <= now.monotonic;
         if should_deliver {
             self.batching.finish_gathering();
@@ -27,13 +33,13 @@ impl Node {
             self.deadline = self.deadline.min(deliver_at);
         }
         let may_fire_timers = self.batching.get_timer_start().max(throttled_until) <= now.monotonic;
-        let mut next_timer = WallTime::MAX;
+        let (mut next_timer, mut timer_count) = (WallTime::MAX, 0);
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
             if should_deliver {
                 host.release_arrivals();
             }
             if may_fire_timers {
-                self.batching.handle_timers_fired(now, host.wake_due_timers(now.wall));
+                timer_count += host.wake_due_timers(now.wall);
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
@@ -41,9 +47,14 @@ impl Node {
                 self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
             }
         }
+        if timer_count > 0 {
+            self.batching.handle_timers_fired(now, timer_count);
+            self.round.handle_timers_fired(now.monotonic, self.batching.get_timer_delay());
+        }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
-        self.deadline =
-            self.deadline.min(timer_due.max(self.batching.get_timer_start()).max(throttled_until));
+        self.round.next_timer_at =
+            timer_due.max(self.batching.get_timer_start()).max(throttled_until);
+        self.deadline = self.deadline.min(self.round.next_timer_at);
     }
 
     /// After an outage every actor has many ticks to catch up on. Firing them at once would fill
@@ -106,7 +117,7 @@ impl Node {
         } else {
             Instant(0)
         };
-        let transmit_at = round_end.max(self.frame_budget.get_ready_at());
+        let transmit_at = round_end.max(self.environment.frame_budget.get_ready_at());
         if now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);
             return;
@@ -117,23 +128,60 @@ impl Node {
             self.environment.config.node_id,
             self.tables.get_version(),
         );
-        self.frame_budget.charge(now, frame_count);
+        self.environment.frame_budget.charge(now, frame_count);
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;
         }
     }
 
+    /// Starts the next journal write, unless its entries can share a later one.
+    pub(super) fn write_journal(&mut self) {
+        let has_ready_turn = self.has_ready_turn();
+        let Environment { now, storage, .. } = &mut self.environment;
+        let write_at = match storage.poll_priority(*now) {
+            None => return,
+            Some((Priority::Background, since)) if !self.batching.get_delay().is_zero() => {
+                since + BACKGROUND_WRITE_DELAY
+            }
+            Some((Priority::Commit, since)) => {
+                let latest = since + self.batching.get_timer_delay();
+                self.round.get_write_deadline(has_ready_turn).min(latest)
+            }
+            Some(_) => *now,
+        };
+        if *now < write_at {
+            self.deadline = self.deadline.min(write_at);
+        } else {
+            self.outputs.extend(storage.poll_write(*now).map(Output::Write));
+        }
+    }
+
+    /// Returns until when the driver may leave the sockets unread if no journal write completes,
+    /// which may be in the past. Valid after [`Node::flush`].
+    ///
+    /// Each stage of a round ends with the last of many frames, and waking for the others is waste.
+    pub fn get_read_deadline(&self) -> Instant {
+        let delay = self.batching.get_timer_delay();
+        if let Some(started_at) = self.environment.storage.get_write_started_at() {
+            return started_at + delay;
+        }
+        let is_waiting = self.environment.now < self.round.get_write_deadline(false)
+            || self.transmit_pending_since.is_some()
+            || self.batching.is_gathering();
+        if is_waiting { self.last_frame_at + delay / READ_DELAY_DIVISOR } else { Instant(0) }
+    }
+
     /// Sends the acknowledgements that a sender is waiting for, where no data has carried them.
     pub(super) fn transmit_urgent_acks(&mut self) {
-        let Environment { now, links, .. } = &mut self.environment;
+        let Environment { now, links, frame_budget, .. } = &mut self.environment;
         if !links.has_paced_frames() {
             return;
         }
-        let ready_at = self.frame_budget.get_ready_at();
+        let ready_at = frame_budget.get_ready_at();
         if *now < ready_at {
             self.deadline = self.deadline.min(ready_at);
         } else {
-            self.frame_budget.charge(*now, links.release_paced());
+            frame_budget.charge(*now, links.release_paced());
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::mem;
 use std::time::Duration;
 
-use super::{Node, Output};
+use super::Node;
 use crate::outbox::ChunkChange;
 use crate::shard::ShardHost;
 use crate::storage::Owner;
@@ -55,7 +55,7 @@ impl Node {
         self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();
         self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
-        self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
+        self.write_journal();
         self.deadline = self
             .deadline
             .min(self.controller.get_deadline())
@@ -84,7 +84,13 @@ impl Node {
             self.reporter.contact_seed(environment);
         }
         self.controller.handle_tick(now);
-        self.batching.handle_tick(now, self.received_count + self.outbox.routed_count);
+        let delivery_count = self.received_count + self.outbox.routed_count;
+        self.batching.handle_tick(now, delivery_count, &environment.config.limits);
+        environment.links.max_deferred_bytes = if self.batching.get_delay().is_zero() {
+            0
+        } else {
+            environment.config.limits.part_bytes
+        };
         self.is_report_due = true;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
@@ -135,9 +141,13 @@ impl Node {
                 host.park_client_mailboxes(now, &environment.config, log);
             }
             let log = &local.replica.copy.log;
-            local.open_since = log.has_open_record().then(|| local.open_since.unwrap_or(now));
-            if let Some(open_since) = local.open_since {
-                let delay = match (log.is_awaited(), is_busy) {
+            // Cleanup opens a record long before the turns that it must then collect.
+            let unchanged =
+                local.open_since.filter(|(was_awaited, _)| *was_awaited == log.is_awaited());
+            local.open_since =
+                log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
+            if let Some((is_awaited, open_since)) = local.open_since {
+                let delay = match (is_awaited, is_busy) {
                     (true, false) => Duration::ZERO,
                     (true, true) => MIN_BUSY_SEAL_DELAY.max(self.batching.get_delay()),
                     (false, _) => CLEANUP_SEAL_DELAY,
@@ -149,13 +159,7 @@ impl Node {
                     self.deadline = self.deadline.min(open_since + delay);
                 }
             }
-            let oldest_sealed_at = local.replica.get_uncommitted_since();
             local.replica.flush(environment);
-            if let Some(sealed_at) = oldest_sealed_at
-                && local.replica.get_uncommitted_since() != oldest_sealed_at
-            {
-                self.frame_budget.record_commit(now - sealed_at);
-            }
             local.is_committing = local.replica.is_committing(environment);
             self.is_report_due |= local.replica.get_report().is_some();
             let Some(primary_epoch) = local.replica.get_primary_epoch() else { continue };

@@ -18,7 +18,7 @@ const BURST: Duration = Duration::from_millis(10);
 /// Each commit moves the estimate of the median by this fraction of its value.
 const MEDIAN_STEP_DIVISOR: u32 = 8;
 
-pub(super) struct FrameBudget {
+pub(crate) struct FrameBudget {
     /// An estimate of the median, which one slow backup does not move.
     commit_latency: Duration,
     /// In microseconds, because the cost of a frame varies.

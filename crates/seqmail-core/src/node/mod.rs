@@ -13,6 +13,7 @@ mod load;
 mod metrics;
 mod pause;
 mod peers;
+mod round;
 mod shards;
 mod snapshots;
 mod table;
@@ -24,13 +25,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::frame_budget::FrameBudget;
 pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
-use self::frame_budget::FrameBudget;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
+use self::round::Round;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
 use self::timer_throttle::TimerThrottle;
@@ -90,9 +92,9 @@ pub struct Node {
     window_budget: WindowBudget,
     outbox: Outbox,
     batching: Batching,
+    round: Round,
     timer_throttle: TimerThrottle,
     received_count: u64,
-    frame_budget: FrameBudget,
     /// Since when the outbox has had something to transmit.
     transmit_pending_since: Option<Instant>,
     controller: Controller,
@@ -108,6 +110,7 @@ pub struct Node {
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
     last_tick_at: Instant,
+    last_frame_at: Instant,
     deadline: Instant,
     outputs: VecDeque<Output>,
 }
@@ -142,6 +145,7 @@ impl Node {
                 config.limits.repair_bytes_per_second,
                 Duration::from_millis(100),
             ),
+            frame_budget: FrameBudget::default(),
             next_nonce: 0,
             meter: Meter::new(now.monotonic),
             config,
@@ -162,9 +166,9 @@ impl Node {
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(environment.config.limits.clone()),
             batching: Batching::default(),
-            timer_throttle: TimerThrottle::default(),
+            round: Round::default(),
+            timer_throttle: TimerThrottle::new(&environment.config.limits),
             received_count: 0,
-            frame_budget: FrameBudget::default(),
             transmit_pending_since: None,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),
@@ -178,6 +182,7 @@ impl Node {
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
             last_tick_at: now.monotonic,
+            last_frame_at: now.monotonic,
             deadline: now.monotonic,
             outputs: VecDeque::new(),
             environment,
@@ -248,6 +253,7 @@ impl Node {
     pub fn finish_turn(&mut self, turn: &mut Turn) {
         self.measure_turn(turn);
         self.timer_throttle.record_turn(turn);
+        self.batching.record_turn(turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         if !self.run.is_running() {
             return self.discard_turn(turn);

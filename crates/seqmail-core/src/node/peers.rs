@@ -16,6 +16,7 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let (header, messages) = decode_frame(frame)?;
         self.environment.links.handle_header(self.environment.now, peer, &header);
+        self.last_frame_at = self.environment.now;
         self.controller.observe_version(header.table_version);
         if usize::from(header.graph_count) > self.known_graph_count {
             self.known_graph_count = header.graph_count.into();
@@ -64,6 +65,12 @@ impl Node {
                     *probe = (epoch, peer, nonce).max(*probe);
                 }
                 if let Some(local) = self.shards.get_mut(shard) {
+                    if matches!(message, ReplicationMessage::Update(header) if header.is_last)
+                        && !local.replica.copy.is_ready_standby(environment.config.node_id)
+                    {
+                        let delay = self.batching.get_timer_delay();
+                        self.round.handle_record(environment.now, shard, delay);
+                    }
                     local.replica.handle_message(peer, epoch, message, body, environment)?;
                 }
             }

@@ -20,8 +20,8 @@ pub(super) struct LocalShard {
     pub host: Option<Box<ShardHost>>,
     /// Whether commits kept up at the last flush.
     pub is_committing: bool,
-    /// Since when the log has had an open record, as of the last flush.
-    pub open_since: Option<Instant>,
+    /// Whether the log's open record is awaited, and since when that is so, as of the last flush.
+    pub open_since: Option<(bool, Instant)>,
 }
 
 pub(super) struct Shards {

@@ -8,7 +8,9 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
+use crate::config::Limits;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
+use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 use crate::turn::Turn;
 
@@ -16,18 +18,24 @@ use crate::turn::Turn;
 const BEHIND_AGE: Duration = Duration::from_millis(300);
 /// Throttled timers still send the backlog limit in this time, so those that send little fire on
 /// time however many messages handlers send.
-const MIN_RATE_PERIOD: Duration = Duration::from_secs(4);
+const MIN_RATE_PERIOD_SECONDS: usize = 4;
 const MAX_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
 pub(super) struct TimerThrottle {
+    /// The backlog above which timers can be throttled.
+    limit_bytes: usize,
     /// What timers have sent since the last flush.
     sent_bytes: usize,
-    /// When the earlier sends are paid for at the minimum rate.
-    paid_at: Instant,
+    min_rate: RateLimit,
 }
 
 impl TimerThrottle {
+    pub fn new(limits: &Limits) -> Self {
+        let limit_bytes = limits.lane_queue_bytes.div_ceil(2);
+        let min_rate = RateLimit::new(limit_bytes / MIN_RATE_PERIOD_SECONDS, Duration::ZERO);
+        Self { limit_bytes, sent_bytes: 0, min_rate }
+    }
+
     #[inline]
     pub fn record_turn(&mut self, turn: &Turn) {
         if turn.timer.is_some() {
@@ -41,17 +49,15 @@ impl Node {
     /// Returns until when timers must wait if the backlog stays, which may be in the past.
     pub(super) fn update_timer_throttle(&mut self) -> Instant {
         let (now, throttle) = (self.environment.now, &mut self.timer_throttle);
-        let limit_bytes = self.environment.config.limits.lane_queue_bytes.div_ceil(2);
-        let share = mem::take(&mut throttle.sent_bytes) as f64 / limit_bytes as f64;
-        let paid_at =
-            (throttle.paid_at.max(now) + MIN_RATE_PERIOD.mul_f64(share)).min(now + MAX_DELAY);
-        throttle.paid_at = paid_at;
-        if paid_at > now && self.is_behind_everywhere(limit_bytes) { paid_at } else { Instant(0) }
+        throttle.min_rate.charge(now, mem::take(&mut throttle.sent_bytes));
+        throttle.min_rate.limit_debt(now, MAX_DELAY);
+        let ready_at = throttle.min_rate.get_ready_at();
+        if ready_at > now && self.is_behind_everywhere() { ready_at } else { Instant(0) }
     }
 
     /// A failed or slow peer holds up a minority of the lanes and commits. It must delay only the
     /// traffic addressed to it.
-    fn is_behind_everywhere(&self, limit_bytes: usize) -> bool {
+    fn is_behind_everywhere(&self) -> bool {
         let now = self.environment.now;
         let primaries = self.shards.iter().filter(|local| local.host.is_some());
         let replicas = primaries.map(|local| &local.replica);
@@ -59,7 +65,7 @@ impl Node {
             replicas.clone().map(|replica| replica.copy.log.get_outbox_bytes()).sum();
         let commit_waits =
             replicas.map(|replica| now - replica.get_uncommitted_since().unwrap_or(now));
-        outbox_bytes > limit_bytes
+        outbox_bytes > self.timer_throttle.limit_bytes
             && (are_most_behind(commit_waits) || are_most_behind(self.outbox.iter_lane_waits(now)))
     }
 }

@@ -25,10 +25,10 @@ use crate::id::{Epoch, NodeId, Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
 use crate::link::Links;
-use crate::node::Meter;
+use crate::node::{FrameBudget, Meter};
 use crate::placement::{Assignment, Table};
 use crate::rate_limit::RateLimit;
-use crate::storage::Storage;
+use crate::storage::{Priority, Storage};
 use crate::time::Instant;
 
 /// The parts of the node that its replicas share.
@@ -39,6 +39,7 @@ pub(crate) struct Environment {
     pub storage: Storage,
     pub disk_marks: DiskMarks,
     pub repair_limit: RateLimit,
+    pub frame_budget: FrameBudget,
     pub next_nonce: u64,
     pub meter: Meter,
 }
@@ -302,6 +303,15 @@ impl Replica {
 }
 
 impl LocalCopy {
+    /// Whether `node_id` gets only routine deltas, for which no commit or takeover waits.
+    pub fn is_ready_standby(&self, node_id: NodeId) -> bool {
+        self.assignment.as_ref().is_some_and(|assignment| {
+            assignment.standby == Some(node_id)
+                && assignment.is_standby_ready
+                && assignment.is_active()
+        })
+    }
+
     fn get_assignment(&self) -> &Assignment {
         self.assignment.as_ref().expect("only an admitted node acts for a shard")
     }
@@ -322,12 +332,20 @@ impl LocalCopy {
         environment: &mut Environment,
     ) {
         let (shard, epoch) = (self.shard, self.get_assignment().epoch);
-        environment.links.send(peer, PeerMessage::Replication { shard, epoch, message }, body);
+        let message = PeerMessage::Replication { shard, epoch, message };
+        if self.is_ready_standby(peer) || self.is_ready_standby(environment.config.node_id) {
+            environment.links.send_in_background(peer, message, body);
+        } else {
+            environment.links.send(peer, message, body);
+        }
     }
 
     fn append_to_journal(&mut self, update: Update, environment: &mut Environment) {
         let end = update.end;
-        self.unsynced.push_back((environment.storage.append_update(self.shard, update), end));
+        let is_standby = self.is_ready_standby(environment.config.node_id);
+        let priority = if is_standby { Priority::Background } else { Priority::Commit };
+        self.unsynced
+            .push_back((environment.storage.append_update(self.shard, update, priority), end));
     }
 
     /// Applies and journals the update once its last fragment is here.

@@ -15,6 +15,8 @@ use crate::time::Instant;
 /// How many standby intervals a delta waits for the release of more than a part of outbox chunks.
 /// For fewer bytes it waits one.
 const MAX_DEFERRED_INTERVAL_COUNT: u32 = 3;
+/// A delta waits for the open record to be sealed for this fraction of the standby interval.
+const SEAL_WAIT_DIVISOR: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Primary {
@@ -127,6 +129,7 @@ impl Primary {
                 self.uncommitted_bytes -= record.byte_count;
                 let latency = environment.now - record.sealed_at;
                 environment.meter.counters.commit_latency.record(latency, 1);
+                environment.frame_budget.record_commit(latency);
                 self.uncommitted.pop_front();
             }
         }
@@ -205,7 +208,10 @@ impl Primary {
     fn start_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         let Some(standby) = &self.standby else { return };
         let position = standby.durable;
-        if environment.now < self.next_delta_at
+        // A delta seals the open record, which costs a commit unless turns are about to seal it.
+        let should_wait = copy.log.has_open_record() && copy.is_ready_standby(standby.peer);
+        let seal_wait = environment.config.timeouts.standby_interval / SEAL_WAIT_DIVISOR;
+        if environment.now < self.next_delta_at + seal_wait * should_wait.into()
             || standby.pending_transfer.is_some()
             || standby.queued != Some(position)
             || position == copy.log.image.position

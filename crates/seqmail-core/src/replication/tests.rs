@@ -46,6 +46,7 @@ fn build_environment(node: NodeHello) -> Environment {
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
         disk_marks: Default::default(),
+        frame_budget: Default::default(),
         next_nonce: 0,
         meter: Default::default(),
         config,

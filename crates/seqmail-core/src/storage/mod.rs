@@ -19,7 +19,7 @@ use crate::format::encode_value;
 use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
-use crate::journal::{Journal, JournalWrite, Lsn};
+use crate::journal::{Journal, JournalWrite, Lsn, MAX_WRITE_BYTES};
 use crate::placement::{Table, TableDelta};
 use crate::time::Instant;
 
@@ -53,6 +53,16 @@ pub(crate) enum Owner {
     Consensus,
 }
 
+/// What waits for an entry, and so how long its write may wait for other entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Priority {
+    /// Standby deltas, checkpoints and sync markers.
+    Background,
+    Commit,
+    /// The control plane and repair.
+    Immediate,
+}
+
 struct Pin {
     lsn: Lsn,
     /// Lowered when the owner has shrunk since.
@@ -73,6 +83,10 @@ pub(crate) struct Storage {
     idle_end: Lsn,
     marked_end: Lsn,
     write_started_at: Option<Instant>,
+    /// The highest among the entries that no write holds.
+    priority: Option<Priority>,
+    /// The last result of `poll_priority`, until the next write.
+    polled_priority: Option<(Priority, Instant)>,
     next_estimate_at: Instant,
     target_bytes: usize,
     part_bytes: usize,
@@ -91,6 +105,8 @@ impl Storage {
             idle_end: Lsn::default(),
             marked_end: Lsn::default(),
             write_started_at: None,
+            priority: None,
+            polled_priority: None,
             next_estimate_at: Instant::default(),
             target_bytes: limits.journal_target_bytes,
             part_bytes: limits.part_bytes,
@@ -118,7 +134,8 @@ impl Storage {
         self.write_started_at
     }
 
-    pub fn append_update(&mut self, shard: ShardId, mut update: Update) -> Lsn {
+    pub fn append_update(&mut self, shard: ShardId, mut update: Update, priority: Priority) -> Lsn {
+        self.raise_priority(priority);
         let header = EntryHeader::Update { shard, base: update.base, end: update.end };
         let is_checkpoint = is_self_contained(update.base);
         if is_checkpoint {
@@ -139,6 +156,7 @@ impl Storage {
         fragment: FragmentHeader,
         body: Bytes,
     ) -> Lsn {
+        self.raise_priority(Priority::Immediate);
         self.cancel_checkpoint(shard);
         let lsn = self.journal.get_next_lsn();
         self.received_copies
@@ -181,12 +199,13 @@ impl Storage {
     }
 
     /// Call once for each tick. Recovery takes a corrupt last batch for a torn write, so a batch
-    /// with commits stays the last for at most two ticks.
+    /// with commits stays the last for at most two ticks and the wait of a background entry.
     pub fn append_sync_marker_if_idle(&mut self) {
         let end = self.journal.get_next_lsn();
         let is_idle = std::mem::replace(&mut self.idle_end, end) == end;
         if is_idle && end != self.marked_end && end == self.get_durable_end() {
             self.journal.append([encode_value(&EntryHeader::SyncMarker).into()]);
+            self.raise_priority(Priority::Background);
             self.marked_end = self.journal.get_next_lsn();
         }
     }
@@ -199,6 +218,17 @@ impl Storage {
         self.release_unpinned();
     }
 
+    /// Returns the next write's priority and since when it has had it, if a write could start.
+    pub fn poll_priority(&mut self, now: Instant) -> Option<(Priority, Instant)> {
+        let is_full = self.journal.get_queued_bytes() >= MAX_WRITE_BYTES;
+        let priority =
+            if is_full || self.checkpoint.is_some() { Priority::Immediate } else { self.priority? };
+        if self.polled_priority.is_none_or(|(polled, _)| polled != priority) {
+            self.polled_priority = Some((priority, now));
+        }
+        self.polled_priority.filter(|_| self.write_started_at.is_none())
+    }
+
     pub fn poll_write(&mut self, now: Instant) -> Option<JournalWrite> {
         if self.write_started_at.is_some() {
             return None;
@@ -206,12 +236,19 @@ impl Storage {
         self.continue_checkpoint();
         let write = self.journal.poll_write()?;
         self.write_started_at = Some(now);
+        if !self.journal.has_unwritten_entry() {
+            (self.priority, self.polled_priority) = (None, None);
+        }
         Some(write)
     }
 
     pub fn handle_synced(&mut self) {
         self.write_started_at = None;
         self.journal.handle_synced();
+    }
+
+    fn raise_priority(&mut self, priority: Priority) {
+        self.priority = self.priority.max(Some(priority));
     }
 
     fn append_entry(
@@ -221,6 +258,8 @@ impl Storage {
         header: &EntryHeader,
         body: Vec<Bytes>,
     ) -> Lsn {
+        let is_shard = matches!(owner, Owner::Shard(_));
+        self.raise_priority(if is_shard { Priority::Background } else { Priority::Immediate });
         let checkpoint_bytes = body.iter().map(Bytes::len).sum();
         self.recent_bytes += checkpoint_bytes;
         let lsn = self.journal.append([encode_value(header).into()].into_iter().chain(body));

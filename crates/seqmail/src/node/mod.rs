@@ -125,7 +125,8 @@ impl Node {
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, options.data_directory, query_queue);
-        let runtime = Arc::new(Runtime::new(core, application, io, clock, app.has_global_lock));
+        let runtime = Runtime::new(core, application, io, clock, app.has_global_lock);
+        let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
         // From here on, an error drops `node`, which ends the threads that have started.
         let mut node = Self { runtime: runtime.clone(), watchdog: None };
@@ -133,8 +134,7 @@ impl Node {
         (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
             .map_err(NodeError::Start)?;
         let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
-        let watchdog = node.watchdog.insert(watchdog.map_err(NodeError::Start)?);
-        runtime.watchdog.get_or_init(|| watchdog.thread().clone());
+        node.watchdog = Some(watchdog.map_err(NodeError::Start)?);
         if app.has_global_lock {
             runtime.spawn_thread("seqmail-io", run_io_thread).map_err(NodeError::Start)?;
         } else if let Ok(mut state) = runtime.lock_state() {

@@ -2,12 +2,18 @@
 
 use std::io;
 use std::num::NonZeroUsize;
+use std::os::fd::OwnedFd;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock, PoisonError};
-use std::thread::{self, JoinHandle, Thread};
-use std::time::{Instant, SystemTime};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant, SystemTime};
 
+use rustix::io::{read, retry_on_intr};
+use rustix::time::{
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
+    timerfd_settime,
+};
 use seqmail_core::node::Node as Core;
 use seqmail_core::time::{self, Now};
 use seqmail_core::turn::{Application, get_panic_message};
@@ -16,12 +22,15 @@ use super::NodeError;
 use super::io_pass::Io;
 use super::pool::{IDLE_TIMEOUT, WorkerPool};
 use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
-use super::watchdog::WorkerMonitor;
+use super::watchdog::{WatchdogState, WorkerMonitor};
 use super::worker::run_worker;
 use crate::context::{to_microseconds, to_wall_time};
 
 /// The usual size of a main thread's stack, which handler code may have been written for.
 const STACK_BYTES: usize = 8 << 20;
+
+/// A delay of zero disarms a `timerfd`.
+const MIN_TIMER_DELAY: Duration = Duration::from_nanos(1);
 
 pub(super) struct Runtime {
     pub application: Arc<Application>,
@@ -33,7 +42,8 @@ pub(super) struct Runtime {
     pub monitors: Box<[WorkerMonitor]>,
     /// The monitors that have ever had a worker. Changes only while `state` is locked.
     pub used_monitor_count: AtomicUsize,
-    pub watchdog: OnceLock<Thread>,
+    /// A `timerfd`, because setting it wakes no thread.
+    watchdog_timer: OwnedFd,
     /// Never held during a poll, TLS or a handler.
     state: Mutex<State>,
     /// Indexed by worker.
@@ -49,7 +59,7 @@ pub(super) struct State {
     pool: WorkerPool,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
-    pub is_watchdog_asleep: bool,
+    pub watchdog: WatchdogState,
 }
 
 pub(super) type StateGuard<'a> = MutexGuard<'a, State>;
@@ -69,7 +79,7 @@ impl Runtime {
         io: Io,
         clock: Clock,
         has_global_lock: bool,
-    ) -> Self {
+    ) -> io::Result<Self> {
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let scheduler = if has_global_lock {
             Scheduler::with_global_lock()
@@ -77,21 +87,26 @@ impl Runtime {
             Scheduler::new(core_count)
         };
         let pool = WorkerPool::default();
-        let state =
-            State { core, scheduler, pool, is_poll_blocking: false, is_watchdog_asleep: false };
-        Self {
+        let state = State {
+            core,
+            scheduler,
+            pool,
+            is_poll_blocking: false,
+            watchdog: WatchdogState::Awake,
+        };
+        Ok(Self {
             application,
             clock,
             poll_waker: io.get_waker(),
             io: Mutex::new(Some(io)),
-            monitors: (0..MAX_WORKER_COUNT).map(|_| WorkerMonitor::default()).collect(),
+            monitors: (0..MAX_WORKER_COUNT).map(WorkerMonitor::new).collect(),
             used_monitor_count: AtomicUsize::new(0),
-            watchdog: OnceLock::new(),
+            watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(state),
             unpark_signals: (0..MAX_WORKER_COUNT).map(|_| Condvar::new()).collect(),
             is_stopping: AtomicBool::new(false),
             error: Mutex::new(None),
-        }
+        })
     }
 
     /// Fails after a panic under the lock, which may have left the core inconsistent.
@@ -176,9 +191,28 @@ impl Runtime {
 
     pub fn request_stop(&self) {
         self.is_stopping.store(true, Ordering::Release);
-        if let Some(watchdog) = self.watchdog.get() {
-            watchdog.unpark();
+        self.set_watchdog_timer(Some(MIN_TIMER_DELAY));
+    }
+
+    /// Replaces the timer's expiry. `None` disarms it.
+    pub fn set_watchdog_timer(&self, delay: Option<Duration>) {
+        let set_timer = |delay: Duration| {
+            let it_value = delay.try_into().expect("the watchdog's delay fits a timespec");
+            let value = Itimerspec { it_interval: Timespec::default(), it_value };
+            timerfd_settime(&self.watchdog_timer, TimerfdTimerFlags::empty(), &value)
+                .expect("timerfd_settime fails only for invalid arguments");
+        };
+        set_timer(delay.unwrap_or_default());
+        // That may have replaced the expiry that a concurrent `request_stop` had set.
+        if self.is_stopping() {
+            set_timer(MIN_TIMER_DELAY);
         }
+    }
+
+    pub fn wait_for_watchdog_timer(&self) -> Result<(), Stopped> {
+        retry_on_intr(|| read(&self.watchdog_timer, &mut [0; 8]))
+            .map(drop)
+            .map_err(|error| self.fail(NodeError::Network(error.into())))
     }
 
     /// Ends the threads that are not in a handler, and releases the port and the data directory.

@@ -1,6 +1,7 @@
 //! Notices a turn that runs long, so that another thread takes over the loop.
 //!
-//! It samples the workers without the node's mutex, and sleeps while none of them runs turns.
+//! It samples the workers without the node's mutex. While one thread runs short slices it sleeps:
+//! each slice arms a timer and disarms it, which costs far less than a wake-up.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -11,9 +12,12 @@ use std::thread;
 use std::time::Duration;
 
 use super::runtime::{Runtime, State, Stopped};
-use super::scheduler::Workload;
+use super::scheduler::{SLICE_DURATION, Workload};
 
-/// A stall is noticed after one to two periods.
+/// A slice that lasts this long wakes the watchdog, which notices the stall one period later.
+const LONG_SLICE_DURATION: Duration = SLICE_DURATION.saturating_mul(2);
+
+/// While the watchdog is awake, a stall is noticed after one to two periods.
 const PERIOD: Duration = Duration::from_millis(4);
 
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
@@ -22,10 +26,21 @@ const OVERDUE_PERIOD_COUNT: u32 = 500;
 /// Timing a turn takes two clock readings. A prime does not stay in phase with a periodic load.
 const TIMED_SLICE_STRIDE: u64 = 31;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum WatchdogState {
+    /// It samples the workers, or will when its timer expires.
+    Awake,
+    /// No slice is running, apart from overdue ones.
+    Asleep,
+    /// Its timer expires unless the slice of `worker` ends first.
+    Armed { worker: usize },
+}
+
 /// What the watchdog sees of one worker. Aligned so that workers share no cache line.
 #[derive(Default)]
 #[repr(align(128))]
 pub(super) struct WorkerMonitor {
+    index: usize,
     /// Odd during a slice or a slow turn. Changes only while the state is locked.
     slice_number: AtomicU64,
     should_yield: AtomicBool,
@@ -34,6 +49,10 @@ pub(super) struct WorkerMonitor {
 }
 
 impl WorkerMonitor {
+    pub fn new(index: usize) -> Self {
+        Self { index, ..Self::default() }
+    }
+
     pub fn attach_current_thread(&self) {
         if let Ok(directory) = fs::read_link("/proc/thread-self")
             && let Ok(mut path) = self.stat_path.lock()
@@ -45,10 +64,14 @@ impl WorkerMonitor {
     pub fn begin_slice(&self, runtime: &Runtime, state: &mut State) {
         self.should_yield.store(false, Relaxed);
         self.slice_number.fetch_add(1, Relaxed);
-        if std::mem::take(&mut state.is_watchdog_asleep)
-            && let Some(watchdog) = runtime.watchdog.get()
-        {
-            watchdog.unpark();
+        match state.watchdog {
+            WatchdogState::Asleep => {
+                state.watchdog = WatchdogState::Armed { worker: self.index };
+                runtime.set_watchdog_timer(Some(LONG_SLICE_DURATION));
+            }
+            // The timer covers one slice at a time.
+            WatchdogState::Armed { .. } => state.watchdog = WatchdogState::Awake,
+            WatchdogState::Awake => {}
         }
     }
 
@@ -57,8 +80,12 @@ impl WorkerMonitor {
         (self.slice_number.load(Relaxed) / 2).is_multiple_of(TIMED_SLICE_STRIDE)
     }
 
-    pub fn end_slice(&self) {
+    pub fn end_slice(&self, runtime: &Runtime, state: &mut State) {
         self.slice_number.fetch_add(1, Relaxed);
+        if state.watchdog == (WatchdogState::Armed { worker: self.index }) {
+            state.watchdog = WatchdogState::Asleep;
+            runtime.set_watchdog_timer(None);
+        }
     }
 
     #[inline]
@@ -97,12 +124,12 @@ fn watch_workers(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
     let mut samples = Vec::new();
     while !runtime.is_stopping() {
         samples.resize(runtime.used_monitor_count.load(Relaxed), Sample::default());
-        let mut is_active = false;
         for (index, sample) in samples.iter_mut().enumerate() {
-            is_active |= check_worker(runtime, index, sample)?;
+            check_worker(runtime, index, sample)?;
         }
-        if !is_active && try_fall_asleep(runtime, &samples)? {
-            thread::park();
+        if try_fall_asleep(runtime, &samples)? {
+            runtime.wait_for_watchdog_timer()?;
+            runtime.lock_state()?.watchdog = WatchdogState::Awake;
         } else {
             thread::sleep(PERIOD);
         }
@@ -117,26 +144,21 @@ struct Sample {
     period_count: u32,
 }
 
-/// Returns whether the worker needs another check after one period.
-fn check_worker(
-    runtime: &Arc<Runtime>,
-    index: usize,
-    sample: &mut Sample,
-) -> Result<bool, Stopped> {
+fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Result<(), Stopped> {
     let monitor = &runtime.monitors[index];
     let slice_number = monitor.slice_number.load(Relaxed);
     if slice_number != sample.slice_number {
         *sample = Sample { slice_number, period_count: 0 };
-        return Ok(true);
+        return Ok(());
     }
     if slice_number.is_multiple_of(2) || sample.period_count == OVERDUE_PERIOD_COUNT {
-        return Ok(false);
+        return Ok(());
     }
     sample.period_count += 1;
     let workload = match sample.period_count {
         1 => Some(monitor.sample_workload()),
         OVERDUE_PERIOD_COUNT => None,
-        _ => return Ok(true),
+        _ => return Ok(()),
     };
     let mut state = runtime.lock_state()?;
     if monitor.slice_number.load(Relaxed) == slice_number {
@@ -148,14 +170,27 @@ fn check_worker(
         runtime.wake_workers(&mut state);
         runtime.interrupt_poll(&mut state);
     }
-    Ok(true)
+    Ok(())
 }
 
-/// Asks the next slice to wake the watchdog, unless one has begun since `samples` were taken.
+/// Asks the next slice to arm the timer, unless one that is not overdue is running.
 fn try_fall_asleep(runtime: &Runtime, samples: &[Sample]) -> Result<bool, Stopped> {
+    let are_all_idle = || {
+        samples.len() == runtime.used_monitor_count.load(Relaxed)
+            && samples.iter().zip(&runtime.monitors).all(|(sample, monitor)| {
+                let slice_number = monitor.slice_number.load(Relaxed);
+                slice_number.is_multiple_of(2)
+                    || (slice_number == sample.slice_number
+                        && sample.period_count == OVERDUE_PERIOD_COUNT)
+            })
+    };
+    // The first check spares a busy node's mutex.
+    if !are_all_idle() {
+        return Ok(false);
+    }
     let mut state = runtime.lock_state()?;
-    state.is_watchdog_asleep = samples.len() == runtime.used_monitor_count.load(Relaxed)
-        && (samples.iter().zip(&runtime.monitors))
-            .all(|(sample, monitor)| sample.slice_number == monitor.slice_number.load(Relaxed));
-    Ok(state.is_watchdog_asleep)
+    if are_all_idle() {
+        state.watchdog = WatchdogState::Asleep;
+    }
+    Ok(state.watchdog == WatchdogState::Asleep)
 }

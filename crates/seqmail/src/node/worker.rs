@@ -133,7 +133,7 @@ impl<'a> Worker<'a> {
             }
             state.core.finish_turn(turn);
         }
-        self.monitor.end_slice();
+        self.monitor.end_slice(self.runtime, &mut state);
         turn.release_buffers();
         let stays_in_loop = last_actor.is_none_or(|actor| {
             let mean_duration = sampled_duration / sample_count;
@@ -156,7 +156,7 @@ impl<'a> Worker<'a> {
         turn.run(&self.runtime.application, self.monitor.get_yield_flag());
         let duration = start_time.elapsed();
         state = self.runtime.lock_state()?;
-        self.monitor.end_slice();
+        self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration);
         state.core.finish_turn(&mut turn);
