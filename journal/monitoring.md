@@ -93,5 +93,18 @@ Synthetic nodes are nearly identical, so they compress too well. Compression mad
 unnecessary: the page gets all nodes, draws one square for each, and lists 25.
 
 Histograms are summed over the cluster by the poller. With a `node` label they would add 68 series to each
-node's 26. The `Host` check accepts any IP address and any port, since DNS rebinding needs a name and a tunnel
-changes the port.
+node's 26.
+
+## Access to the dashboard
+
+The first server listened on loopback and checked the `Host` header against DNS rebinding. That was the wrong
+threat: the dashboard runs on a cluster's login host, where every other user can connect to loopback, and the last
+line of a Python error often quotes data (`KeyError: ...`).
+
+| Option | Outcome |
+|-|-|
+| A Unix socket with mode 0600 | `ssh -L` can forward it, but neither Prometheus nor a local browser can connect |
+| A token in a cookie | Cookies ignore the port, so the browser would send it to every other server on `localhost` |
+| A token as the first path segment | Chosen. The page's references were already relative, and Prometheus has `metrics_path` |
+
+The token also defeats rebinding, so the `Host` check and its `--allow-host` flag were deleted.

@@ -276,7 +276,7 @@ fn watch_and_dashboard_keep_reporting_after_a_node_stops() {
     let watch_arguments = "status --watch --json --interval 0.1";
     let mut updates = start_command(watch_arguments);
     let line = start_command("dashboard --listen 127.0.0.1:0 --interval 0.1").next().unwrap();
-    let address = line.trim_start_matches("Dashboard: http://").trim_end_matches('/');
+    let (address, root) = line.trim_start_matches("Dashboard: http://").split_once('/').unwrap();
     shell.expect_error(&format!("dashboard --listen {address}"), "choose another port");
 
     cluster.stop_node(0);
@@ -288,7 +288,7 @@ fn watch_and_dashboard_keep_reporting_after_a_node_stops() {
     });
     wait_until("the metrics show the stopped node", || {
         let mut stream = TcpStream::connect(address).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").unwrap();
+        stream.write_all(format!("GET /{root}metrics HTTP/1.0\r\n\r\n").as_bytes()).unwrap();
         let text = std::io::read_to_string(stream).unwrap();
         text.contains(&format!("seqmail_node_up{{node=\"{stopped}\"}} 0")).then_some(())
     });

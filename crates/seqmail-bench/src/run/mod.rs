@@ -86,7 +86,7 @@ fn print_diagnostic(line: impl Display) {
 }
 
 fn supervise_run(run: &Arc<Run>) -> Result<Report> {
-    let signals = TerminationSignals::block()?;
+    let signals = TerminationSignals::install()?;
     if let Some(path) = &run.options.connect {
         let result = supervise_driver(run, &signals, ClusterFile::load(path)?, None);
         if let (Err(_), Some(mesh)) = (&result, run.mesh.get())
@@ -143,7 +143,7 @@ fn supervise_driver(
     let mut injected_faults = Vec::new();
     while !driver.is_finished() {
         std::thread::sleep(SUPERVISION_INTERVAL);
-        if let Some(signal) = signals.poll_signal()? {
+        if let Some(signal) = signals.poll_signal() {
             bail!(Interrupted(signal));
         }
         let Some(cluster) = cluster.as_deref_mut() else { continue };

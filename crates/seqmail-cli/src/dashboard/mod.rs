@@ -7,6 +7,7 @@ mod server;
 mod snapshot;
 #[cfg(test)]
 mod tests;
+mod token;
 
 use std::net::{SocketAddr, TcpListener};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use seqmail::{App, Client};
 
 use self::server::Server;
 use self::snapshot::Recorder;
+use self::token::Token;
 use crate::arguments::{ClusterPath, parse_timeout};
 use crate::write_output;
 
@@ -25,12 +27,9 @@ use crate::write_output;
 pub struct DashboardArguments {
     #[command(flatten)]
     cluster: ClusterPath,
-    /// The socket to serve on. Whoever can connect to it can read the page and the metrics
+    /// The socket to serve on. Each URL has an access token: $SEQMAIL_DASHBOARD_TOKEN, or a random one
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7600")]
     listen: SocketAddr,
-    /// A host name under which to answer, besides localhost and IP addresses. Repeatable
-    #[arg(long = "allow-host", value_name = "NAME", value_parser = server::parse_host_name)]
-    allowed_hosts: Vec<String>,
     /// The time between updates
     #[arg(long, value_name = "SECONDS", default_value = "1", value_parser = parse_timeout)]
     interval: Duration,
@@ -38,19 +37,18 @@ pub struct DashboardArguments {
 
 impl DashboardArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
+        let token = Token::load_or_generate()?;
         let client = self.cluster.connect(Client::DEFAULT_TIMEOUT)?;
         let listener = TcpListener::bind(self.listen).with_context(|| {
             format!("cannot listen on {}; choose another port with --listen", self.listen)
         })?;
-        let address = listener.local_addr()?;
+        let url = format!("http://{}/{token}/", listener.local_addr()?);
         let mut recorder = Recorder::new(app, self.interval);
         // A wrong key is an error here. Later ones only appear on the page.
         let snapshot = recorder.build_snapshot(client.get_status()?);
-        let server = Server::start(listener, self.allowed_hosts, snapshot)
-            .context("cannot start the HTTP server")?;
-        write_output(format_args!(
-            "Dashboard: http://{address}/\nMetrics:   http://{address}/metrics\n"
-        ))?;
+        let server =
+            Server::start(listener, token, snapshot).context("cannot start the HTTP server")?;
+        write_output(format_args!("Dashboard: {url}\nMetrics:   {url}metrics\n"))?;
         let mut start_time = Instant::now();
         loop {
             thread::sleep(self.interval.saturating_sub(start_time.elapsed()));

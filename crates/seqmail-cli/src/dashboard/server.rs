@@ -1,15 +1,14 @@
-//! The HTTP server. It is read-only, and keeps other web pages from reading it.
+//! The HTTP server. It is read-only, and answers only below the path of its access token.
 
 use std::io;
-use std::net::{IpAddr, TcpListener};
+use std::net::TcpListener;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::uri::Authority;
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 use tokio::runtime::{Builder, Runtime};
 use tower_http::CompressionLevel;
@@ -17,6 +16,7 @@ use tower_http::compression::CompressionLayer;
 
 use super::exposition::format_metrics;
 use super::snapshot::Snapshot;
+use super::token::Token;
 
 /// By path, with the content type. The page refers to them relatively, so it works behind a prefix.
 const ASSETS: [(&str, &str, &str); 6] = [
@@ -29,13 +29,14 @@ const ASSETS: [(&str, &str, &str); 6] = [
 ];
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
-const SECURITY_HEADERS: [(&str, &str); 4] = [
+const SECURITY_HEADERS: [(&str, &str); 5] = [
     (
         "content-security-policy",
         "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
          img-src data:; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'",
     ),
     ("cross-origin-resource-policy", "same-origin"),
+    ("referrer-policy", "no-referrer"),
     ("x-content-type-options", "nosniff"),
     ("cache-control", "no-store"),
 ];
@@ -50,18 +51,14 @@ pub(super) struct Server {
 pub(super) type PollResult = Result<Arc<Snapshot>, String>;
 
 struct Shared {
-    allowed_hosts: Vec<String>,
+    token: Token,
     last_poll: Mutex<PollResult>,
 }
 
 impl Server {
-    pub fn start(
-        listener: TcpListener,
-        allowed_hosts: Vec<String>,
-        snapshot: Snapshot,
-    ) -> io::Result<Self> {
+    pub fn start(listener: TcpListener, token: Token, snapshot: Snapshot) -> io::Result<Self> {
         let last_poll = Mutex::new(Ok(Arc::new(snapshot)));
-        let shared = Arc::new(Shared { allowed_hosts, last_poll });
+        let shared = Arc::new(Shared { token, last_poll });
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
@@ -72,11 +69,6 @@ impl Server {
     pub fn publish(&self, result: PollResult) {
         *self.shared.last_poll.lock().unwrap_or_else(PoisonError::into_inner) = result;
     }
-}
-
-pub(super) fn parse_host_name(text: &str) -> Result<String, &'static str> {
-    let name = text.trim().parse::<Authority>().ok().filter(|name| name.host() == name.as_str());
-    name.map(|name| name.to_string()).ok_or("expected a host name without a scheme or a port")
 }
 
 impl Shared {
@@ -93,22 +85,15 @@ impl Shared {
             Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error).into_response(),
         }
     }
-
-    /// DNS rebinding needs a name that the other page's owner controls, so any IP address is safe.
-    /// The port is ignored, because a tunnel changes it.
-    fn is_allowed_host(&self, host_header: &str) -> bool {
-        let Ok(authority) = host_header.parse::<Authority>() else { return false };
-        let host = authority.host();
-        let mut names = self.allowed_hosts.iter().map(String::as_str).chain(["localhost"]);
-        host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
-            || names.any(|name| name.eq_ignore_ascii_case(host))
-    }
 }
 
 fn build_router(shared: Arc<Shared>) -> Router {
-    let mut router = Router::new();
+    let root = format!("/{}", shared.token);
+    // Without the slash, the page's relative references would lose the token.
+    let mut router = Router::new().route(&root, get(Redirect::to(&format!("{}/", shared.token))));
     for (path, content_type, body) in ASSETS {
-        router = router.route(path, get(([(header::CONTENT_TYPE, content_type)], body)));
+        router = router
+            .route(&format!("{root}{path}"), get(([(header::CONTENT_TYPE, content_type)], body)));
     }
     let get_page_data = async |State(shared): State<Arc<Shared>>| {
         shared.respond("application/json", |snapshot| snapshot.page_json.clone())
@@ -116,10 +101,12 @@ fn build_router(shared: Arc<Shared>) -> Router {
     let get_metrics = async |State(shared): State<Arc<Shared>>| {
         shared.respond(prometheus::TEXT_FORMAT, format_metrics)
     };
-    (router.route("/data", get(get_page_data)).route("/metrics", get(get_metrics)))
-        .layer(middleware::from_fn_with_state(shared.clone(), guard_request))
-        .layer(CompressionLayer::new().quality(CompressionLevel::Precise(3)))
-        .with_state(shared)
+    (router
+        .route(&format!("{root}/data"), get(get_page_data))
+        .route(&format!("{root}/metrics"), get(get_metrics)))
+    .layer(middleware::from_fn_with_state(shared.clone(), guard_request))
+    .layer(CompressionLayer::new().quality(CompressionLevel::Precise(3)))
+    .with_state(shared)
 }
 
 async fn guard_request(
@@ -127,13 +114,11 @@ async fn guard_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let host = request.headers().get(header::HOST).and_then(|host| host.to_str().ok());
-    let response = match host.unwrap_or_default() {
-        host if shared.is_allowed_host(host) => next.run(request).await,
-        host => {
-            let error = format!("host {host:?} is not allowed; use localhost, or --allow-host\n");
-            (StatusCode::FORBIDDEN, error).into_response()
-        }
+    let response = if shared.token.matches(request.uri().path().split('/').nth(1).unwrap_or("")) {
+        next.run(request).await
+    } else {
+        let error = "the path lacks the access token; use the URL that `dashboard` printed\n";
+        (StatusCode::FORBIDDEN, error).into_response()
     };
     (SECURITY_HEADERS, response).into_response()
 }

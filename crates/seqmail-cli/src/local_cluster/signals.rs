@@ -1,53 +1,34 @@
 //! The signals that end a run.
 
-use std::ffi::c_int;
-use std::sync::OnceLock;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use nix::sys::pthread::{Pthread, pthread_kill, pthread_self};
-use nix::sys::signal::{SigHandler, SigSet, Signal, signal};
-use nix::sys::signalfd::{SfdFlags, SignalFd};
+use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM};
 
-/// Blocks the termination signals and reads them from a descriptor. Handlers would not do: the
-/// graph partitioner replaces the one for SIGTERM while it runs.
-pub struct TerminationSignals(SignalFd);
+/// Records the termination signals, so that the process can remove its cluster before it exits.
+pub struct TerminationSignals(Arc<AtomicUsize>);
 
 impl TerminationSignals {
-    /// Call it before any other thread starts, so that every thread inherits the mask, and poll on
-    /// the same thread. Older threads, as NumPy starts on import, forward their signals to it.
-    pub fn block() -> nix::Result<Self> {
-        let mut signals = Signal::SIGINT | Signal::SIGTERM | Signal::SIGQUIT;
-        if !is_hangup_ignored() {
-            signals.add(Signal::SIGHUP);
+    pub fn install() -> io::Result<Self> {
+        let last_signal = Arc::<AtomicUsize>::default();
+        let hangup = (!is_hangup_ignored()).then_some(SIGHUP);
+        for signal in [SIGINT, SIGTERM, SIGQUIT].into_iter().chain(hangup) {
+            signal_hook::flag::register_usize(signal, last_signal.clone(), signal as usize)?;
         }
-        SigSet::thread_block(&signals)?;
-        POLLING_THREAD.get_or_init(pthread_self);
-        for blocked_signal in &signals {
-            #[allow(unsafe_code)]
-            // SAFETY: the handler reads an initialized cell and calls `pthread_kill`, which is
-            // async-signal-safe.
-            unsafe { signal(blocked_signal, SigHandler::Handler(forward_signal)) }?;
-        }
-        SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC).map(Self)
+        Ok(Self(last_signal))
     }
 
-    pub fn poll_signal(&self) -> nix::Result<Option<u8>> {
-        Ok(self.0.read_signal()?.map(|signal| signal.ssi_signo as u8))
+    /// Returns the latest signal, from its arrival on.
+    pub fn poll_signal(&self) -> Option<u8> {
+        Some(self.0.load(Ordering::Relaxed) as u8).filter(|signal| *signal != 0)
     }
 }
 
-static POLLING_THREAD: OnceLock<Pthread> = OnceLock::new();
-
-extern "C" fn forward_signal(number: c_int) {
-    if let Some(thread) = POLLING_THREAD.get() {
-        // The polling thread outlives the run, and a handler has no way to report an error.
-        let _ = pthread_kill(*thread, Signal::try_from(number).ok());
-    }
-}
-
-/// True under `nohup`. Linux queues a blocked signal even if it is ignored.
+/// True under `nohup`.
 fn is_hangup_ignored() -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
     let mask = mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).unwrap_or_default();
-    mask >> (Signal::SIGHUP as u32 - 1) & 1 == 1
+    mask >> (SIGHUP - 1) & 1 == 1
 }

@@ -9,7 +9,7 @@ use std::sync::{LazyLock, mpsc};
 
 use anyhow::Context;
 use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::{SigSet, Signal, kill};
+use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 /// Dropping it kills the process and waits for its exit.
@@ -25,7 +25,7 @@ impl ChildProcess {
     }
 
     /// Appends the process's output to `log_path`. An error names the log or the executable.
-    pub(crate) fn spawn_with_log(command: Command, log_path: &Path) -> anyhow::Result<Self> {
+    pub fn spawn_with_log(command: Command, log_path: &Path) -> anyhow::Result<Self> {
         let log = (File::options().create(true).append(true).open(log_path))
             .with_context(|| format!("cannot open {}", log_path.display()))?;
         let executable = PathBuf::from(command.get_program());
@@ -37,14 +37,10 @@ impl ChildProcess {
         // Its own process group keeps Ctrl-C from reaching the node before the launcher.
         command.stdin(Stdio::piped()).process_group(0);
         #[allow(unsafe_code)]
-        // SAFETY: the closure makes two system calls, and neither allocates nor takes a lock.
+        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
         unsafe {
-            command.pre_exec(|| {
-                // The signals that the launcher blocks would stay blocked in the node.
-                SigSet::empty().thread_set_mask()?;
-                // A stopped process does not see its standard input close, but SIGKILL ends it.
-                Ok(set_pdeathsig(Signal::SIGKILL)?)
-            });
+            // A stopped process does not see its standard input close, but SIGKILL ends it.
+            command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?));
         }
         let (reply_sender, reply) = mpsc::channel();
         SPAWNER.send((command, reply_sender)).expect("the spawner thread never exits");

@@ -22,7 +22,7 @@ impl CommandLine {
         std::env::current_exe().map(Self::new)
     }
 
-    pub(crate) fn build_command(&self, subcommand: &str) -> Command {
+    pub fn build_command(&self, subcommand: &str) -> Command {
         let mut command = Command::new(&self.executable);
         command.args(&self.arguments).arg(subcommand);
         command

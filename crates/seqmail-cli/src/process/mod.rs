@@ -4,7 +4,8 @@ mod child;
 mod command_line;
 pub mod ports;
 
-use std::fs;
+use std::fs::File;
+use std::io::{self, Read, Seek, SeekFrom};
 use std::path::Path;
 
 pub use self::child::ChildProcess;
@@ -14,7 +15,7 @@ pub use self::command_line::CommandLine;
 pub const CRASH_LOG_LINES: usize = 100;
 
 pub fn read_log_tail(path: &Path, line_count: usize) -> String {
-    match fs::read(path) {
+    match read_last_bytes(path) {
         Ok(bytes) => {
             let text = String::from_utf8_lossy(&bytes);
             let lines: Vec<_> = text.lines().collect();
@@ -22,4 +23,13 @@ pub fn read_log_tail(path: &Path, line_count: usize) -> String {
         }
         Err(error) => format!("cannot read {}: {error}", path.display()),
     }
+}
+
+/// A log has everything that the handlers have printed, which can be gigabytes.
+const MAX_TAIL_BYTES: u64 = 256 << 10;
+
+fn read_last_bytes(path: &Path) -> io::Result<Vec<u8>> {
+    let (mut file, mut bytes) = (File::open(path)?, Vec::new());
+    file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(MAX_TAIL_BYTES)))?;
+    file.read_to_end(&mut bytes).map(|_| bytes)
 }

@@ -72,8 +72,8 @@ const LEADER_PROBABILITY: f64 = 0.35;
 const SECOND_FAULT_PROBABILITY: f64 = 0.4;
 
 #[derive(Default)]
-struct Tally {
-    counts: BTreeMap<FaultKind, u32>,
+struct FaultCounts {
+    by_kind: BTreeMap<FaultKind, u32>,
     leader_count: u32,
     second_count: u32,
 }
@@ -81,7 +81,7 @@ struct Tally {
 struct Injector {
     testbed: Testbed,
     random: Rng,
-    tally: Tally,
+    counts: FaultCounts,
 }
 
 fn inject_faults(
@@ -92,10 +92,10 @@ fn inject_faults(
 ) -> Result<()> {
     let testbed = Testbed::start(options, is_privileged, directory)?;
     let random = Rng::with_seed(options.workload.seed).fork();
-    let mut injector = Injector { testbed, random, tally: Tally::default() };
+    let mut injector = Injector { testbed, random, counts: FaultCounts::default() };
     // Every kind occurs once before any occurs twice.
     let mut remaining_kinds = Vec::new();
-    while injector.tally.counts.values().sum::<u32>() < options.fault_count {
+    while injector.counts.by_kind.values().sum::<u32>() < options.fault_count {
         if remaining_kinds.is_empty() {
             remaining_kinds = kinds.to_vec();
             injector.random.shuffle(&mut remaining_kinds);
@@ -103,12 +103,12 @@ fn inject_faults(
         let kind = remaining_kinds.pop().context("no fault kind is selected")?;
         injector.run_episode(kind, kinds).with_context(|| format!("after the fault {kind}"))?;
     }
-    let Injector { testbed, tally, .. } = injector;
-    for (kind, count) in &tally.counts {
+    let Injector { testbed, counts, .. } = injector;
+    for (kind, count) in &counts.by_kind {
         println!("{count:>10}  fault {kind}");
     }
-    println!("{:>10}  faults on the controller leader", tally.leader_count);
-    println!("{:>10}  faults during another fault or its recovery", tally.second_count);
+    println!("{:>10}  faults on the controller leader", counts.leader_count);
+    println!("{:>10}  faults during another fault or its recovery", counts.second_count);
     testbed.finish()
 }
 
@@ -136,7 +136,7 @@ impl Injector {
     }
 
     fn inject_second_fault(&mut self, first: &mut ActiveFault, kind: FaultKind) -> Result<()> {
-        self.tally.second_count += 1;
+        self.counts.second_count += 1;
         let is_overlapping = self.random.bool() && first.kind.allows_overlap();
         if !is_overlapping {
             first.lift(&mut self.testbed, &mut self.random)?;
@@ -155,8 +155,8 @@ impl Injector {
 
     fn begin_fault(&mut self, kind: FaultKind, machine: usize) -> Result<ActiveFault> {
         let is_leader = kind.has_one_target() && self.testbed.get_leader() == Some(machine);
-        *self.tally.counts.entry(kind).or_default() += 1;
-        self.tally.leader_count += u32::from(is_leader);
+        *self.counts.by_kind.entry(kind).or_default() += 1;
+        self.counts.leader_count += u32::from(is_leader);
         let suffix = if is_leader { " (controller leader)" } else { "" };
         self.testbed.log(format_args!("{kind}: machine {machine}{suffix}"));
         ActiveFault::begin(&mut self.testbed, &mut self.random, kind, machine)

@@ -49,7 +49,7 @@ pub struct Interrupted;
 
 impl Testbed {
     pub fn start(options: &RunOptions, is_privileged: bool, directory: &Path) -> Result<Self> {
-        let signals = TerminationSignals::block()?;
+        let signals = TerminationSignals::install()?;
         let (machine_count, nodes_per_machine) =
             (usize::from(options.machine_count), usize::from(options.nodes_per_machine));
         let cluster_options = LocalClusterOptions {
@@ -98,7 +98,7 @@ impl Testbed {
         println!("{:>10}  client processes killed", self.load.kill_count);
         println!("{:>10}  healthy nodes evicted", self.eviction_count);
         let result = self.load.finish(&mut || {
-            ensure!(self.signals.poll_signal()?.is_none(), Interrupted);
+            ensure!(self.signals.poll_signal().is_none(), Interrupted);
             self.cluster.check_processes()
         });
         // The checker reports any other error from the history, along with its causes.
@@ -138,7 +138,7 @@ impl Testbed {
     pub fn sleep(&mut self, duration: Duration) -> Result<()> {
         let end_time = Instant::now() + duration;
         loop {
-            ensure!(self.signals.poll_signal()?.is_none(), Interrupted);
+            ensure!(self.signals.poll_signal().is_none(), Interrupted);
             self.load.supervise_clients()?;
             if self.exiting_machine.is_none() {
                 self.cluster.check_processes()?;
@@ -150,17 +150,17 @@ impl Testbed {
         }
     }
 
-    /// Polls `find_obstacle` until it returns `None`. Fails with its last answer after the timeout.
+    /// Polls `find_unmet_condition` until it returns `None`. Fails with its last answer after the timeout.
     pub fn wait_until(
         &mut self,
-        mut find_obstacle: impl FnMut(&mut Self) -> Result<Option<String>>,
+        mut find_unmet_condition: impl FnMut(&mut Self) -> Result<Option<String>>,
     ) -> Result<()> {
         let deadline = Instant::now() + self.settle_timeout;
-        while let Some(obstacle) = find_obstacle(self)? {
+        while let Some(condition) = find_unmet_condition(self)? {
             if Instant::now() >= deadline {
                 let path = self.directory.join("status.txt");
                 fs::write(&path, format!("{:#?}\n", self.client.get_status()))?;
-                bail!("no recovery within {:?}: {obstacle}", self.settle_timeout);
+                bail!("no recovery within {:?}: {condition}", self.settle_timeout);
             }
             self.sleep(Duration::from_millis(50))?;
         }

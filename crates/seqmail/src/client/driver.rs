@@ -51,7 +51,7 @@ pub(super) struct State {
     is_woken: bool,
 }
 
-/// When a blocking call gives up.
+/// When a blocking call times out.
 #[derive(Clone, Copy)]
 pub(super) struct Deadline {
     operation: &'static str,

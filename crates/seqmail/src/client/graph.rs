@@ -14,7 +14,7 @@ use crate::{Actor, GroupInfo, Placement, ShardId, Table};
 pub(crate) const MAX_KEY: u64 = (1 << 22) - 1;
 /// The partitioner indexes both directions of each edge with 32 bits.
 pub(crate) const MAX_EDGE_COUNT: usize = 1 << 28;
-/// The map continues past the largest key with this many entries, 4 bits each, that spell a digest
+/// The map continues past the largest key with this many entries, 4 bits each, that encode a digest
 /// of the graph. Comparing partitions instead would depend on the C library's `rand`. Those keys
 /// are not in the graph, so any shard suits them, and every cluster has at least 16 shards.
 pub(super) const DIGEST_ENTRY_COUNT: usize = 16;

@@ -141,15 +141,17 @@ impl Client {
         })
     }
 
-    /// Asks the nodes for their status until `find_obstacle` returns none.
+    /// Asks the nodes for their status until `find_unmet_condition` returns none.
     pub(super) fn poll_nodes(
         &self,
         deadline: Deadline,
-        find_obstacle: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
+        find_unmet_condition: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
     ) -> Result<(), ClientError> {
         loop {
             let (table, answers) = self.ask_nodes(None, self.scale_by_nodes(NODE_TIMEOUT))?;
-            let Some(cause) = find_obstacle(table.as_deref(), &answers) else { return Ok(()) };
+            let Some(cause) = find_unmet_condition(table.as_deref(), &answers) else {
+                return Ok(());
+            };
             if deadline.get_remaining().is_zero() {
                 return Err(deadline.build_error(cause));
             }

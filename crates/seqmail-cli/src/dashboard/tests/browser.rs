@@ -10,9 +10,6 @@ use ureq::Agent;
 use super::{INSTALL_HINT, build_agent};
 use crate::process::ports::reserve_ports;
 
-/// The browser resolves this name to loopback, as it would after DNS rebinding.
-pub const REBOUND_HOST: &str = "rebound.test";
-
 pub struct Browser {
     agent: Agent,
     session_url: String,
@@ -39,14 +36,12 @@ impl Browser {
         let mut browser = Self { agent: build_agent(), session_url, driver, _directory: directory };
 
         // No other name resolves, so the page cannot depend on an external asset.
-        let resolver_rules = format!(
-            "--host-resolver-rules=MAP {REBOUND_HOST} 127.0.0.1, MAP * ~NOTFOUND, \
-             EXCLUDE localhost, EXCLUDE 127.0.0.1"
-        );
+        let resolver_rules =
+            "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE localhost, EXCLUDE 127.0.0.1";
         let flags = "--headless --disable-gpu --disable-quic --disable-dev-shm-usage \
                      --disable-background-networking --disable-component-update --no-proxy-server \
                      --window-size=1360,1200";
-        let mut arguments: Vec<_> = flags.split_whitespace().chain([&*resolver_rules]).collect();
+        let mut arguments: Vec<_> = flags.split_whitespace().chain([resolver_rules]).collect();
         // Chromium does not start its sandbox as root.
         arguments.extend(nix::unistd::geteuid().is_root().then_some("--no-sandbox"));
         let capabilities = json!({

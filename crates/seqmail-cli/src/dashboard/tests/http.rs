@@ -3,13 +3,14 @@ use std::process::Command;
 
 use seqmail::{App, ClusterStatus};
 
-use super::{INSTALL_HINT, TestDashboard, build_agent};
-use crate::dashboard::server::parse_host_name;
+use super::{INSTALL_HINT, TOKEN, TestDashboard, build_agent};
+use crate::dashboard::token::Token;
 use crate::test_support::assert_contains;
 
 /// Returns the metrics, which have passed `promtool`'s parser and lints.
 fn fetch_metrics(dashboard: &TestDashboard) -> String {
-    let response = build_agent().get(format!("http://{}/metrics", dashboard.address)).call();
+    let response =
+        build_agent().get(format!("http://{}/{TOKEN}/metrics", dashboard.address)).call();
     let text = response.unwrap().body_mut().read_to_string().unwrap();
     let mut file = tempfile::tempfile().unwrap();
     file.write_all(text.as_bytes()).and_then(|()| file.rewind()).unwrap();
@@ -49,22 +50,25 @@ fn metrics_are_valid_without_a_cluster() {
 }
 
 #[test]
-fn only_local_names_addresses_and_allowed_names_are_served() {
+fn only_paths_with_the_token_are_served() {
     let dashboard = TestDashboard::start_with_faults(8);
-    let allowed = ["localhost", "LOCALHOST:8", "127.0.0.1:9", "[::1]:9", "Monitor.test:80"];
-    let refused = ["other.test", "localhost.other.test:7600", "127.0.0.1.other.test", "[]", "a b"];
-    let cases = allowed.map(|host| (host, 200)).into_iter().chain(refused.map(|host| (host, 403)));
-    for (host, expected) in cases {
-        for path in ["/", "/data", "/metrics"] {
-            let request = build_agent().get(format!("http://{}{path}", dashboard.address));
-            let request = request.header("host", host).header("origin", "http://other.test");
-            let response = request.call().unwrap();
-            assert_eq!(response.status(), expected, "{host}{path}");
+    let other_tokens = [&TOKEN[1..], &format!("{TOKEN}0"), &TOKEN.to_uppercase(), ""];
+    let refused = other_tokens.map(|token| (format!("/{token}"), 403));
+    let cases = [(format!("/{TOKEN}"), 200), (String::new(), 403)].into_iter().chain(refused);
+    for (root, expected) in cases {
+        for path in ["", "/", "/data", "/metrics"] {
+            let request = build_agent().get(format!("http://{}{root}{path}", dashboard.address));
+            let response = request.header("origin", "http://other.test").call().unwrap();
+            assert_eq!(response.status(), expected, "{root}{path}");
             assert!(!response.headers().contains_key("access-control-allow-origin"));
         }
     }
-    assert_eq!(parse_host_name(" monitor.test ").unwrap(), "monitor.test");
-    for text in ["http://monitor.test", "monitor.test:80", ""] {
-        parse_host_name(text).unwrap_err();
+}
+
+#[test]
+fn token_that_is_short_or_is_no_path_segment_is_refused() {
+    for text in ["", "short", "0123456789/abcdefgh", "{0123456789abcdefgh}"] {
+        let error = Token::parse(text).err().unwrap().to_string();
+        assert_contains(&error, &["SEQMAIL_DASHBOARD_TOKEN"]);
     }
 }

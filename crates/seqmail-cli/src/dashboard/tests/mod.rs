@@ -10,9 +10,11 @@ use ureq::Agent;
 
 use super::server::Server;
 use super::snapshot::Recorder;
+use super::token::Token;
 use crate::test_support::MARKUP;
 use crate::test_support::fixture::Fixture;
 
+const TOKEN: &str = "0123456789-test_token";
 const INSTALL_HINT: &str = "a test program is missing; scripts/test installs it";
 
 /// A server whose polls the test makes.
@@ -27,8 +29,8 @@ impl TestDashboard {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let address = listener.local_addr().unwrap();
         let mut recorder = Recorder::new(app, Duration::from_millis(250));
-        let allowed_hosts = vec!["monitor.test".to_owned()];
-        let server = Server::start(listener, allowed_hosts, recorder.build_snapshot(cluster));
+        let token = Token::parse(TOKEN).unwrap();
+        let server = Server::start(listener, token, recorder.build_snapshot(cluster));
         Self { address, recorder, server: server.unwrap() }
     }
 

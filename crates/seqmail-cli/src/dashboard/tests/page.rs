@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use serde_json::json;
 
-use super::TestDashboard;
-use super::browser::{Browser, REBOUND_HOST};
+use super::browser::Browser;
+use super::{TOKEN, TestDashboard};
 use crate::test_support::ring::{Command, SLOW_KEY, send_command, start_ring};
 use crate::test_support::{MARKUP, assert_contains};
 use seqmail::testing::wait_until;
@@ -39,7 +39,7 @@ fn the_page_follows_a_run_through_a_crash_a_fault_and_an_outage() {
     let (mut cluster, client) = start_ring();
     let mut dashboard = TestDashboard::start(&cluster.app, client.get_status().unwrap());
     let browser = Browser::start();
-    browser.open(&format!("http://localhost:{}/", open_tunnel(dashboard.address)));
+    browser.open(&format!("http://localhost:{}/{TOKEN}/", open_tunnel(dashboard.address)));
     let mut wait_for_text = |selector: &str, check: &dyn Fn(&str) -> bool| {
         wait_until(&format!("{selector} is as expected"), || {
             thread::sleep(Duration::from_millis(200));
@@ -84,7 +84,7 @@ fn the_page_follows_a_run_through_a_crash_a_fault_and_an_outage() {
 fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     let dashboard = TestDashboard::start_with_faults(2000);
     let browser = Browser::start();
-    browser.open(&format!("http://{}/", dashboard.address));
+    browser.open(&format!("http://{}/{TOKEN}", dashboard.address));
     let list_addresses = || browser.list_texts("#nodes td:first-child");
     wait_until("the nodes are shown", || list_addresses().pop());
     assert_eq!(browser.list_texts("#node-map span").len(), 2000);
@@ -105,8 +105,4 @@ fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     browser.click("#node-map .bad");
     assert_eq!(list_addresses(), ["host7:1"]);
     assert_eq!(browser.take_errors(), json!([]));
-
-    browser.open(&format!("http://{REBOUND_HOST}:{}/data", dashboard.address.port()));
-    let text = browser.get_text("body");
-    assert!(text.contains("is not allowed") && !text.contains("host7"), "{text}");
 }
