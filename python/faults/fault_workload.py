@@ -96,7 +96,9 @@ def _run_requester(session: Session) -> None:
     writer = session.writer
     # `request` acknowledges by itself.
     writer.append("AcknowledgeStarted", number=2**64 - 1)
-    while not _stop_event.wait(_CALL_INTERVAL_SECONDS):
+    while True:
+        # A lost reply looks like a timeout, so once the faults have ended, one must arrive.
+        is_last = _stop_event.wait(_CALL_INTERVAL_SECONDS)
         key, nonce = random.randrange(16), generate_nonce()
         address = Address(Worker, key)
         writer.append("SendStarted", key=key, nonce=nonce)
@@ -118,6 +120,8 @@ def _run_requester(session: Session) -> None:
                 "Received", number=number, sender=sender, output=reply, request_nonce=nonce
             )
             record_reads(session.client, writer, [key])
+            if is_last:
+                return
 
 
 def _run_stepper(client: Client, writer: HistoryWriter) -> None:

@@ -38,8 +38,11 @@ impl Cell {
         self.step_count += 1;
     }
 
+    /// Weighs each word by its index, so that a change that lands at a wrong offset shows.
     pub fn compute_fingerprint(&self) -> u64 {
-        self.value ^ self.memory.iter().fold(0, |sum: u64, word| sum.wrapping_add(*word))
+        let terms =
+            self.memory.iter().zip(0..).map(|(word, index)| word.wrapping_mul(2 * index + 1));
+        self.value ^ terms.fold(0, u64::wrapping_add)
     }
 
     fn send_vote(&self, context: &mut Context) {
@@ -85,3 +88,18 @@ impl StepActor for Cell {
 
 const WORD_COUNT: usize = 2048;
 const STEP_INTERVAL: Duration = Duration::from_millis(20);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn fingerprint_depends_on_the_index_of_each_word() {
+        let [first, second] = [0, 512].map(|index| {
+            let mut cell = Cell::create(0);
+            cell.memory[index] = 7;
+            cell.compute_fingerprint()
+        });
+        assert_ne!(first, second);
+    }
+}

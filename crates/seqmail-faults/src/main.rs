@@ -37,7 +37,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    let result = match Arguments::parse().command {
+    let run = |Arguments { command }| match command {
         Command::Run(options) => harness::run_faults(&options).map(|()| 0),
         Command::Load(options) => load::run_load(&options).map(|()| 0),
         Command::Check { history_directory } => {
@@ -46,11 +46,5 @@ fn main() -> ExitCode {
         Command::Client(options) => load::run_client(&options).map(|()| 0),
         Command::Standard(command) => command.run(worker::build_app()),
     };
-    match result {
-        Ok(status) => status.into(),
-        Err(error) => {
-            eprintln!("error: {error:#}");
-            ExitCode::FAILURE
-        }
-    }
+    seqmail_cli::parse_and_run(std::env::args_os().collect(), run).into()
 }

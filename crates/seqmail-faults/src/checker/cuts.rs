@@ -12,6 +12,7 @@ pub fn check_cuts(history: &History, report: &mut Report) {
             CutKind::Checkpoint => "cuts for a checkpoint",
             CutKind::Stop => "cuts for a checkpoint and a stop",
         };
+        report.add_count("cuts", 1);
         report.add_count(name, 1);
         let is_between = (before.accepted..=after.accepted).contains(&totals.accepted)
             && (before.handled..=after.handled).contains(&totals.handled);

@@ -7,7 +7,9 @@ use seqmail::{Actor, ActorId};
 use super::report::{Report, Violation};
 use super::streams::Stream;
 use crate::history::{History, Record};
-use crate::worker::{Effect, Event, Fingerprint, Input, Output, WORKER_COUNT, Worker};
+use crate::worker::{
+    AUDITOR_NAME, Effect, Event, Fingerprint, Input, Output, WORKER_COUNT, Worker,
+};
 
 /// The logs of all workers are indexed by key.
 #[derive(Default)]
@@ -29,10 +31,15 @@ pub fn rebuild_logs<'a>(
 ) -> Option<Vec<Log<'a>>> {
     let mut logs: Vec<_> = (0..WORKER_COUNT).map(|_| Log::default()).collect();
     let mut is_complete = true;
-    for (sender, output) in streams.iter().flat_map(|stream| stream.messages.values()) {
-        if let Output::Events { first_index, events } = output {
-            let Some(key) = get_worker_index(*sender) else {
-                report.add_violation(Violation::Misrouted, format_args!("events from {sender}"));
+    for stream in streams {
+        let is_auditor = stream.client == ActorId::for_client(AUDITOR_NAME);
+        for (sender, output) in stream.messages.values() {
+            let Output::Events { first_index, events } = output else { continue };
+            let Some(key) = get_worker_index(*sender).filter(|_| is_auditor) else {
+                report.add_violation(
+                    Violation::Misrouted,
+                    format_args!("events from {sender} to {}", stream.client),
+                );
                 continue;
             };
             is_complete &= logs[key].append_events(key, *first_index, events, report);

@@ -27,7 +27,15 @@ pub fn check_directory(directory: &Path) -> Result<()> {
     print!("{report}");
     let violations = report.list_violations();
     ensure!(violations.is_empty(), "the history has violations: {violations:?}");
+    let missing_counts = list_missing_counts(&report);
+    ensure!(missing_counts.is_empty(), "the history has none of these: {missing_counts:?}");
     Ok(())
+}
+
+/// Every load records each of these before it ends. Without one, its checks would pass vacuously.
+fn list_missing_counts(report: &Report) -> Vec<&'static str> {
+    let names = ["cuts", "reads", "requests answered", "steps"].into_iter();
+    names.filter(|name| report.get_count(name) == 0).collect()
 }
 
 fn check_history(history: &History) -> Report {

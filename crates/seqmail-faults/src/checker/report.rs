@@ -57,6 +57,10 @@ impl Report {
         *self.statistics.entry(name).or_default() += count as u64;
     }
 
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.statistics.get(name).copied().unwrap_or(0)
+    }
+
     pub fn list_violations(&self) -> Vec<Violation> {
         self.violations.keys().copied().collect()
     }

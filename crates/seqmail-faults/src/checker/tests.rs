@@ -2,9 +2,9 @@
 
 use seqmail::{Actor, ActorId};
 
-use super::check_history;
 use super::report::Violation::{self, *};
 use super::steps::compute_step;
+use super::{check_history, list_missing_counts};
 use crate::cell::{CELL_COUNT, Cell};
 use crate::history::{CutKind, Entry, History, Outcome, Record, Totals};
 use crate::worker::{
@@ -41,6 +41,11 @@ fn reordering_is_found() {
 #[test]
 fn message_at_the_wrong_worker_is_found() {
     assert_violations(&[Misrouted], |run| run.logs[2].push(handle_from_worker(300, 101)));
+}
+
+#[test]
+fn output_at_the_wrong_client_is_found() {
+    assert_violations(&[Misrouted], |run| run.client.push(receive_events(3, 1, 1, &[202])));
 }
 
 #[test]
@@ -176,6 +181,14 @@ fn failed_or_incomplete_run_does_not_pass() {
         run.logs.iter_mut().for_each(Vec::clear);
         (run.client, run.auditor) = (Vec::new(), Vec::new());
     });
+}
+
+#[test]
+fn check_that_had_nothing_to_examine_is_named() {
+    let mut run = build_correct_run();
+    run.reads.push((LATE, build_read(0, 1, &[])));
+    let report = check_history(&build_history(run));
+    assert_eq!(list_missing_counts(&report), ["cuts", "requests answered", "steps"]);
 }
 
 #[test]

@@ -7,7 +7,7 @@ mod session;
 mod settle;
 mod stepper;
 
-use std::fs::{self, File};
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::thread;
@@ -177,7 +177,7 @@ impl Load {
 
     /// Starts the workload's `restore` subcommand.
     pub fn start_restore(&self, checkpoint_directory: &Path) -> Result<ChildProcess> {
-        let mut command = build_command(&self.options.get_program()?, "restore");
+        let mut command = self.options.get_program()?.build_command("restore");
         command.arg("--cluster").arg(&self.cluster_path).arg(checkpoint_directory);
         spawn_process(command, &self.directory, "restore")
     }
@@ -201,7 +201,7 @@ impl Load {
         let clients: Vec<_> = (self.clients.iter().filter(|client| client.role.has_session()))
             .map(|client| (client.name, client.role.get_name(), client.process_count))
             .collect();
-        let mut command = build_command(&self.options.get_program()?, "settle");
+        let mut command = self.options.get_program()?.build_command("settle");
         command.arg(&self.cluster_path).arg(&self.directory);
         command.args([self.options.settle_timeout_s.to_string(), serde_json::to_string(&clients)?]);
         let mut process = spawn_process(command, &self.directory, "settle")?;
@@ -218,7 +218,7 @@ impl Load {
             Role::Checkpointer => CommandLine::from_current_executable()?,
             _ => self.options.get_program()?,
         };
-        let mut command = build_command(&program, "client");
+        let mut command = program.build_command("client");
         command.args([client.name, &client.role.get_name()]);
         command.arg(&self.cluster_path).arg(&self.directory);
         command.args([client.process_count, self.options.rate / 3].map(|value| value.to_string()));
@@ -281,15 +281,8 @@ struct ClientProcess {
     next_change: Instant,
 }
 
-fn build_command(program: &CommandLine, subcommand: &str) -> Command {
-    let mut command = Command::new(&program.executable);
-    command.args(&program.arguments).arg(subcommand);
-    command
-}
-
 fn spawn_process(command: Command, directory: &Path, name: &str) -> Result<ChildProcess> {
-    let log = File::options().create(true).append(true).open(directory.join(format!("{name}.log")));
-    ChildProcess::spawn(command, log?).with_context(|| format!("cannot start process {name}"))
+    ChildProcess::spawn_with_log(command, &directory.join(format!("{name}.log")))
 }
 
 /// Returns `None` if the process still runs at `deadline`.

@@ -122,7 +122,9 @@ fn run_reader(client: &Client, writer: &mut HistoryWriter) -> Result<()> {
 fn run_requester(mut session: Session) -> Result<()> {
     // `request` acknowledges by itself.
     session.writer.append(Record::AcknowledgeStarted { number: u64::MAX });
-    while !is_stopping() {
+    loop {
+        // A lost reply looks like a timeout, so once the faults have ended, one must arrive.
+        let is_last = is_stopping();
         let (key, nonce) = (fastrand::u64(..REQUESTED_WORKER_COUNT), generate_nonce());
         session.writer.append(Record::SendStarted { key, nonce });
         session.writer.flush()?;
@@ -138,6 +140,9 @@ fn run_requester(mut session: Session) -> Result<()> {
                 session.record_outcome(key, nonce, Ok(()))?;
                 session.record_message(&reply, Some(nonce))?;
                 record_reads(&session.client, session.writer, &[key])?;
+                if is_last {
+                    return Ok(());
+                }
             }
             Err(RequestError::Send(SendFailure::Unknown(send, _))) => {
                 session.resolve_send(key, nonce, &send, None)?;
@@ -152,5 +157,4 @@ fn run_requester(mut session: Session) -> Result<()> {
         }
         thread::sleep(CALL_INTERVAL);
     }
-    Ok(())
 }
