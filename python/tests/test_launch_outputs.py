@@ -89,7 +89,7 @@ def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize(
     ("file_name", "expected"),
-    [("absent", "limits.client_backlog_bytes"), ("no-vote", "waits for vote 1 of actor 2/1")],
+    [("absent", "limits.client_backlog_bytes"), ("no-vote", "waits for vote 1 of actor Waiter/1")],
 )
 def test_stall_is_reported(tmp_path: Path, file_name: str, expected: str) -> None:
     (tmp_path / file_name).touch()

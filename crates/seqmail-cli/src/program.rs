@@ -18,6 +18,7 @@ use crate::{Command, CommandLine, Run};
 pub struct Program {
     pub(crate) app: App,
     command_line: Option<CommandLine>,
+    pub(crate) seed: Option<u64>,
     pub(crate) input_hook: Option<Hook<()>>,
     pub(crate) finish_condition: Option<Hook<bool>>,
     pub(crate) results_hook: Option<Hook<()>>,
@@ -28,6 +29,7 @@ impl Program {
         Self {
             app,
             command_line: None,
+            seed: None,
             input_hook: None,
             finish_condition: None,
             results_hook: None,
@@ -56,6 +58,14 @@ impl Program {
     #[must_use]
     pub fn on_finish(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
         self.results_hook = Some(Arc::new(hook));
+        self
+    }
+
+    /// Declares the seed of the actors' random numbers, if it is not in the configuration file.
+    /// `launch` writes it to the results, and refuses to resume the run with another.
+    #[must_use]
+    pub fn set_seed(mut self, seed: u64) -> Self {
+        self.seed = Some(seed);
         self
     }
 

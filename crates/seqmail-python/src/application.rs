@@ -55,7 +55,7 @@ impl Application {
     /// Runs the subcommand in `arguments`, and returns the exit status.
     fn run(&self, py: Python<'_>, hooks: Hooks, command: Command, arguments: Vec<OsString>) -> u8 {
         let program = Program::new(self.app.clone()).set_command_line(command.into());
-        let program = hooks.add_to_program(program, &self.registry);
+        let program = hooks.add_to_program(program.set_seed(self.registry.seed), &self.registry);
         py.detach(|| program.run_with_arguments(arguments))
     }
 }

@@ -9,19 +9,20 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::{fs, thread};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow};
 use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
 
 use super::Launch;
 use super::lease::Terms;
-use super::monitor::{Monitor, spawn_final_task};
+use super::monitor::{Monitor, describe_faults, spawn_final_task};
 use super::output_log::{read_outputs, store_outputs};
+use super::parameters::record_parameters;
 use super::records::{
     CLUSTER_FILE_NAME, Created, INPUT_DIRECTORY_NAME, LaunchDirectory, Outcome,
     RESULTS_DIRECTORY_NAME, Status, StopRequest,
 };
 use super::run::{Run, poll_until};
-use super::shared_file::{create_directory, read_text, replace_text};
+use super::shared_file::create_directory;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -46,6 +47,7 @@ impl DriveArguments {
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
         let driver = Arc::new(Driver {
             launch,
+            app: program.app.clone(),
             cluster,
             client,
             terms,
@@ -61,6 +63,7 @@ impl DriveArguments {
 
 pub struct Driver {
     pub launch: Launch,
+    pub app: App,
     pub cluster: ClusterFile,
     pub client: Client,
     terms: Terms,
@@ -97,7 +100,7 @@ impl Driver {
     fn drive(self: &Arc<Self>, program: &Program) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         if !directory.is_cluster_created(plan)? {
-            if let Err(error) = self.create_cluster(&program.app) {
+            if let Err(error) = self.create_cluster() {
                 let message = format!("cannot create the cluster: {error:#}");
                 return directory.abort(plan, Status::Failed, message).map(drop);
             }
@@ -116,12 +119,12 @@ impl Driver {
 
         let results_directory = directory.run_directory.join(RESULTS_DIRECTORY_NAME);
         create_directory(&results_directory)?;
-        let run = Run::connect(&self.cluster, &program.app, config.clone(), results_directory)?;
-        self.check_parameters(&run)?;
+        let run = Run::connect(&self.cluster, &self.app, config.clone(), results_directory)?;
+        record_parameters(&run, program.seed)?;
         if config.get_launch_settings().should_verify_input {
             run.open_input_log(&directory.run_directory.join(INPUT_DIRECTORY_NAME))?;
         }
-        self.start_storing_outputs(&program.app)?;
+        self.start_storing_outputs()?;
         if let Some(supply_input) = &program.input_hook {
             supply_input(&run).context("the input hook failed")?;
         }
@@ -134,15 +137,18 @@ impl Driver {
             }
         };
         poll_until(|| is_finished(&run)).context("the finish condition failed")?;
+        // The condition may not cover a suspended actor. The monitor fails the launch meanwhile.
+        poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
         if let Some(write_results) = &program.results_hook {
             write_results(&run).context("the results hook failed")?;
         }
-        self.finish(&program.app, run.get_results_directory())
+        self.finish(run.get_results_directory())
     }
 
-    fn start_storing_outputs(self: &Arc<Self>, app: &App) -> Result<()> {
+    fn start_storing_outputs(self: &Arc<Self>) -> Result<()> {
         let timeout = self.launch.config.get_launch_settings().client_timeout.0;
-        let client = Client::connect_with_timeout(&self.cluster, app, Run::RESULTS_NAME, timeout)?;
+        let client =
+            Client::connect_with_timeout(&self.cluster, &self.app, Run::RESULTS_NAME, timeout)?;
         spawn_final_task("seqmail-outputs", self.clone(), move |driver| {
             let directory = driver.launch.directory.get_output_directory();
             store_outputs(&client, &directory, driver.get_client_backlog_bytes()?)
@@ -150,14 +156,14 @@ impl Driver {
         })
     }
 
-    fn create_cluster(&self, app: &App) -> Result<()> {
+    fn create_cluster(&self) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
         let timeout = config.get_launch_settings().start_timeout.0;
         let node_count = self.cluster.get_addresses().len();
         // The cluster's key is new, so only an earlier driver of this launch can have created it.
         if let Some(name) = &plan.checkpoint {
             let checkpoint = Checkpoint::open(directory.get_checkpoint_directory().join(name))?;
-            match Client::restore_cluster(&self.cluster, app, &checkpoint, timeout) {
+            match Client::restore_cluster(&self.cluster, &self.app, &checkpoint, timeout) {
                 Err(CheckpointError::ClusterExists(_)) => {}
                 result => result?,
             }
@@ -183,30 +189,8 @@ impl Driver {
             .with_context(|| format!("cannot create {}", path.display()))
     }
 
-    /// Input is skipped by its count, so other parameters would splice two different runs.
-    fn check_parameters(&self, run: &Run) -> Result<()> {
-        let (path, config) = (run.get_results_directory().join("config.toml"), run.get_config());
-        if let Some(text) = read_text(&path)?.filter(|_| run.has_earlier_input()) {
-            let earlier_config = Config::parse(&text)?;
-            let tables = [earlier_config.get_parameter_table(), config.get_parameter_table()];
-            // Compared as text, because NaN differs from itself.
-            let is_changed = |key: &&String| {
-                let [earlier, current] = tables.map(|table| Some(table.get(*key)?.to_string()));
-                earlier != current
-            };
-            if let Some(key) = tables.iter().flat_map(|table| table.keys()).find(is_changed) {
-                bail!(
-                    "application.{key} differs from {}, with which the run has started; restore \
-                     it, or pass another --run-dir",
-                    path.display()
-                );
-            }
-        }
-        replace_text(&path, config.get_text())
-    }
-
     /// The audit and the export read the final checkpoint, so they describe the same cut.
-    fn finish(&self, app: &App, results_directory: &Path) -> Result<()> {
+    fn finish(&self, results_directory: &Path) -> Result<()> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -223,7 +207,12 @@ impl Driver {
             }
             if self.launch.config.get_launch_settings().should_export {
                 let outputs = self.launch.directory.get_output_directory();
-                replace_export(&checkpoint, app, &outputs, &results_directory.join("export"))?;
+                replace_export(
+                    &checkpoint,
+                    &self.app,
+                    &outputs,
+                    &results_directory.join("export"),
+                )?;
             }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",

@@ -14,6 +14,7 @@ mod monitor;
 mod nodes;
 mod outcome;
 pub(crate) mod output_log;
+mod parameters;
 mod records;
 mod rendezvous;
 mod run;

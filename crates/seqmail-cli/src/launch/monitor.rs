@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use std::{fs, process, thread};
 
 use anyhow::{Result, ensure};
-use seqmail::{ActorFault, ActorId, Checkpoint, Client, ClusterStatus, NodeReport};
+use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
 use super::driver::Driver;
@@ -51,7 +51,7 @@ impl Monitor {
                 );
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
-            stalls.report_stalls(&status);
+            stalls.report_stalls(&status, &self.driver.app);
             self.check_availability(&status)?;
             if let Some(reason) = self.find_lasting_fault(&status) {
                 self.driver
@@ -78,10 +78,7 @@ impl Monitor {
     }
 
     fn find_lasting_fault(&mut self, status: &ClusterStatus) -> Option<String> {
-        let shards =
-            status.nodes.iter().flat_map(|node| &node.status).flat_map(|node| &node.shards);
-        let faults: BTreeMap<_, _> =
-            shards.flat_map(|shard| &shard.faults).map(describe_fault).collect();
+        let faults = describe_faults(status, &self.driver.app);
         self.fault_times.retain(|actor, _| faults.contains_key(actor));
         let timeout = self.driver.launch.config.get_launch_settings().suspension_timeout.0;
         let mut lasting_fault = None;
@@ -147,13 +144,17 @@ fn has_empty_disk(node: &NodeReport) -> bool {
     node.status.as_ref().is_some_and(|status| status.table_version == 0)
 }
 
-fn describe_fault(fault: &ActorFault) -> (ActorId, String) {
-    match fault {
-        ActorFault::Suspended { actor, error, .. } => {
-            (*actor, format!("actor {actor} is suspended: {error}"))
+/// Returns a description for each actor that is suspended or has a sequence gap.
+pub fn describe_faults(status: &ClusterStatus, app: &App) -> BTreeMap<ActorId, String> {
+    let describe = |fault: &ActorFault| match *fault {
+        ActorFault::Suspended { actor, ref error } => {
+            (actor, format!("actor {} is suspended: {error}", app.format_address(actor)))
         }
         ActorFault::SequenceGap { sender, recipient, expected, .. } => {
-            (*recipient, format!("message {expected} from {sender} to {recipient} is lost"))
+            let [from, to] = [sender, recipient].map(|actor| app.format_address(actor));
+            (recipient, format!("message {expected} from {from} to {to} is lost"))
         }
-    }
+    };
+    let shards = status.nodes.iter().flat_map(|node| &node.status).flat_map(|node| &node.shards);
+    shards.flat_map(|shard| &shard.faults).map(describe).collect()
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use seqmail::{ClusterStatus, ShardId};
+use seqmail::{App, ClusterStatus, ShardId};
 
 use crate::Run;
 
@@ -20,7 +20,7 @@ impl StallMonitor {
         Self { timeout, client_backlog_bytes: client_backlog_bytes as u64, backlogs, turn_count }
     }
 
-    pub fn report_stalls(&mut self, status: &ClusterStatus) {
+    pub fn report_stalls(&mut self, status: &ClusterStatus, app: &App) {
         let (nodes, timeout) = (status.nodes.iter().flat_map(|node| &node.status), self.timeout);
         for shard in nodes.clone().flat_map(|node| &node.shards) {
             let backlog = self.backlogs.entry(shard.shard).or_default();
@@ -51,9 +51,9 @@ impl StallMonitor {
                 "no actor has run for {timeout:?}, and actor {} waits for vote {} of actor {}. \
                  Unless the run waits for input, check that each actor votes for all that have it \
                  in set_voters, and that the finish condition can hold",
-                vote.waiter,
+                app.format_address(vote.waiter),
                 vote.sequence,
-                vote.voter
+                app.format_address(vote.voter)
             );
         }
     }

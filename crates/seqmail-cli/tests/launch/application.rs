@@ -22,13 +22,22 @@ pub const HOOK_BUG_FILE: &str = "hook-bug";
 pub const NO_INPUT_FILE: &str = "no-input";
 /// Makes the input hook send another first message to each actor.
 pub const CHANGED_INPUT_FILE: &str = "changed-input";
+/// Makes the program declare another seed.
+pub const CHANGED_SEED_FILE: &str = "changed-seed";
+/// Makes the finish condition hold as soon as an actor is suspended.
+pub const EARLY_FINISH_FILE: &str = "early-finish";
 /// In the results directory: what each actor has received.
 pub const RESULT_FILE: &str = "received.json";
 
 pub fn build_program() -> Program {
     Program::new(App::new("recorder", 1).register::<Recorder>())
+        .set_seed(Path::new(CHANGED_SEED_FILE).exists().into())
         .on_start(supply_input)
         .finish_when(|run| {
+            if Path::new(EARLY_FINISH_FILE).exists() {
+                let inspection = run.get_client().inspect(Address::<Recorder>::new(7))?;
+                return Ok(inspection.is_some_and(|inspection| !inspection.faults.is_empty()));
+            }
             Ok(read_values(run)?.iter().all(|values| values.last() == Some(&(MESSAGE_COUNT - 1))))
         })
         .on_finish(|run| {

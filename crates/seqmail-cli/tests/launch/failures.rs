@@ -5,7 +5,7 @@ use std::fs;
 use nix::sys::signal::{Signal, kill};
 use seqmail::testing::wait_until;
 
-use crate::application::{HANDLER_BUG_FILE, HOLD_FILE, HOOK_BUG_FILE};
+use crate::application::{EARLY_FINISH_FILE, HANDLER_BUG_FILE, HOLD_FILE, HOOK_BUG_FILE};
 use crate::harness::{HOSTS, Launcher, OTHER_HOSTS, Workspace, expect_exits, find_host};
 
 pub fn input_is_exactly_once_when_the_driver_host_dies() {
@@ -112,7 +112,17 @@ pub fn failed_checkpoint_keeps_the_disks_for_the_next_launch() {
 }
 
 pub fn failing_handler_ends_the_launch_and_resumes_after_a_fix() {
-    expect_failure_until_fixed(HANDLER_BUG_FILE, "1/7 is suspended: the handler panicked: planted");
+    expect_failure_until_fixed(
+        HANDLER_BUG_FILE,
+        "Recorder/7 is suspended: the handler panicked: planted",
+    );
+}
+
+pub fn run_with_a_suspended_actor_does_not_finish() {
+    let workspace = Workspace::new();
+    workspace.create_file(HANDLER_BUG_FILE);
+    workspace.create_file(EARLY_FINISH_FILE);
+    workspace.start_launcher("").expect_exit(1, "Recorder/7 is suspended");
 }
 
 pub fn failing_hook_ends_every_launcher_with_its_message() {

@@ -36,6 +36,7 @@ fn main() -> ExitCode {
         failures::killed_run_continues_only_on_its_own_disks,
         failures::failed_checkpoint_keeps_the_disks_for_the_next_launch,
         failures::failing_handler_ends_the_launch_and_resumes_after_a_fix,
+        failures::run_with_a_suspended_actor_does_not_finish,
         failures::failing_hook_ends_every_launcher_with_its_message,
         refusals::local_run_finishes_and_is_never_repeated,
         refusals::error_of_one_host_reaches_hosts_that_start_later,

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use nix::sys::signal::Signal;
 
-use crate::application::{CHANGED_INPUT_FILE, HOLD_FILE, NO_INPUT_FILE};
+use crate::application::{CHANGED_INPUT_FILE, CHANGED_SEED_FILE, HOLD_FILE, NO_INPUT_FILE};
 use crate::harness::{HOSTS, Workspace, expect_exits};
 
 pub fn local_run_finishes_and_is_never_repeated() {
@@ -48,6 +48,9 @@ pub fn changed_input_is_refused() {
     workspace.write_config("[application]\nrate = 2");
     workspace.start_launcher("").expect_exit(1, "application.rate differs");
     workspace.write_config("[application]\nrate = 1");
+    workspace.create_file(CHANGED_SEED_FILE);
+    workspace.start_launcher("").expect_exit(1, "seed 1 differs");
+    workspace.remove_file(CHANGED_SEED_FILE);
     workspace.create_file(NO_INPUT_FILE);
     workspace.start_launcher("").expect_exit(1, "actor 1/0 26 fewer messages");
     workspace.remove_file(NO_INPUT_FILE);
