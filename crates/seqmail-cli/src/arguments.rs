@@ -11,7 +11,7 @@ use crate::status::select_app;
 
 pub(crate) const NO_TABLE_ERROR: &str = "no node of a created cluster is reachable; see `status`";
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub(crate) struct ClusterPath {
     /// The cluster file
     #[arg(long = "cluster", value_name = "FILE", env = "SEQMAIL_CLUSTER")]

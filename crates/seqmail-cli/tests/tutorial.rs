@@ -7,11 +7,13 @@ mod diffusion;
 
 use anyhow::Result;
 use diffusion::{build_app, is_finished, supply_input, write_results};
-use seqmail::testing::{TestCluster, wait_until};
-use seqmail_cli::{Config, Run};
+use seqmail_cli::Run;
 
 #[test]
 fn crashes_do_not_change_the_result() -> Result<()> {
+    use seqmail::testing::{TestCluster, wait_until};
+    use seqmail_cli::Config;
+
     let directory = tempfile::tempdir()?;
     let edge_list = directory.path().join("ring.csv");
     std::fs::write(&edge_list, "source,target\n0,1\n1,2\n2,3\n3,0\n")?;

@@ -15,12 +15,13 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use seqmail::{App, Client};
+use seqmail::App;
 
 use self::server::Server;
 use self::snapshot::Recorder;
 use self::token::Token;
 use crate::arguments::{ClusterPath, parse_timeout};
+use crate::status::Poller;
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -38,14 +39,14 @@ pub struct DashboardArguments {
 impl DashboardArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
         let token = Token::load_or_generate()?;
-        let client = self.cluster.connect(Client::DEFAULT_TIMEOUT)?;
+        let mut poller = Poller::new(self.cluster)?;
         let listener = TcpListener::bind(self.listen).with_context(|| {
             format!("cannot listen on {}; choose another port with --listen", self.listen)
         })?;
         let url = format!("http://{}/{token}/", listener.local_addr()?);
         let mut recorder = Recorder::new(app, self.interval);
         // A wrong key is an error here. Later ones only appear on the page.
-        let snapshot = recorder.build_snapshot(client.get_status()?);
+        let snapshot = recorder.build_snapshot(poller.fetch_status()?);
         let server =
             Server::start(listener, token, snapshot).context("cannot start the HTTP server")?;
         write_output(format_args!("Dashboard: {url}\nMetrics:   {url}metrics\n"))?;
@@ -53,7 +54,7 @@ impl DashboardArguments {
         loop {
             thread::sleep(self.interval.saturating_sub(start_time.elapsed()));
             start_time = Instant::now();
-            let snapshot = client.get_status().map(|cluster| recorder.build_snapshot(cluster));
+            let snapshot = poller.fetch_status().map(|cluster| recorder.build_snapshot(cluster));
             server.publish(snapshot.map(Arc::new).map_err(|error| error.to_string()));
         }
     }

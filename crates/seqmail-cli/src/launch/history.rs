@@ -8,7 +8,7 @@ use seqmail::Checkpoint;
 use super::records::{
     CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Status,
 };
-use super::shared_file::{create_directory, list_names, list_numbers};
+use super::shared_file::{create_directory, create_private_directory, list_names, list_numbers};
 
 pub struct Request<'a> {
     pub run_directory: &'a Path,
@@ -20,7 +20,7 @@ pub struct Request<'a> {
 
 /// Machines that make the same request get the same launch, in any interleaving.
 pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
-    create_directory(request.run_directory)?;
+    create_private_directory(request.run_directory)?;
     loop {
         let Some((launch, plan)) = find_latest_launch(request.run_directory)? else {
             check_unused(request.run_directory)?;

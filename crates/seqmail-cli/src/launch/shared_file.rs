@@ -4,9 +4,9 @@
 //! `link`, which is atomic on NFS too.
 
 use std::collections::BTreeSet;
-use std::fs::{self, File, Permissions};
+use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -74,6 +74,14 @@ pub fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<BTre
 pub fn create_directory(path: &Path) -> Result<()> {
     (fs::create_dir_all(path).and_then(|()| File::open(get_parent(path))?.sync_all()))
         .with_context(|| format!("cannot create directory {}", path.display()))
+}
+
+/// If `path` is missing, creates it for its owner only. Its parents get the default mode.
+pub fn create_private_directory(path: &Path) -> Result<()> {
+    (fs::create_dir_all(get_parent(path)))
+        .and_then(|()| DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .with_context(|| format!("cannot create directory {}", path.display()))?;
+    create_directory(path)
 }
 
 const FORMAT_VERSION: u32 = 1;

@@ -2,6 +2,7 @@
 
 mod actors;
 mod monitor;
+mod poller;
 mod report;
 #[cfg(test)]
 mod tests;
@@ -12,11 +13,12 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use seqmail::{App, Client};
+use seqmail::App;
 use terminal_size::{Height, Width, terminal_size_of};
 
 pub(crate) use self::actors::{BlockingVoter, SlowActor, select_app};
 pub(crate) use self::monitor::{Monitor, Rates, Totals};
+pub(crate) use self::poller::Poller;
 pub(crate) use self::report::{
     NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, list_shard_states,
 };
@@ -44,12 +46,12 @@ pub struct StatusArguments {
 
 impl StatusArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
-        let client = self.cluster.connect(Client::DEFAULT_TIMEOUT)?;
+        let mut poller = Poller::new(self.cluster.clone())?;
         let mut monitor = Monitor::new(app);
         if self.watch {
-            return self.watch_cluster(&client, &mut monitor);
+            return self.watch_cluster(&mut poller, &mut monitor);
         }
-        let report = monitor.build_report(&client.get_status()?);
+        let report = monitor.build_report(&poller.fetch_status()?);
         if self.json {
             write_output(serde_json::to_string_pretty(&report)? + "\n")?;
         } else {
@@ -59,11 +61,11 @@ impl StatusArguments {
     }
 
     /// Returns when the reader closes the pipe.
-    fn watch_cluster(&self, client: &Client, monitor: &mut Monitor) -> Result<()> {
+    fn watch_cluster(&self, poller: &mut Poller, monitor: &mut Monitor) -> Result<()> {
         let mut stdout = io::stdout();
         loop {
             let start_time = Instant::now();
-            let report = monitor.build_report(&client.get_status()?);
+            let report = monitor.build_report(&poller.fetch_status()?);
             let text = match terminal_size_of(&stdout) {
                 _ if self.json => serde_json::to_string(&report)? + "\n",
                 Some((Width(width), Height(height))) => {

@@ -12,8 +12,8 @@ pub fn local_run_finishes_and_is_never_repeated() {
     let workspace = Workspace::new();
     workspace.expect_complete_run(vec![workspace.start_launcher("")]);
     assert!(workspace.get_path("run/results/export/states/Recorder.parquet").is_file());
-    let key_file = fs::metadata(workspace.get_path("run/cluster.toml")).unwrap();
-    assert_eq!(key_file.permissions().mode() & 0o777, 0o600);
+    let get_mode = |name| fs::metadata(workspace.get_path(name)).unwrap().permissions().mode();
+    assert_eq!(["run", "run/cluster.toml"].map(|name| get_mode(name) & 0o777), [0o700, 0o600]);
     workspace.start_command("outcome --run-dir run").expect_exit(0, "has finished");
     workspace.start_launcher("").expect_exit(1, "has finished; pass another --run-dir");
 
