@@ -193,7 +193,8 @@ class Cell:
             context.send_vote(Cell, list_neighbors(context.key), np.uint64(self.value))
 
     def compute_fingerprint(self) -> int:
-        return self.value ^ int(self.memory @ np.arange(1, 2 * _CELL_WORD_COUNT, 2, np.uint64))
+        weights = np.arange(1, 2 * _CELL_WORD_COUNT, 2, dtype=np.uint64)
+        return self.value ^ int(self.memory @ weights)
 
 
 _SLOW_HANDLER_SECONDS = 0.01

@@ -87,6 +87,19 @@ def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
     assert indexes == [list(range(OUTPUT_COUNT))] * ACTOR_COUNT
 
 
+def test_unfinished_run_is_exported_with_its_stored_outputs(tmp_path: Path) -> None:
+    (tmp_path / "bug").touch()
+    _, log = start_launch(tmp_path).communicate(timeout=300)
+    assert "Emitter/0 is suspended" in log
+    command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
+    subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
+    assert any((tmp_path / "run/outputs").iterdir())
+    emitters = pd.read_parquet(tmp_path / "export/states/Emitter.parquet")
+    outputs = pd.read_parquet(tmp_path / "export/outputs/launch-results.parquet")
+    indexes = outputs.groupby("sender_key")["index"].agg(list).tolist()
+    assert indexes == [list(range(count)) for count in emitters["count"] if count]
+
+
 @pytest.mark.parametrize(
     ("file_name", "expected"),
     [("absent", "limits.client_backlog_bytes"), ("no-vote", "waits for vote 1 of actor Waiter/1")],

@@ -1,4 +1,4 @@
-//! The `audit` and `export` subcommands, which read a running cluster or a checkpoint.
+//! The `audit` and `export` subcommands, which read a running cluster, a checkpoint or a run directory.
 
 use std::path::PathBuf;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable};
 
 use crate::arguments::{ClusterPath, parse_timeout};
+use crate::launch::{Run, SavedRun};
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -33,12 +34,15 @@ struct SourceArguments {
         long,
         value_name = "FILE",
         env = "SEQMAIL_CLUSTER",
-        required_unless_present = "checkpoint"
+        required_unless_present_any = ["checkpoint", "run_directory"]
     )]
     cluster: Option<PathBuf>,
     /// Read a checkpoint instead: a file, or a directory for its newest one
     #[arg(long, value_name = "PATH")]
     checkpoint: Option<PathBuf>,
+    /// Read the newest checkpoint of this `launch` directory instead, with its stored outputs
+    #[arg(long = "run-dir", value_name = "DIRECTORY", conflicts_with = "checkpoint")]
+    run_directory: Option<PathBuf>,
     /// How long to wait for the cluster without progress
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
     timeout: Duration,
@@ -47,13 +51,16 @@ struct SourceArguments {
 enum Source {
     Cluster(Client),
     Checkpoint(Checkpoint),
+    Run(SavedRun),
 }
 
 impl AuditArguments {
     pub(crate) fn run(self) -> Result<()> {
         let report = match self.source.open()? {
             Source::Cluster(client) => client.audit()?,
-            Source::Checkpoint(checkpoint) => checkpoint.audit()?,
+            Source::Checkpoint(checkpoint) | Source::Run(SavedRun { checkpoint, .. }) => {
+                checkpoint.audit()?
+            }
         };
         write_output(format_report(&report))?;
         ensure!(report.is_balanced(), "the audit found {} mismatches", report.mismatch_count);
@@ -72,14 +79,18 @@ impl ExportArguments {
         let tables = match self.source.open()? {
             Source::Cluster(client) => client.export_results(app, directory)?,
             Source::Checkpoint(checkpoint) => checkpoint.export_results(app, directory)?,
+            Source::Run(run) => run.export_results(app, directory)?,
         };
-        for ExportedTable { path, row_count, acknowledged_count, render_error, .. } in tables {
+        for ExportedTable { name, path, row_count, acknowledged_count, render_error, .. } in tables
+        {
             let path = directory.join(path);
             write_output(format_args!("Wrote {row_count} rows to {}.\n", path.display()))?;
             if acknowledged_count > 0 {
+                let advice =
+                    if name == Run::RESULTS_NAME { " `--run-dir` includes them." } else { "" };
                 write_output(format_args!(
                     "The client has acknowledged {acknowledged_count} earlier messages, which the \
-                     cluster no longer has.\n"
+                     cluster no longer has.{advice}\n"
                 ))?;
             }
             if let Some(error) = render_error {
@@ -92,12 +103,17 @@ impl ExportArguments {
 
 impl SourceArguments {
     fn open(self) -> Result<Source> {
+        let report_checkpoint = |checkpoint: &Checkpoint| {
+            write_output(format_args!("Reading {}.\n", checkpoint.get_path().display()))
+        };
         if let Some(path) = self.checkpoint {
             let checkpoint = Checkpoint::open(path)?;
-            write_output(format_args!("Reading {}.\n", checkpoint.get_path().display()))?;
-            return Ok(Source::Checkpoint(checkpoint));
+            return report_checkpoint(&checkpoint).map(|()| Source::Checkpoint(checkpoint));
+        } else if let Some(path) = self.run_directory {
+            let run = SavedRun::open(&path)?;
+            return report_checkpoint(&run.checkpoint).map(|()| Source::Run(run));
         }
-        let path = self.cluster.expect("clap requires one of the two");
+        let path = self.cluster.expect("clap requires one of the three");
         ClusterPath { path }.connect(self.timeout).map(Source::Cluster)
     }
 }

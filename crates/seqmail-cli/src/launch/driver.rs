@@ -15,13 +15,14 @@ use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile
 use super::Launch;
 use super::lease::Terms;
 use super::monitor::{Monitor, describe_faults, spawn_final_task};
-use super::output_log::{read_outputs, store_outputs};
+use super::output_log::store_outputs;
 use super::parameters::record_parameters;
 use super::records::{
     CLUSTER_FILE_NAME, Created, INPUT_DIRECTORY_NAME, LaunchDirectory, Outcome,
     RESULTS_DIRECTORY_NAME, Status, StopRequest,
 };
 use super::run::{Run, poll_until};
+use super::saved_run::SavedRun;
 use super::shared_file::create_directory;
 use crate::{Config, Program};
 
@@ -206,13 +207,9 @@ impl Driver {
                 return Ok(Outcome { status: Status::Failed, message, is_cluster_needed: true });
             }
             if self.launch.config.get_launch_settings().should_export {
-                let outputs = self.launch.directory.get_output_directory();
-                replace_export(
-                    &checkpoint,
-                    &self.app,
-                    &outputs,
-                    &results_directory.join("export"),
-                )?;
+                let output_directory = self.launch.directory.get_output_directory();
+                let run = SavedRun { checkpoint, output_directory };
+                replace_export(&run, &self.app, &results_directory.join("export"))?;
             }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",
@@ -239,19 +236,12 @@ impl Driver {
 }
 
 /// An earlier driver may have died during its export.
-fn replace_export(
-    checkpoint: &Checkpoint,
-    app: &App,
-    output_directory: &Path,
-    directory: &Path,
-) -> Result<()> {
+fn replace_export(run: &SavedRun, app: &App, directory: &Path) -> Result<()> {
     if directory.exists() {
         fs::remove_dir_all(directory)
             .with_context(|| format!("cannot remove {}", directory.display()))?;
     }
-    let outputs = read_outputs(output_directory);
-    let tables = checkpoint.export_results_with_outputs(app, directory, Run::RESULTS_NAME, outputs);
-    for table in tables.context("cannot export the results")? {
+    for table in run.export_results(app, directory).context("cannot export the results")? {
         if let Some(error) = table.render_error {
             tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());
         }
