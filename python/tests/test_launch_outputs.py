@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pandas as pd
@@ -60,8 +61,12 @@ def supply_input(run: Run) -> None:
 def is_finished(run: Run) -> bool:
     emitters = run.client.read_many(Emitter, range(ACTOR_COUNT))
     is_complete = all(emitter and emitter.count == OUTPUT_COUNT for emitter in emitters)
-    # A short burst can pass the limit before its senders are paused.
-    return is_complete and not Path("absent").exists()
+    # A short burst can pass the limit before its senders are paused, and before it is stored.
+    return is_complete and count_stored_files(Path()) > 100 and not Path("endless").exists()
+
+
+def count_stored_files(directory: Path) -> int:
+    return len(list(directory.glob("run/outputs/*.outputs")))
 
 
 def start_launch(directory: Path, *arguments: str) -> subprocess.Popen[str]:
@@ -79,7 +84,7 @@ def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
         _, log = launch.communicate(timeout=300)
         assert launch.returncode == expected_status, log
         (tmp_path / "bug").unlink(missing_ok=True)
-    assert len(list((tmp_path / "run/outputs").iterdir())) > 100
+    assert count_stored_files(tmp_path) > 100
     outputs = pd.read_parquet(tmp_path / "run/results/export/outputs/launch-results.parquet")
     numbers = outputs["output_number"].dropna().tolist()
     assert numbers == list(range(1, len(numbers) + 1))
@@ -88,12 +93,15 @@ def test_every_output_is_exported_once_and_in_order(tmp_path: Path) -> None:
 
 
 def test_unfinished_run_is_exported_with_its_stored_outputs(tmp_path: Path) -> None:
-    (tmp_path / "bug").touch()
-    _, log = start_launch(tmp_path).communicate(timeout=300)
-    assert "Emitter/0 is suspended" in log
+    (tmp_path / "endless").touch()
+    with start_launch(tmp_path) as launch:
+        while launch.poll() is None and count_stored_files(tmp_path) < 20:
+            time.sleep(0.01)
+        launch.terminate()
+        _, log = launch.communicate(timeout=300)
+    assert launch.returncode == 75, log
     command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
     subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
-    assert any((tmp_path / "run/outputs").iterdir())
     emitters = pd.read_parquet(tmp_path / "export/states/Emitter.parquet")
     outputs = pd.read_parquet(tmp_path / "export/outputs/launch-results.parquet")
     indexes = outputs.groupby("sender_key")["index"].agg(list).tolist()
