@@ -27,7 +27,7 @@ pub fn apply_updates(updates: impl Iterator<Item = Bytes>) {
     let copy = staged.finish().expect("a full copy is whole");
     let list_states = |image: ShardImage| -> Vec<_> {
         let states = image.actors.into_iter().map(|actor| (actor.id, actor.state));
-        states.map(|(id, state)| (id, state.map(|mut state| state.get_bytes().clone()))).collect()
+        states.map(|(id, state)| (id, state.map(|mut state| state.share_bytes()))).collect()
     };
     let expected = list_states(log.image);
     assert_eq!(list_states(standby.image), expected);

@@ -88,7 +88,7 @@ impl<T: Copy + Default> PairTable<T> {
     /// Returns the sequence number of the pair's last recorded message.
     #[inline(always)]
     pub fn get_count(&self, index: usize) -> u64 {
-        self.entries[index].count_and_group >> COUNT_SHIFT
+        self.entries[index].get_count()
     }
 
     pub fn iter_pairs(&self) -> impl ExactSizeIterator<Item = (ActorId, u64)> {
@@ -108,9 +108,19 @@ impl<T: Copy + Default> PairTable<T> {
         }
     }
 
+    /// Returns the pair at `index`, if it is the one with `peer`.
     #[inline(always)]
-    pub fn has_peer_at(&self, index: usize, peer: ActorId) -> bool {
-        index < self.entries.len() && self.get_peer(index) == peer
+    fn find_entry_at(&mut self, index: usize, peer: ActorId) -> Option<&mut Entry<T>> {
+        let high_keys = self.extension.as_deref().map_or(&[][..], |extension| &extension.high_keys);
+        let is_match =
+            index < self.entries.len() && get_peer(&self.entries, high_keys, index) == peer;
+        self.entries.get_mut(index).filter(|_| is_match)
+    }
+
+    /// Like `increment`, but only if the pair at `index` is the one with `peer`.
+    #[inline(always)]
+    pub fn increment_at(&mut self, index: usize, peer: ActorId) -> Option<u64> {
+        self.find_entry_at(index, peer).map(Entry::increment)
     }
 
     /// Returns the index that `peer` most likely has, and starts to load that pair.
@@ -257,16 +267,20 @@ impl<T> Entry<T> {
     #[inline(always)]
     fn increment(&mut self) -> u64 {
         self.count_and_group = (self.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
+        self.get_count()
+    }
+
+    #[inline(always)]
+    fn get_count(&self) -> u64 {
         self.count_and_group >> COUNT_SHIFT
     }
 }
 
 impl InboundPairs {
-    /// Returns how many of the pair's messages are in the mailbox. That is far below 2^32, so the
-    /// low bits of the two marks decide it.
+    /// Returns how many of the pair's messages are in the mailbox.
     #[inline(always)]
     pub fn get_pending_count(&self, index: usize) -> u32 {
-        { self.entries[index].received }.wrapping_sub(self.get_count(index) as u32)
+        self.entries[index].get_pending_count()
     }
 
     pub fn set_pending_count(&mut self, index: usize, pending_count: u32) {
@@ -277,21 +291,41 @@ impl InboundPairs {
     /// Any `hint` is correct, and one from `predict_index` is fast.
     #[inline(always)]
     pub fn accept_if_next(&mut self, hint: u32, sender: ActorId, sequence: u64) -> Option<u32> {
-        let index = if self.has_peer_at(hint as usize, sender) {
-            hint as usize
-        } else {
-            self.find_index(sender)?
+        let (entry, index) = match self.find_entry_at(hint as usize, sender) {
+            Some(entry) => (entry, hint),
+            None => {
+                let index = self.find_unpredicted_index(sender)?;
+                (&mut self.entries[index], index as u32)
+            }
         };
-        (self.classify_arrival(index, sequence) == Arrival::Next).then_some(index as u32)
+        (entry.classify_arrival(sequence) == Arrival::Next).then_some(index)
     }
 
     /// Classifies `sequence`, and counts it as pending if it is the next one.
     #[inline(always)]
     pub fn classify_arrival(&mut self, index: usize, sequence: u64) -> Arrival {
-        let recorded = self.get_count(index);
-        let expected = recorded + u64::from(self.get_pending_count(index)) + 1;
+        self.entries[index].classify_arrival(sequence)
+    }
+
+    #[inline(never)]
+    fn find_unpredicted_index(&self, sender: ActorId) -> Option<usize> {
+        self.find_index(sender)
+    }
+}
+
+impl Entry<u32> {
+    /// The count is far below 2^32, so the low bits of the two marks decide it.
+    #[inline(always)]
+    fn get_pending_count(&self) -> u32 {
+        { self.received }.wrapping_sub(self.get_count() as u32)
+    }
+
+    #[inline(always)]
+    fn classify_arrival(&mut self, sequence: u64) -> Arrival {
+        let recorded = self.get_count();
+        let expected = recorded + u64::from(self.get_pending_count()) + 1;
         if sequence == expected {
-            self.entries[index].received = sequence as u32;
+            self.received = sequence as u32;
             Arrival::Next
         } else if sequence <= recorded {
             Arrival::Recorded

@@ -17,7 +17,7 @@ pub use import::{ImportBatch, ImportRouter};
 pub use record::{ActorRecord, Delivery, Record, decode_records};
 pub use validation::{Inventory, ValidationError};
 
-pub use crate::format::chunk::DeliveryKind;
+pub use crate::format::tag::DeliveryKind;
 
 /// A part of a snapshot, or a batch of an import, ends with the record that reaches this size.
 pub(crate) const PART_BYTES: usize = 1 << 20;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{MAX_MESSAGE_BYTES, MAX_STATE_BYTES};
-use crate::format::chunk::{DeliveryKind, DeliveryTag};
 use crate::format::codec::Reader;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::shard::NameOwner;

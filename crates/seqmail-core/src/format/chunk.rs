@@ -1,178 +1,224 @@
 //! A chunk: the stored form of outgoing or parked messages.
 //!
-//! Each item is a message, a count, and that many delivery tags. A multicast payload is therefore
-//! stored once.
-
-use serde::{Deserialize, Serialize};
+//! It is the messages, a directory with each message's delivery tags, and the length of the
+//! messages. A multicast payload is therefore stored once, and routing reads only the directory.
 
 use super::DecodeError;
-use super::codec::{Reader, Writer, write_varints};
+use super::codec::{Reader, Writer};
 use super::message::Message;
-use crate::id::ActorId;
+use super::tag::{DeliveryTag, TagCodec};
 
-/// A delivery's recipient, sequence number and kind, in 16 bytes.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct DeliveryTag {
-    key: u64,
-    /// The sequence number, the group, then two bits of kind.
-    fields: u64,
+const TRAILER_BYTES: usize = 4;
+/// The most directory capacity that a writer keeps for its next chunk.
+const MAX_RETAINED_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Copy)]
+pub(crate) struct ChunkView<'a> {
+    messages: &'a [u8],
+    directory: &'a [u8],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum DeliveryKind {
-    Next = 0,
-    /// The first message of a pair. Its number is above every number of the pair's earlier lives.
-    First = 1,
-    /// Not a message: the sender has forgotten the pair, whose last number this was.
-    Close = 2,
-}
-
-pub(crate) struct Item<'a> {
-    pub message: Message<'a>,
+/// One message's part of the directory.
+#[derive(Clone, Copy)]
+pub(crate) struct DirectoryEntry {
     /// The range of the encoded message in the chunk.
-    pub start: usize,
-    pub end: usize,
-    pub delivery_count: usize,
+    pub start: u32,
+    pub length: u32,
+    pub delivery_count: u32,
 }
 
-impl DeliveryTag {
-    const SEQUENCE_SHIFT: u32 = 18;
-    const GROUP_AND_KIND_MASK: u64 = (1 << Self::SEQUENCE_SHIFT) - 1;
-
-    #[inline(always)]
-    pub fn new(recipient: ActorId, sequence: u64, kind: DeliveryKind) -> Self {
-        let fields =
-            sequence << Self::SEQUENCE_SHIFT | u64::from(recipient.group) << 2 | kind as u64;
-        Self { key: recipient.key, fields }
-    }
-
-    #[inline(always)]
-    pub fn get_recipient(self) -> ActorId {
-        ActorId { group: (self.fields >> 2) as u16, key: self.key }
-    }
-
-    #[inline(always)]
-    pub fn get_sequence(self) -> u64 {
-        self.fields >> Self::SEQUENCE_SHIFT
-    }
-
-    #[inline(always)]
-    pub fn get_kind(self) -> DeliveryKind {
-        match self.fields & 3 {
-            0 => DeliveryKind::Next,
-            1 => DeliveryKind::First,
-            _ => DeliveryKind::Close,
-        }
-    }
-
-    /// Writes three varints: the group with the kind, the key and the sequence number.
-    #[inline(always)]
-    pub fn write(self, buffer: &mut Vec<u8>) {
-        let fields = [self.fields & Self::GROUP_AND_KIND_MASK, self.key, self.get_sequence()];
-        write_varints(buffer, fields);
-    }
-
-    /// Writes the tag and then `offset`, which is how a delivery crosses a link.
-    #[inline(always)]
-    pub fn write_with_offset(self, buffer: &mut Vec<u8>, offset: usize) {
-        let group_and_kind = self.fields & Self::GROUP_AND_KIND_MASK;
-        write_varints(buffer, [group_and_kind, self.key, self.get_sequence(), offset as u64]);
-    }
-
-    #[inline(always)]
-    pub fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
-        let group_and_kind = reader.read_varint()? & Self::GROUP_AND_KIND_MASK;
-        let key = reader.read_varint()?;
-        Ok(Self { key, fields: reader.read_varint()? << Self::SEQUENCE_SHIFT | group_and_kind })
-    }
+/// Reads each entry, and then exactly its `delivery_count` tags.
+#[derive(Clone)]
+pub(crate) struct DirectoryReader<'a> {
+    reader: Reader<'a>,
+    tags: TagCodec,
+    next_start: u32,
 }
 
-/// A chunk's content in decoded form, which the outbox routes without reading the chunk.
-#[derive(Default)]
-pub(crate) struct ChunkIndex {
-    /// The start and end of each encoded message.
-    pub messages: Vec<(u32, u32)>,
-    /// The number of deliveries of each message.
-    pub delivery_counts: Vec<u32>,
-    pub tags: Vec<DeliveryTag>,
-}
-
-/// Builds a chunk and its index together.
 #[derive(Default)]
 pub(crate) struct ChunkWriter {
-    pub bytes: Vec<u8>,
-    pub index: ChunkIndex,
+    /// Each message needs one call of `write_entry`, in order.
+    pub messages: Vec<u8>,
+    directory: Vec<u8>,
+    tags: TagCodec,
+}
+
+impl<'a> ChunkView<'a> {
+    pub fn parse(chunk: &'a [u8]) -> Result<Self, DecodeError> {
+        let parts = chunk
+            .split_last_chunk::<TRAILER_BYTES>()
+            .and_then(|(body, length)| body.split_at_checked(u32::from_le_bytes(*length) as usize));
+        let (messages, directory) = parts.ok_or(DecodeError("a chunk is truncated"))?;
+        Ok(Self { messages, directory })
+    }
+
+    /// For a chunk that the primary wrote itself or checked at its takeover.
+    pub fn parse_valid(chunk: &'a [u8]) -> Self {
+        expect_valid(Self::parse(chunk))
+    }
+
+    pub fn read_directory(self) -> DirectoryReader<'a> {
+        let (reader, tags) = (Reader::new(self.directory), TagCodec::default());
+        DirectoryReader { reader, tags, next_start: 0 }
+    }
+
+    pub fn validate(self) -> Result<(), DecodeError> {
+        self.try_visit_deliveries(|_, _, _| {})
+    }
+
+    /// Calls `visit` with each delivery of a valid chunk, in order, and its message's offset.
+    #[inline(always)]
+    pub fn visit_deliveries(self, visit: impl FnMut(Message<'a>, u32, DeliveryTag)) {
+        expect_valid(self.try_visit_deliveries(visit));
+    }
+
+    #[inline(always)]
+    fn try_visit_deliveries(
+        self,
+        mut visit: impl FnMut(Message<'a>, u32, DeliveryTag),
+    ) -> Result<(), DecodeError> {
+        let (mut directory, mut messages) = (self.read_directory(), Reader::new(self.messages));
+        while let Some(entry) = directory.read_entry()? {
+            let message = Message::read(&mut messages)?;
+            if messages.get_offset() != entry.start as usize + entry.length as usize {
+                return Err(DecodeError("a chunk's directory does not match its messages"));
+            }
+            for _ in 0..entry.delivery_count {
+                visit(message, entry.start, directory.read_tag()?);
+            }
+        }
+        messages.is_empty().then_some(()).ok_or(DecodeError("a chunk's directory ends early"))
+    }
+}
+
+impl DirectoryReader<'_> {
+    #[inline(always)]
+    pub fn read_entry(&mut self) -> Result<Option<DirectoryEntry>, DecodeError> {
+        if self.reader.is_empty() {
+            return Ok(None);
+        }
+        let code: u32 = self.reader.read_integer()?;
+        let delivery_count = if code & 1 == 0 { 1 } else { self.reader.read_integer()? };
+        let entry = DirectoryEntry { start: self.next_start, length: code >> 1, delivery_count };
+        self.next_start = entry.start.wrapping_add(entry.length);
+        Ok(Some(entry))
+    }
+
+    #[inline(always)]
+    pub fn read_tag(&mut self) -> Result<DeliveryTag, DecodeError> {
+        self.tags.read_tag(&mut self.reader)
+    }
 }
 
 impl ChunkWriter {
+    #[inline]
+    pub fn get_length(&self) -> usize {
+        self.messages.len() + self.directory.len()
+    }
+
+    pub fn get_view(&self) -> ChunkView<'_> {
+        ChunkView { messages: &self.messages, directory: &self.directory }
+    }
+
     /// Exactly `delivery_count` calls of `write_tag` must follow.
     #[inline(always)]
-    pub fn write_item(&mut self, encoded_message: &[u8], delivery_count: usize) {
-        let start = self.bytes.len() as u32;
-        self.index.messages.push((start, start + encoded_message.len() as u32));
-        self.index.delivery_counts.push(delivery_count as u32);
-        self.bytes.extend_from_slice(encoded_message);
-        self.bytes.write_length(delivery_count);
+    pub fn write_entry(&mut self, encoded_length: usize, delivery_count: usize) {
+        self.directory.write_length(encoded_length << 1 | usize::from(delivery_count != 1));
+        if delivery_count != 1 {
+            self.directory.write_length(delivery_count);
+        }
     }
 
     #[inline(always)]
     pub fn write_tag(&mut self, tag: DeliveryTag) {
-        self.index.tags.push(tag);
-        tag.write(&mut self.bytes);
+        self.tags.write_tag(&mut self.directory, tag);
+    }
+
+    /// Adds a message with its deliveries, and returns its offset.
+    pub fn write_message(
+        &mut self,
+        message: Message<'_>,
+        tags: impl IntoIterator<Item = DeliveryTag, IntoIter: ExactSizeIterator>,
+    ) -> u32 {
+        let (start, tags) = (self.messages.len(), tags.into_iter());
+        message.write(&mut self.messages);
+        self.write_entry(self.messages.len() - start, tags.len());
+        tags.for_each(|tag| self.write_tag(tag));
+        start as u32
+    }
+
+    /// Returns the chunk, or no bytes if it has no message, and leaves the writer empty.
+    pub fn finish(&mut self) -> Vec<u8> {
+        let mut chunk = std::mem::take(&mut self.messages);
+        if !chunk.is_empty() {
+            let trailer = (chunk.len() as u32).to_le_bytes();
+            chunk.reserve_exact(self.directory.len() + TRAILER_BYTES);
+            chunk.append(&mut self.directory);
+            chunk.extend_from_slice(&trailer);
+        }
+        self.directory.shrink_to(MAX_RETAINED_BYTES);
+        self.tags = TagCodec::default();
+        chunk
     }
 }
 
-impl ChunkIndex {
-    /// Indexes a chunk that a primary has inherited and checked.
-    pub fn read(chunk: &[u8]) -> Self {
-        let mut index = Self::default();
-        visit_valid_deliveries(chunk, |item, tag| {
-            let range = (item.start as u32, item.end as u32);
-            if index.messages.last() != Some(&range) {
-                index.messages.push(range);
-                index.delivery_counts.push(item.delivery_count as u32);
-            }
-            index.tags.push(tag);
-        });
-        index
-    }
-}
-
-/// Appends an item with one delivery to a chunk that needs no index.
-pub(crate) fn write_delivery(chunk: &mut Vec<u8>, message: Message<'_>, tag: DeliveryTag) {
-    message.write(chunk);
-    chunk.write_length(1);
-    tag.write(chunk);
-}
-
-/// Calls `visit` with each delivery of the chunk, in order.
 #[inline(always)]
-pub(crate) fn visit_deliveries<'a>(
-    chunk: &'a [u8],
-    mut visit: impl FnMut(&Item<'a>, DeliveryTag),
-) -> Result<(), DecodeError> {
-    let mut reader = Reader::new(chunk);
-    while !reader.is_empty() {
-        let start = reader.get_offset();
-        let message = Message::read(&mut reader)?;
-        let item = Item {
-            message,
-            start,
-            end: reader.get_offset(),
-            delivery_count: reader.read_integer()?,
-        };
-        for _ in 0..item.delivery_count {
-            visit(&item, DeliveryTag::read(&mut reader)?);
+pub(crate) fn expect_valid<T>(result: Result<T, DecodeError>) -> T {
+    result.expect("a primary's chunks are valid")
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use proptest::test_runner::RngSeed;
+
+    use super::*;
+    use crate::format::tag::DeliveryKind;
+    use crate::id::ActorId;
+
+    /// Has keys on both sides of each limit of a short form.
+    fn generate_actor() -> impl Strategy<Value = ActorId> {
+        let key = (prop::sample::select(&[1_u64, 1 << 31, 1 << 32, u64::MAX][..]), 0..2_u64);
+        (prop::sample::select(&[0, 1, u16::MAX][..]), key)
+            .prop_map(|(group, (limit, distance))| ActorId { group, key: limit - distance })
+    }
+
+    fn generate_tag() -> impl Strategy<Value = DeliveryTag> {
+        let kinds = &[DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close][..];
+        let sequence = prop_oneof![0..2_u64, Just((1 << 46) - 1)];
+        (generate_actor(), sequence, prop::sample::select(kinds))
+            .prop_map(|(recipient, sequence, kind)| DeliveryTag::new(recipient, sequence, kind))
+    }
+
+    proptest! {
+        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+        #[test]
+        fn visits_what_was_written(
+            sends in vec((generate_actor(), prop_oneof![0..3_usize, 32_767..32_769_usize], vec(generate_tag(), 1..30)), 1..6),
+        ) {
+            let (mut writer, mut expected, payload) = (ChunkWriter::default(), Vec::new(), vec![7; 32_769]);
+            for (actor, length, tags) in sends {
+                let message = Message { actor, payload: &payload[..length] };
+                let offset = writer.write_message(message, tags.iter().copied());
+                expected.extend(tags.into_iter().map(|tag| (message, offset, tag)));
+            }
+            let (chunk, mut actual) = (writer.finish(), Vec::new());
+            ChunkView::parse_valid(&chunk).visit_deliveries(|message, offset, tag| actual.push((message, offset, tag)));
+            prop_assert!(actual == expected);
         }
     }
-    Ok(())
-}
 
-/// The same for a chunk that the primary wrote itself or checked at its takeover.
-#[inline(always)]
-pub(crate) fn visit_valid_deliveries<'a>(
-    chunk: &'a [u8],
-    visit: impl FnMut(&Item<'a>, DeliveryTag),
-) {
-    visit_deliveries(chunk, visit).expect("a primary's chunks are valid");
+    #[test]
+    fn rejects_a_directory_that_does_not_match_the_messages() {
+        let message = Message { actor: ActorId::default(), payload: b"vote" };
+        for (length_error, message_count) in [(1, 1), (0, 2)] {
+            let mut writer = ChunkWriter::default();
+            (0..message_count).for_each(|_| message.write(&mut writer.messages));
+            writer.write_entry(writer.messages.len() / message_count + length_error, 1);
+            writer.write_tag(DeliveryTag::default());
+            assert!(writer.get_view().validate().is_err());
+        }
+    }
 }

@@ -1,4 +1,4 @@
-//! LEB128 varints and byte strings, read in place.
+//! LEB128 varints, fixed-width integers and byte strings, read in place.
 
 use serde::Deserialize;
 
@@ -99,40 +99,45 @@ fn read_long_varint(bytes: &[u8]) -> Result<(u64, usize), DecodeError> {
 /// A cursor over untrusted bytes.
 #[derive(Clone)]
 pub struct Reader<'a> {
-    bytes: &'a [u8],
-    offset: usize,
+    remainder: &'a [u8],
+    total_length: usize,
 }
 
 impl<'a> Reader<'a> {
+    #[inline(always)]
     pub fn new(bytes: &'a [u8]) -> Self {
-        Self::with_offset(bytes, 0)
+        Self { remainder: bytes, total_length: bytes.len() }
     }
 
+    /// The reader is empty if `offset` is beyond the end.
     #[inline(always)]
     pub fn with_offset(bytes: &'a [u8], offset: usize) -> Self {
-        Self { bytes, offset }
+        Self { remainder: bytes.get(offset..).unwrap_or_default(), total_length: bytes.len() }
     }
 
     #[inline(always)]
     pub fn get_offset(&self) -> usize {
-        self.offset
+        self.total_length - self.remainder.len()
     }
 
     #[inline(always)]
     pub fn is_empty(&self) -> bool {
-        self.offset >= self.bytes.len()
+        self.remainder.is_empty()
     }
 
     #[inline(always)]
     pub fn get_remainder(&self) -> &'a [u8] {
-        self.bytes.get(self.offset..).unwrap_or_default()
+        self.remainder
+    }
+
+    #[inline(always)]
+    pub fn peek_byte(&self) -> Result<u8, DecodeError> {
+        self.remainder.first().copied().ok_or(TRUNCATED)
     }
 
     #[inline(always)]
     pub fn read_byte(&mut self) -> Result<u8, DecodeError> {
-        let byte = *self.bytes.get(self.offset).ok_or(TRUNCATED)?;
-        self.offset += 1;
-        Ok(byte)
+        self.read_array().map(u8::from_le_bytes)
     }
 
     #[inline(always)]
@@ -146,15 +151,20 @@ impl<'a> Reader<'a> {
             ),
             _ => read_long_varint(self.get_remainder())?,
         };
-        self.offset += length;
+        self.remainder = &self.remainder[length..];
         Ok(value)
     }
 
     /// Reads four little-endian bytes.
+    #[inline(always)]
     pub fn read_u32(&mut self) -> Result<u32, DecodeError> {
-        let bytes = self.get_remainder().first_chunk().ok_or(TRUNCATED)?;
-        self.offset += bytes.len();
-        Ok(u32::from_le_bytes(*bytes))
+        self.read_array().map(u32::from_le_bytes)
+    }
+
+    /// Reads eight little-endian bytes.
+    #[inline(always)]
+    pub fn read_u64(&mut self) -> Result<u64, DecodeError> {
+        self.read_array().map(u64::from_le_bytes)
     }
 
     /// Reads a varint that must fit `T`.
@@ -171,9 +181,7 @@ impl<'a> Reader<'a> {
 
     #[inline(always)]
     pub fn read_exact(&mut self, length: usize) -> Result<&'a [u8], DecodeError> {
-        let bytes = self.get_remainder().get(..length).ok_or(TRUNCATED)?;
-        self.offset += length;
-        Ok(bytes)
+        self.remainder.split_off(..length).ok_or(TRUNCATED)
     }
 
     #[inline(always)]
@@ -185,8 +193,13 @@ impl<'a> Reader<'a> {
     pub fn read_value<T: Deserialize<'a>>(&mut self) -> Result<T, DecodeError> {
         let (value, remainder) = postcard::take_from_bytes(self.get_remainder())
             .map_err(|_| DecodeError("invalid control value"))?;
-        self.offset = self.bytes.len() - remainder.len();
+        self.remainder = remainder;
         Ok(value)
+    }
+
+    #[inline(always)]
+    fn read_array<const LENGTH: usize>(&mut self) -> Result<[u8; LENGTH], DecodeError> {
+        self.read_exact(LENGTH)?.try_into().map_err(|_| TRUNCATED)
     }
 }
 

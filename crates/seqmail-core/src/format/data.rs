@@ -9,6 +9,7 @@ use bytes::Bytes;
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::peer::LaneId;
+use super::tag::{DeliveryTag, TagCodec};
 use crate::id::ShardId;
 
 /// One lane's part of a data message.
@@ -41,6 +42,27 @@ pub(crate) fn start_section(data: &mut Vec<u8>, shard: ShardId, lane_id: LaneId)
     data.write_varint(lane_id);
     data.extend_from_slice(&[0; 12]);
     SectionStart(data.len())
+}
+
+/// `tags` starts anew with each section.
+#[inline(always)]
+pub(crate) fn write_delivery(
+    data: &mut Vec<u8>,
+    tags: &mut TagCodec,
+    tag: DeliveryTag,
+    offset: u32,
+) {
+    tags.write_tag(data, tag);
+    data.extend_from_slice(&offset.to_le_bytes());
+}
+
+/// Returns the tag and the offset of its message.
+#[inline(always)]
+pub(crate) fn read_delivery(
+    reader: &mut Reader<'_>,
+    tags: &mut TagCodec,
+) -> Result<(DeliveryTag, u32), DecodeError> {
+    Ok((tags.read_tag(reader)?, reader.read_u32()?))
 }
 
 pub(crate) fn finish_section(

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use serde::Serialize;
 use serde::de::{DeserializeOwned, value};
 
-use super::chunk::{DeliveryKind, DeliveryTag};
 use super::client::*;
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
+use super::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::consensus::format as raft;
@@ -91,10 +91,16 @@ impl Listing {
         let mut body = Vec::new();
         data::start_sections(&mut body);
         let start = data::start_section(&mut body, SHARD, 1);
-        DeliveryTag::new(PEER, 1 << 30, DeliveryKind::First).write_with_offset(&mut body, 0);
-        data::finish_section(&mut body, start, 1, 34);
+        let mut tags = TagCodec::default();
+        for (key, offset) in [(5, 0), (6, 10)] {
+            let tag = DeliveryTag::new(ActorId { key, ..PEER }, 1 << 30, DeliveryKind::First);
+            data::write_delivery(&mut body, &mut tags, tag, offset);
+        }
+        data::finish_section(&mut body, start, 2, 92);
         data::finish_sections(&mut body);
-        Message { actor: ACTOR, payload: &BODY }.write(&mut body);
+        for key in [ACTOR.key, 1 << 40] {
+            Message { actor: ActorId { key, ..ACTOR }, payload: &BODY }.write(&mut body);
+        }
         let mut builder = FrameBuilder::default();
         builder.push(&PeerMessage::Lane(LaneMessage::Data { table_version: 2 }), vec![body.into()]);
         let header = FrameHeader {

@@ -13,6 +13,7 @@ pub mod handshake;
 pub mod message;
 pub mod patch;
 pub mod peer;
+pub(crate) mod tag;
 
 use serde::{Deserialize, Serialize};
 

@@ -23,7 +23,7 @@ pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};
 
 use crate::format::DecodeError;
-use crate::format::chunk::visit_deliveries;
+use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
 use crate::prefetch::prefetch;
@@ -128,7 +128,7 @@ impl ShardImage {
 
     /// Followers store chunks without reading them, so a new primary checks those it inherits.
     pub fn validate_chunks(&self) -> Result<(), DecodeError> {
-        self.chunks.values().try_for_each(|chunk| visit_deliveries(&chunk.bytes, |_, _| {}))
+        self.chunks.values().try_for_each(|chunk| ChunkView::parse(&chunk.bytes)?.validate())
     }
 
     /// Copies the chunks, so that they stop pinning the buffers that they were decoded from.

@@ -3,7 +3,6 @@
 //! A record is sealed only between turns, so a turn's receipts, state, timers and sends are always
 //! in one record.
 
-use std::collections::VecDeque;
 use std::mem;
 use std::ops::Range;
 
@@ -16,10 +15,11 @@ use super::operation::{
 };
 use super::state::IndexRange;
 use super::{ActorImage, ChunkId, PendingTransfer, ShardImage, Slot, Update};
-use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryKind, DeliveryTag};
+use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position};
 use crate::prefetch::prefetch_range;
 use crate::turn::{Timer, TurnContext};
@@ -36,8 +36,6 @@ pub(crate) struct ShardLog {
     operations: Vec<u8>,
     /// The open record's sends.
     outbox_chunk: ChunkWriter,
-    /// The indexes of sealed chunks that the outbox has not taken yet, oldest first.
-    chunk_indexes: VecDeque<(ChunkId, ChunkIndex)>,
     inbox_chunk_count: u32,
     /// Something waits for the open record. Cleanup alone can wait for a later one.
     is_awaited: bool,
@@ -51,8 +49,6 @@ pub(crate) struct ShardLog {
 struct SizeHints {
     operation_bytes: usize,
     chunk_bytes: usize,
-    message_count: usize,
-    delivery_count: usize,
 }
 
 impl ShardLog {
@@ -70,12 +66,12 @@ impl ShardLog {
 
     #[inline]
     pub fn get_open_bytes(&self) -> usize {
-        self.operations.len() + self.outbox_chunk.bytes.len()
+        self.operations.len() + self.outbox_chunk.get_length()
     }
 
     #[inline]
     pub fn get_outbox_bytes(&self) -> usize {
-        self.image.outbox_bytes + self.outbox_chunk.bytes.len()
+        self.image.outbox_bytes + self.outbox_chunk.get_length()
     }
 
     /// Returns the index whose commit makes every receipt, state and send so far durable.
@@ -91,9 +87,17 @@ impl ShardLog {
         }
     }
 
-    /// Returns the sends of the open record.
-    pub fn get_open_chunk(&self) -> &[u8] {
-        &self.outbox_chunk.bytes
+    /// Calls `visit` with the actors, and the sender and recipient of each delivery in the outbox
+    /// chunks, the open one included.
+    pub fn visit_outbox(&mut self, mut visit: impl FnMut(&mut [ActorImage], ActorId, ActorId)) {
+        let ShardImage { actors, chunks, .. } = &mut self.image;
+        let sealed = chunks.iter().filter(|(id, _)| id.is_outbox());
+        let sealed = sealed.map(|(_, chunk)| ChunkView::parse_valid(&chunk.bytes));
+        for chunk in sealed.chain([self.outbox_chunk.get_view()]) {
+            chunk.visit_deliveries(|message, _, tag| {
+                visit(actors, message.actor, tag.get_recipient())
+            });
+        }
     }
 
     pub fn create_actor(&mut self, id: ActorId) -> Slot {
@@ -120,10 +124,7 @@ impl ShardLog {
         message: Message<'_>,
         tags: impl ExactSizeIterator<Item = DeliveryTag>,
     ) {
-        let mut encoded = Vec::new();
-        message.write(&mut encoded);
-        self.outbox_chunk.write_item(&encoded, tags.len());
-        tags.for_each(|tag| self.outbox_chunk.write_tag(tag));
+        self.outbox_chunk.write_message(message, tags);
     }
 
     /// Adds a pair whose next message is number `count + 1`, and returns its index.
@@ -158,13 +159,13 @@ impl ShardLog {
     pub fn remove_recipients(&mut self, slot: Slot, indexes: &[usize], notice: &[u8]) {
         self.request_commit();
         let actor = self.image.modify_actor(slot);
-        let mut message = Vec::new();
-        Message { actor: actor.id, payload: notice }.write(&mut message);
-        self.outbox_chunk.write_item(&message, indexes.len());
-        for &index in indexes {
+        let closes = indexes.iter().map(|&index| {
             let (recipient, count) =
                 (actor.outbound.get_peer(index), actor.outbound.get_count(index));
-            self.outbox_chunk.write_tag(DeliveryTag::new(recipient, count, DeliveryKind::Close));
+            DeliveryTag::new(recipient, count, DeliveryKind::Close)
+        });
+        self.outbox_chunk.write_message(Message { actor: actor.id, payload: notice }, closes);
+        for &index in indexes {
             actor.remove_recipient(index);
             write_tag(&mut self.operations, REMOVE_OUTBOUND, slot);
             self.operations.write_length(index);
@@ -208,13 +209,11 @@ impl ShardLog {
             return;
         }
         self.request_commit();
-        let ChunkWriter { bytes, index } = &mut self.outbox_chunk;
-        if bytes.is_empty() {
-            bytes.reserve(self.size_hints.chunk_bytes);
-            index.messages.reserve(self.size_hints.message_count);
-            index.delivery_counts.reserve(self.size_hints.message_count);
-            index.tags.reserve(self.size_hints.delivery_count);
+        let chunk = &mut self.outbox_chunk;
+        if chunk.get_length() == 0 {
+            chunk.messages.reserve(self.size_hints.chunk_bytes);
         }
+        chunk.messages.extend_from_slice(&context.messages);
         let ActorImage { outbound, sequence_floor, accepted_total, .. } =
             self.image.modify_actor(slot);
         *accepted_total += context.recipients.len() as u64;
@@ -222,26 +221,28 @@ impl ShardLog {
         // Actors usually send to their neighbors in the same order every time.
         let mut run = 0..0;
         for &(message_end, recipient_end) in &context.send_ends {
-            let message = &context.messages[message_start..message_end as usize];
             let recipients = &context.recipients[recipient_start..recipient_end as usize];
+            chunk.write_entry(message_end as usize - message_start, recipients.len());
             (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
-            self.outbox_chunk.write_item(message, recipients.len());
             for &recipient in recipients {
-                let mut kind = DeliveryKind::Next;
-                if !outbound.has_peer_at(run.end as usize, recipient) {
-                    let index = outbound.find_index(recipient).unwrap_or_else(|| {
-                        kind = DeliveryKind::First;
-                        let count =
-                            if context.is_reclaimable(recipient) { *sequence_floor } else { 0 };
-                        let index = outbound.push(recipient, count);
-                        write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, index);
-                        index
-                    });
-                    self.pair_runs.push(mem::replace(&mut run, index as u32..index as u32));
-                }
-                let sequence = outbound.increment(run.end as usize);
+                let tag = match outbound.increment_at(run.end as usize, recipient) {
+                    Some(sequence) => DeliveryTag::new(recipient, sequence, DeliveryKind::Next),
+                    None => {
+                        let mut kind = DeliveryKind::Next;
+                        let index = outbound.find_index(recipient).unwrap_or_else(|| {
+                            kind = DeliveryKind::First;
+                            let count =
+                                if context.is_reclaimable(recipient) { *sequence_floor } else { 0 };
+                            let index = outbound.push(recipient, count);
+                            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, index);
+                            index
+                        });
+                        self.pair_runs.push(mem::replace(&mut run, index as u32..index as u32));
+                        DeliveryTag::new(recipient, outbound.increment(index), kind)
+                    }
+                };
                 run.end += 1;
-                self.outbox_chunk.write_tag(DeliveryTag::new(recipient, sequence, kind));
+                chunk.write_tag(tag);
             }
         }
         let mut increments = IncrementWriter::new(&mut self.operations, SENDS, slot);
@@ -249,9 +250,7 @@ impl ShardLog {
         increments.finish();
         // The next turn's sends are likely as long. A store that misses the cache would hold up the
         // next atomic operation, which is the release of the node's lock.
-        let ChunkWriter { bytes, index } = &self.outbox_chunk;
-        prefetch_range(bytes.as_ptr_range().end, context.messages.len() + 128);
-        prefetch_range(index.tags.as_ptr_range().end.cast(), size_of_val(&context.recipients[..]));
+        prefetch_range(chunk.messages.as_ptr_range().end, context.messages.len());
     }
 
     /// Records the byte ranges in which `state` differs from the last appended state.
@@ -335,37 +334,23 @@ impl ShardLog {
     pub fn seal_record(&mut self, epoch: Epoch) -> Update {
         let base = self.image.position;
         let end = Position { epoch, index: self.image.get_open_index() };
-        let chunk = take_buffer(&mut self.outbox_chunk.bytes, &mut self.size_hints.chunk_bytes);
+        let chunk = freeze_buffer(self.outbox_chunk.finish(), &mut self.size_hints.chunk_bytes);
         if !chunk.is_empty() {
             let id = ChunkId { index: end.index, ordinal: 0 };
             write_put_chunk(&mut self.operations, id, chunk.len());
             self.image.put_chunk(id, chunk.clone(), end.index);
-            let index = mem::take(&mut self.outbox_chunk.index);
-            update_size_hint(&mut self.size_hints.message_count, index.messages.len());
-            update_size_hint(&mut self.size_hints.delivery_count, index.tags.len());
-            self.chunk_indexes.push_back((id, index));
         }
-        let operations = take_buffer(&mut self.operations, &mut self.size_hints.operation_bytes);
+        let operations =
+            freeze_buffer(mem::take(&mut self.operations), &mut self.size_hints.operation_bytes);
         self.inbox_chunk_count = 0;
         self.is_awaited = false;
         self.image.advance_position(end);
         Update::new(Some(base), end, [operations, chunk])
     }
 
-    /// Returns the index of an outbox chunk. Chunks must be asked for in order.
-    pub fn take_chunk_index(&mut self, id: ChunkId, bytes: &[u8]) -> ChunkIndex {
-        match self.chunk_indexes.front() {
-            Some((front, _)) if *front == id => {
-                self.chunk_indexes.pop_front().map(|(_, index)| index).unwrap_or_default()
-            }
-            _ => ChunkIndex::read(bytes),
-        }
-    }
-
     /// Forgets what only the previous primary needed.
     pub fn reset_primary_state(&mut self) {
         self.commit_index = 0;
-        self.chunk_indexes.clear();
     }
 
     /// Returns the update that brings a replica at `replica_position` to the last sealed record.
@@ -405,16 +390,11 @@ impl ShardImage {
 }
 
 /// Freezes `buffer` without much unused capacity, and updates the estimate for its successor.
-fn take_buffer(buffer: &mut Vec<u8>, size_hint: &mut usize) -> Bytes {
-    let buffer = mem::take(buffer);
-    update_size_hint(size_hint, buffer.len());
+fn freeze_buffer(buffer: Vec<u8>, size_hint: &mut usize) -> Bytes {
+    *size_hint = (buffer.len() + buffer.len() / 16).max(*size_hint - *size_hint / 32);
     if buffer.len() < buffer.capacity() / 4 {
         Bytes::copy_from_slice(&buffer)
     } else {
         buffer.into()
     }
-}
-
-fn update_size_hint(size_hint: &mut usize, size: usize) {
-    *size_hint = (size + size / 16).max(*size_hint - *size_hint / 32);
 }

@@ -4,10 +4,9 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::transfer::SharedState;
-use super::{ActorImage, ShardImage, ShardLog};
+use super::{ActorImage, SavedState, ShardImage, ShardLog};
 use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, PART_BYTES, Record};
-use crate::format::chunk::{visit_valid_deliveries, write_delivery};
+use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::client::SnapshotContent;
 use crate::format::message::Message;
 use crate::format::{append_value, encode_value};
@@ -52,10 +51,10 @@ impl ShardSnapshot {
     }
 
     fn decode_chunk(&mut self, is_outbox: bool, chunk: &Bytes) {
-        let mut item_start = None;
-        visit_valid_deliveries(chunk, |item, tag| {
-            let (sender, delivery) = (item.message.actor, Delivery::from(tag));
-            if item_start.replace(item.start) == Some(item.start)
+        let mut last_offset = None;
+        ChunkView::parse_valid(chunk).visit_deliveries(|message, offset, tag| {
+            let (sender, delivery) = (message.actor, Delivery::from(tag));
+            if last_offset.replace(offset) == Some(offset)
                 && let Some(Record::Sent { deliveries, .. }) = self.records.back_mut()
             {
                 return deliveries.push(delivery);
@@ -63,7 +62,7 @@ impl ShardSnapshot {
             // The payload of a close is a table version, which means nothing to another cluster.
             let payload = match (self.content, delivery.kind) {
                 (SnapshotContent::Counters, _) | (_, DeliveryKind::Close) => Bytes::new(),
-                (SnapshotContent::Everything, _) => chunk.slice_ref(item.message.payload),
+                (SnapshotContent::Everything, _) => chunk.slice_ref(message.payload),
             };
             self.records.push_back(match is_outbox {
                 true => Record::Sent { sender, payload, deliveries: vec![delivery] },
@@ -89,7 +88,7 @@ impl ActorImage {
                 .map(|index| self.inbound.get_peer(*index as usize))
                 .collect(),
             timers: self.timers.clone(),
-            state: state.map(|state| Bytes::from_owner(SharedState(state.get_bytes().clone()))),
+            state: state.map(SavedState::share_bytes),
         }
     }
 }
@@ -99,7 +98,7 @@ impl ShardImage {
     pub fn count_items(&self) -> u64 {
         let mut item_count = self.actors.len() as u64;
         for (_, chunk) in self.iter_chunks(0) {
-            visit_valid_deliveries(chunk, |_, _| item_count += 1);
+            ChunkView::parse_valid(chunk).visit_deliveries(|_, _, _| item_count += 1);
         }
         item_count
     }
@@ -122,7 +121,7 @@ impl ShardLog {
             get_parked_recipient(left).is_some_and(|left| Some(left) == get_parked_recipient(right))
         };
         for run in records.chunk_by(shares_chunk) {
-            let mut inbox_chunk = Vec::new();
+            let mut inbox_chunk = ChunkWriter::default();
             for record in run {
                 let build_message = |sender: &ActorId, payload| {
                     let is_close = record.get_deliveries()[0].kind == DeliveryKind::Close;
@@ -139,12 +138,12 @@ impl ShardLog {
                     }
                     Record::Parked { sender, payload, delivery } => {
                         let message = build_message(sender, &payload[..]);
-                        write_delivery(&mut inbox_chunk, message, (*delivery).into());
+                        inbox_chunk.write_message(message, [(*delivery).into()]);
                     }
                 }
             }
-            if !inbox_chunk.is_empty() {
-                self.add_inbox_chunk(inbox_chunk.into());
+            if inbox_chunk.get_length() > 0 {
+                self.add_inbox_chunk(inbox_chunk.finish().into());
             }
         }
     }

@@ -4,7 +4,10 @@
 //! is applied in bulk, so a commit costs what changed and causes no scattered cache misses.
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
+
+use bytes::Bytes;
 
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
@@ -14,14 +17,15 @@ use crate::prefetch::{prefetch, prefetch_range};
 /// A smaller state is patched at once, and is copied whole into a delta.
 pub(super) const MIN_LOGGED_STATE_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
-pub(crate) struct SavedState {
-    /// Shared, copy-on-write, with turns that load it and transfers in progress.
-    bytes: Arc<Vec<u8>>,
-    log: Option<Box<PatchLog>>,
+pub(crate) enum SavedState {
+    Small(Vec<u8>),
+    /// Has had at least `MIN_LOGGED_STATE_BYTES`.
+    Logged(Box<LoggedState>),
 }
 
-struct PatchLog {
+pub(crate) struct LoggedState {
+    /// Shared, copy-on-write, with turns that load it and transfers in progress.
+    bytes: Arc<Vec<u8>>,
     /// Encoded patch lists, oldest first.
     patches: Vec<u8>,
     /// The record index and the length of each list.
@@ -40,54 +44,74 @@ pub(super) struct IndexRange {
     pub end_index: u64,
 }
 
+struct SharedBytes(Arc<Vec<u8>>);
+
+impl Default for SavedState {
+    fn default() -> Self {
+        Self::Small(Vec::new())
+    }
+}
+
 impl SavedState {
     #[inline]
     pub(super) fn prefetch_header(&self) {
-        match &self.log {
-            // The reference counts precede the vector.
-            None => prefetch_range(Arc::as_ptr(&self.bytes).cast::<u8>().wrapping_sub(16), 40),
-            Some(log) => prefetch(&**log),
+        if let Self::Logged(state) = self {
+            prefetch(&**state);
         }
     }
 
     #[inline]
     pub(super) fn prefetch_content(&self) {
-        match &self.log {
-            None => prefetch(self.bytes.as_slice()),
-            Some(log) => prefetch_range(log.patches.as_ptr_range().end, 256),
+        match self {
+            Self::Small(bytes) => prefetch(bytes.as_slice()),
+            Self::Logged(state) => prefetch_range(state.patches.as_ptr_range().end, 256),
         }
     }
 
     pub fn get_length(&self) -> usize {
-        self.log.as_ref().map_or(self.bytes.len(), |log| log.state_length)
+        match self {
+            Self::Small(bytes) => bytes.len(),
+            Self::Logged(state) => state.state_length,
+        }
     }
 
     #[inline]
-    pub fn get_bytes(&mut self) -> &Arc<Vec<u8>> {
-        if let Some(log) = self.log.as_mut().filter(|log| log.applied_offset < log.patches.len()) {
-            let mut reader = Reader::with_offset(&log.patches, log.applied_offset);
-            let bytes = Arc::make_mut(&mut self.bytes);
-            while !reader.is_empty() {
-                apply_patches(bytes, &mut reader).expect("logged patches are validated");
-            }
-            log.applied_offset = log.patches.len();
+    pub fn get_bytes(&mut self) -> &[u8] {
+        if let Self::Logged(state) = self {
+            state.apply_log();
         }
-        &self.bytes
+        self.get_parts().0
+    }
+
+    /// Like `get_bytes`, for use after the state has changed. Only a small state is copied.
+    pub fn share_bytes(&mut self) -> Bytes {
+        self.get_bytes();
+        self.share_base()
     }
 
     /// Returns bytes and the patch lists that make them current, without applying anything.
-    pub(super) fn get_parts(&self) -> (&Arc<Vec<u8>>, &[u8]) {
-        (&self.bytes, self.log.as_ref().map_or(&[], |log| &log.patches[log.applied_offset..]))
+    #[inline]
+    pub(super) fn get_parts(&self) -> (&[u8], &[u8]) {
+        match self {
+            Self::Small(bytes) => (bytes, &[]),
+            Self::Logged(state) => (&state.bytes, &state.patches[state.applied_offset..]),
+        }
+    }
+
+    /// Returns the first of `get_parts`.
+    pub(super) fn share_base(&self) -> Bytes {
+        match self {
+            Self::Small(bytes) => Bytes::copy_from_slice(bytes),
+            Self::Logged(state) => Bytes::from_owner(SharedBytes(state.bytes.clone())),
+        }
     }
 
     /// Returns the patch lists of the records after `base_index`, if the log still has them.
     pub(super) fn get_patches_after(&self, base_index: u64) -> Option<&[u8]> {
-        let log = self.log.as_ref().filter(|log| log.floor_index <= base_index)?;
-        let newer = log.entries.iter().rev().take_while(|(index, _)| *index > base_index);
-        Some(
-            &log.patches
-                [log.patches.len() - newer.map(|(_, length)| *length as usize).sum::<usize>()..],
-        )
+        let Self::Logged(state) = self else { return None };
+        let newer = state.entries.iter().rev().take_while(|(index, _)| *index > base_index);
+        let length: usize = newer.map(|(_, length)| *length as usize).sum();
+        (state.floor_index <= base_index).then(|| &state.patches[state.patches.len() - length..])
     }
 
     /// Takes one patch list. `jitter` spreads the bulk work of similar actors over time.
@@ -98,49 +122,77 @@ impl SavedState {
         jitter: u32,
         reader: &mut Reader<'_>,
     ) -> Result<(), DecodeError> {
-        if self.log.is_none() && self.bytes.len() < MIN_LOGGED_STATE_BYTES {
-            return apply_patches(Arc::make_mut(&mut self.bytes), reader);
-        }
-        let (old_length, input) = (self.get_length(), reader.get_remainder());
-        let state_length = validate_patches(old_length, reader)?;
-        let patches = &input[..input.len() - reader.get_remainder().len()];
-        let log = self.log.get_or_insert_with(|| {
-            let (patches, entries) = Default::default();
-            // The state may have changed earlier in the same record, while it was small.
-            Box::new(PatchLog {
-                patches,
-                entries,
+        let bytes = match self {
+            Self::Small(bytes) => bytes,
+            Self::Logged(state) => return state.log_patches(range, jitter, reader),
+        };
+        apply_patches(bytes, reader)?;
+        if bytes.len() >= MIN_LOGGED_STATE_BYTES {
+            *self = Self::Logged(Box::new(LoggedState {
+                state_length: bytes.len(),
+                bytes: Arc::new(mem::take(bytes)),
+                patches: Vec::new(),
+                entries: VecDeque::new(),
                 applied_offset: 0,
                 floor_index: range.end_index,
-                state_length,
-            })
-        });
-        log.patches.extend_from_slice(patches);
-        log.entries.push_back((range.end_index, patches.len() as u32));
-        log.state_length = state_length;
+            }));
+        }
+        Ok(())
+    }
+}
+
+impl LoggedState {
+    fn log_patches(
+        &mut self,
+        range: IndexRange,
+        jitter: u32,
+        reader: &mut Reader<'_>,
+    ) -> Result<(), DecodeError> {
+        let input = reader.get_remainder();
+        self.state_length = validate_patches(self.state_length, reader)?;
+        let patches = &input[..input.len() - reader.get_remainder().len()];
+        self.patches.extend_from_slice(patches);
+        self.entries.push_back((range.end_index, patches.len() as u32));
         if range.base_index + 1 != range.end_index {
             // A delta does not say which of its records made which change.
-            log.floor_index = range.end_index;
+            self.floor_index = range.end_index;
         }
-        let max_log_bytes = (state_length / 128 + 512) * (8 + jitter as usize % 8);
-        if log.patches.len() > max_log_bytes {
+        let max_log_bytes = (self.state_length / 128 + 512) * (8 + jitter as usize % 8);
+        if self.patches.len() > max_log_bytes {
             self.trim_log(max_log_bytes / 2);
         }
         Ok(())
     }
 
+    fn apply_log(&mut self) {
+        let mut reader = Reader::with_offset(&self.patches, self.applied_offset);
+        if reader.is_empty() {
+            return;
+        }
+        let bytes = Arc::make_mut(&mut self.bytes);
+        while !reader.is_empty() {
+            apply_patches(bytes, &mut reader).expect("logged patches are validated");
+        }
+        self.applied_offset = self.patches.len();
+    }
+
     fn trim_log(&mut self, retained_bytes: usize) {
-        self.get_bytes();
-        let Some(log) = &mut self.log else { return };
+        self.apply_log();
         let mut removed_bytes = 0;
-        while log.patches.len() - removed_bytes > retained_bytes
-            && let Some((index, length)) = log.entries.pop_front()
+        while self.patches.len() - removed_bytes > retained_bytes
+            && let Some((index, length)) = self.entries.pop_front()
         {
-            log.floor_index = log.floor_index.max(index);
+            self.floor_index = self.floor_index.max(index);
             removed_bytes += length as usize;
         }
-        log.patches.drain(..removed_bytes);
-        log.patches.shrink_to(4 * retained_bytes);
-        log.applied_offset = log.patches.len();
+        self.patches.drain(..removed_bytes);
+        self.patches.shrink_to(4 * retained_bytes);
+        self.applied_offset = self.patches.len();
+    }
+}
+
+impl AsRef<[u8]> for SharedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.0
     }
 }

@@ -1,10 +1,12 @@
-use bytes::Bytes;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
 use super::{ActorImage, ChunkId, FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
+use crate::format::chunk::ChunkWriter;
 use crate::format::codec::Reader;
+use crate::format::message::Message;
 use crate::format::patch::apply_patches;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position};
 use crate::turn::{Pacing, Timer, TurnContext};
 
@@ -102,7 +104,7 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             }
             log.record_state(slot, state);
             let saved = log.image.actors[slot as usize].state.as_mut().unwrap();
-            assert_eq!(**saved.get_bytes(), *state);
+            assert_eq!(saved.get_bytes(), *state);
         }
         Step::Receive { slot, senders } => {
             let indexes = senders.into_iter().map(get_actor).map(|sender| {
@@ -114,8 +116,8 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
         }
         Step::Send { slot, recipients } => {
             let mut context = TurnContext::default();
-            context.messages = vec![1, 7, 1, 42];
-            context.send_ends = vec![(4, recipients.len() as u32)];
+            Message { actor: get_actor(7), payload: &[42] }.write(&mut context.messages);
+            context.send_ends = vec![(context.messages.len() as u32, recipients.len() as u32)];
             context.recipients = recipients.into_iter().map(get_actor).collect();
             log.record_sends(slot, &context);
         }
@@ -134,7 +136,12 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
                 log.remove_recipients(slot, &[index], &[1]);
             }
         }
-        Step::Park => drop(log.add_inbox_chunk(Bytes::from_static(&[1, 7, 0, 1, 1, 0, 1]))),
+        Step::Park => {
+            let mut chunk = ChunkWriter::default();
+            let tag = DeliveryTag::new(get_actor(0), 1, DeliveryKind::Next);
+            chunk.write_message(Message { actor: get_actor(7), payload: &[] }, [tag]);
+            log.add_inbox_chunk(chunk.finish().into());
+        }
         Step::ReleaseOldestChunk => {
             let oldest: Option<ChunkId> = log.image.iter_chunks(0).map(|(id, _)| id).next();
             oldest.into_iter().for_each(|id| log.remove_chunk(id));

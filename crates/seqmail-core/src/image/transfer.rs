@@ -4,7 +4,6 @@
 //! needs no per-replica tracking.
 
 use std::mem;
-use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 
@@ -13,7 +12,7 @@ use super::operation::{
     write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
-use super::{ActorImage, Chunk, ChunkId, PendingTransfer, ShardImage, Slot, Update};
+use super::{ActorImage, Chunk, ChunkId, PendingTransfer, SavedState, ShardImage, Slot, Update};
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{PatchWriter, validate_patches};
@@ -31,14 +30,6 @@ pub(crate) struct StagedCopy {
 struct TransferWriter {
     parts: Vec<Bytes>,
     buffer: Vec<u8>,
-}
-
-pub(super) struct SharedState(pub Arc<Vec<u8>>);
-
-impl AsRef<[u8]> for SharedState {
-    fn as_ref(&self) -> &[u8] {
-        &self.0
-    }
 }
 
 impl ShardImage {
@@ -95,9 +86,8 @@ impl TransferWriter {
         let Some(state) = &actor.state else { return };
         let patches =
             base.and_then(|base| state.get_patches_after(base.index)).unwrap_or_else(|| {
-                let (bytes, patches) = state.get_parts();
-                self.write_state(slot, bytes);
-                patches
+                self.write_base(slot, state);
+                state.get_parts().1
             });
         let mut reader = Reader::new(patches);
         while !reader.is_empty() {
@@ -116,7 +106,8 @@ impl TransferWriter {
         });
     }
 
-    fn write_state(&mut self, slot: Slot, bytes: &Arc<Vec<u8>>) {
+    fn write_base(&mut self, slot: Slot, state: &SavedState) {
+        let (bytes, _) = state.get_parts();
         if bytes.len() < MIN_LOGGED_STATE_BYTES {
             return self.write_group(None, |buffer| {
                 write_tag(buffer, STATE, slot);
@@ -128,10 +119,7 @@ impl TransferWriter {
         let start = self.start_group();
         write_tag(&mut self.buffer, STATE, slot);
         PatchWriter::new(&mut self.buffer, bytes.len()).write_header(0, bytes.len());
-        self.finish_group(
-            start,
-            &[Bytes::from_owner(SharedState(bytes.clone())), Bytes::from_static(&[0])],
-        );
+        self.finish_group(start, &[state.share_base(), Bytes::from_static(&[0])]);
     }
 
     fn write_group(&mut self, tail: Option<Bytes>, write: impl FnOnce(&mut Vec<u8>)) {

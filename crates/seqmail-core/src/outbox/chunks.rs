@@ -2,109 +2,82 @@
 
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
-use std::ptr;
+use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
 use slab::Slab;
 
 use super::ChunkChange;
-use crate::format::chunk::{ChunkIndex, ChunkWriter, DeliveryTag};
+use crate::format::chunk::{ChunkWriter, DirectoryEntry};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
+use crate::format::tag::DeliveryTag;
 use crate::id::{ActorId, ShardId};
 use crate::image::ChunkId;
-use crate::prefetch::{prefetch, prefetch_line};
 use crate::time::Instant;
-
-/// How many messages ahead of the copy their bytes are loaded.
-const PREFETCH_DISTANCE: usize = 8;
-/// How many deliveries ahead of the encoder the positions of their messages are loaded.
-const POSITION_PREFETCH_DISTANCE: usize = 16;
 
 pub(super) type ChunkKey = u32;
 
 /// One message for one recipient.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
     pub chunk: ChunkKey,
-    /// The message's index in its chunk, and `SHARED_FLAG`.
-    message: u32,
+    /// The offset of the encoded message in its chunk.
+    pub start: u32,
+    /// Its length, and `SHARED_FLAG`.
+    length: u32,
+    /// Numbers the chunk's messages that have several recipients.
+    pub multicast_number: Option<NonZeroU32>,
 }
 
 impl Delivery {
     /// The previous delivery of the lane has the same message, and is charged for its bytes.
     const SHARED_FLAG: u32 = 1 << 31;
 
+    /// Returns a delivery without a tag. `multicast_count` counts the chunk's multicasts so far.
     #[inline(always)]
-    pub fn new(tag: DeliveryTag, chunk: ChunkKey, message_index: u32, is_shared: bool) -> Self {
-        Self { tag, chunk, message: message_index | if is_shared { Self::SHARED_FLAG } else { 0 } }
+    pub fn new(chunk: ChunkKey, entry: DirectoryEntry, multicast_count: &mut u32) -> Self {
+        let is_multicast = entry.delivery_count > 1;
+        *multicast_count += u32::from(is_multicast);
+        let multicast_number = NonZeroU32::new(*multicast_count).filter(|_| is_multicast);
+        let DirectoryEntry { start, length, .. } = entry;
+        Self { tag: DeliveryTag::default(), chunk, start, length, multicast_number }
     }
 
-    /// Returns what the delivery is charged, if its encoded message is at `start..end`.
     #[inline(always)]
-    pub fn get_cost(&self, start: u32, end: u32) -> usize {
-        let is_shared = self.message & Self::SHARED_FLAG != 0;
-        DELIVERY_OVERHEAD_BYTES + select_unpredictable(is_shared, 0, (end - start) as usize)
+    pub fn with_shared_flag(self, is_shared: bool) -> Self {
+        Self { length: self.length | if is_shared { Self::SHARED_FLAG } else { 0 }, ..self }
     }
 
     #[inline(always)]
-    fn get_message_index(&self) -> usize {
-        (self.message & !Self::SHARED_FLAG) as usize
+    pub fn get_length(&self) -> u32 {
+        self.length & !Self::SHARED_FLAG
+    }
+
+    /// Returns what the delivery is charged against its lane's window and queue limit.
+    #[inline(always)]
+    pub fn get_cost(&self) -> usize {
+        let is_shared = self.length & Self::SHARED_FLAG != 0;
+        DELIVERY_OVERHEAD_BYTES + select_unpredictable(is_shared, 0, self.length as usize)
     }
 }
 
 #[derive(Default)]
 pub(super) struct ChunkSet {
     chunks: Slab<Chunk>,
-    layout: MessageLayout,
     pub changes: Vec<ChunkChange>,
-}
-
-/// The messages of the data message that is being written. Offsets count every byte ever laid out,
-/// so a message is in the current data message exactly if it ends after `start_offset`.
-#[derive(Default)]
-struct MessageLayout {
-    start_offset: u64,
-    end_offset: u64,
-    /// By chunk, start and end.
-    ranges: Vec<(ChunkKey, u32, u32)>,
-}
-
-/// What a run of deliveries may take. The last delivery may overshoot either limit.
-pub(super) struct Room {
-    pub cost: usize,
-    /// The most bytes of sections and messages together.
-    pub end: usize,
 }
 
 struct Chunk {
     source: ShardId,
     id: ChunkId,
     bytes: Bytes,
-    messages: Vec<StoredMessage>,
+    /// For each multicast, where its message ended when it was last put into a data message.
+    multicast_positions: Vec<u64>,
     delivery_count: usize,
     unacked_count: usize,
     written_at: Instant,
-}
-
-#[derive(Clone, Copy)]
-struct StoredMessage {
-    start: u32,
-    end: u32,
-    /// Where the message ended when it was last laid out.
-    end_offset: u64,
-}
-
-impl MessageLayout {
-    #[inline(always)]
-    fn get_length(&self) -> usize {
-        (self.end_offset - self.start_offset) as usize
-    }
-}
-
-fn list_messages(index: &ChunkIndex) -> Vec<StoredMessage> {
-    index.messages.iter().map(|&(start, end)| StoredMessage { start, end, end_offset: 0 }).collect()
 }
 
 impl ChunkSet {
@@ -113,9 +86,17 @@ impl ChunkSet {
     }
 
     pub fn get_sender(&self, delivery: &Delivery) -> ActorId {
-        let chunk = &self.chunks[delivery.chunk as usize];
-        Message::read_validated(&chunk.bytes, chunk.messages[delivery.get_message_index()].start)
-            .actor
+        Message::read_validated(self.get_bytes(delivery.chunk), delivery.start).actor
+    }
+
+    #[inline]
+    pub fn get_bytes(&self, key: ChunkKey) -> &Bytes {
+        &self.chunks[key as usize].bytes
+    }
+
+    #[inline]
+    pub fn get_multicast_positions(&mut self, key: ChunkKey) -> &mut [u64] {
+        &mut self.chunks[key as usize].multicast_positions
     }
 
     /// Returns the chunk's source, its length and the number of its unacknowledged deliveries.
@@ -128,103 +109,24 @@ impl ChunkSet {
         self.chunks[delivery.chunk as usize].written_at
     }
 
-    pub fn get_cost(&self, delivery: &Delivery) -> usize {
-        let message = &self.chunks[delivery.chunk as usize].messages[delivery.get_message_index()];
-        delivery.get_cost(message.start, message.end)
-    }
-
-    pub fn insert(
-        &mut self,
-        now: Instant,
-        source: ShardId,
-        id: ChunkId,
-        bytes: Bytes,
-        index: &ChunkIndex,
-    ) -> ChunkKey {
-        let (messages, delivery_count) = (list_messages(index), index.tags.len());
+    /// `set_counts` must follow.
+    pub fn insert(&mut self, now: Instant, source: ShardId, id: ChunkId, bytes: Bytes) -> ChunkKey {
         let chunk = Chunk {
             source,
             id,
             bytes,
-            messages,
-            delivery_count,
-            unacked_count: delivery_count,
+            multicast_positions: Vec::new(),
+            delivery_count: 0,
+            unacked_count: 0,
             written_at: now,
         };
         self.chunks.insert(chunk) as ChunkKey
     }
 
-    pub fn get_message_bytes(&self) -> usize {
-        self.layout.get_length()
-    }
-
-    /// Appends the first of `deliveries`, and those after it from the same chunk, to `sections`.
-    /// Adds their messages to the current data message. Returns their number and their cost.
-    pub fn write_run(
-        &mut self,
-        deliveries: &[Delivery],
-        sections: &mut Vec<u8>,
-        room: Room,
-    ) -> (usize, usize) {
-        let chunk = deliveries[0].chunk;
-        let messages = &mut self.chunks[chunk as usize].messages[..];
-        let MessageLayout { start_offset, mut end_offset, ref mut ranges } = self.layout;
-        let base = messages.as_ptr();
-        let prefetch_message = |delivery: &Delivery| {
-            prefetch_line(base.wrapping_add(delivery.get_message_index()).cast());
-        };
-        let run = deliveries.iter().take_while(|delivery| delivery.chunk == chunk);
-        run.clone().take(POSITION_PREFETCH_DISTANCE).for_each(prefetch_message);
-        let (mut count, mut cost) = (0, 0);
-        for delivery in run {
-            prefetch_line(ptr::from_ref(delivery).wrapping_add(48).cast());
-            if let Some(next) = deliveries.get(count + POSITION_PREFETCH_DISTANCE) {
-                prefetch_message(next);
-            }
-            let message = &mut messages[delivery.get_message_index()];
-            let length = u64::from(message.end - message.start);
-            // Whether a multicast message is there already is not predictable, so nothing branches on it.
-            let is_new = message.end_offset <= start_offset;
-            ranges.push((chunk, message.start, message.end));
-            ranges.truncate(ranges.len() - usize::from(!is_new));
-            end_offset += select_unpredictable(is_new, length, 0);
-            message.end_offset = select_unpredictable(is_new, end_offset, message.end_offset);
-            let offset = message.end_offset - length - start_offset;
-            delivery.tag.write_with_offset(sections, offset as usize);
-            cost += delivery.get_cost(message.start, message.end);
-            count += 1;
-            if cost >= room.cost
-                || sections.len() + (end_offset - start_offset) as usize >= room.end
-            {
-                break;
-            }
-        }
-        self.layout.end_offset = end_offset;
-        (count, cost)
-    }
-
-    /// Returns `sections` followed by the messages that they refer to, if there are any.
-    pub fn finish_data_message(&mut self, sections: &[u8]) -> Option<Vec<u8>> {
-        if self.layout.ranges.is_empty() {
-            return None;
-        }
-        let mut data = Vec::with_capacity(sections.len() + self.get_message_bytes());
-        data.extend_from_slice(sections);
-        let get_message = |&(chunk, start, end): &(ChunkKey, u32, u32)| {
-            &self.chunks[chunk as usize].bytes[start as usize..end as usize]
-        };
-        for (index, range) in self.layout.ranges.iter().enumerate() {
-            self.layout
-                .ranges
-                .get(index + PREFETCH_DISTANCE)
-                .map(get_message)
-                .into_iter()
-                .for_each(prefetch);
-            data.extend_from_slice(get_message(range));
-        }
-        self.layout.ranges.clear();
-        self.layout.start_offset = self.layout.end_offset;
-        Some(data)
+    pub fn set_counts(&mut self, key: ChunkKey, delivery_count: usize, multicast_count: u32) {
+        let chunk = &mut self.chunks[key as usize];
+        (chunk.delivery_count, chunk.unacked_count) = (delivery_count, delivery_count);
+        chunk.multicast_positions = vec![0; multicast_count as usize];
     }
 
     pub fn release(&mut self, key: ChunkKey, delivery_count: usize) {
@@ -267,21 +169,19 @@ impl ChunkSet {
         for (key, mut deliveries) in remaining {
             let chunk = &mut self.chunks[key as usize];
             // The sort is stable and a pair is in one queue, so each pair stays in order.
-            deliveries.sort_by_key(|delivery| delivery.get_message_index());
+            deliveries.sort_by_key(|delivery| delivery.start);
             let mut writer = ChunkWriter::default();
-            for (message, group) in
-                (0..).zip(deliveries.chunk_by_mut(|left, right| {
-                    left.get_message_index() == right.get_message_index()
-                }))
-            {
-                let old = chunk.messages[group[0].get_message_index()];
-                writer.write_item(&chunk.bytes[old.start as usize..old.end as usize], group.len());
+            for group in deliveries.chunk_by_mut(|left, right| left.start == right.start) {
+                let (old_start, length) = (group[0].start as usize, group[0].get_length() as usize);
+                let start = writer.messages.len() as u32;
+                writer.messages.extend_from_slice(&chunk.bytes[old_start..][..length]);
+                writer.write_entry(length, group.len());
                 for delivery in group {
                     writer.write_tag(delivery.tag);
-                    delivery.message = message | delivery.message & Delivery::SHARED_FLAG;
+                    delivery.start = start;
                 }
             }
-            (chunk.bytes, chunk.messages) = (writer.bytes.into(), list_messages(&writer.index));
+            chunk.bytes = writer.finish().into();
             (chunk.delivery_count, chunk.written_at) = (chunk.unacked_count, now);
             self.changes.push(ChunkChange {
                 shard: chunk.source,

@@ -125,7 +125,7 @@ impl Outbox {
         for hold in holds {
             self.holds.queues.entry((shard, *hold)).or_default();
         }
-        self.lanes[shard.to_index()].retain_deliveries(&self.chunks, |delivery| {
+        self.lanes[shard.to_index()].retain_deliveries(|delivery| {
             let queue = self.holds.find_queue(shard, delivery, &self.chunks);
             queue.map(|queue| queue.push(*delivery)).is_none()
         });
@@ -137,7 +137,7 @@ impl Outbox {
         let Some(queue) = self.holds.queues.remove(&(shard, hold)) else { return };
         self.holds.revoke_exemption(&queue, &self.chunks);
         for delivery in queue {
-            self.lanes[shard.to_index()].push(delivery, self.chunks.get_cost(&delivery));
+            self.lanes[shard.to_index()].push(delivery);
         }
         self.is_admission_changed = true;
         self.schedule_lane(shard);

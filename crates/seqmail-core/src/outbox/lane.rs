@@ -6,8 +6,8 @@
 use std::collections::VecDeque;
 use std::{mem, ptr};
 
-use super::chunks::{ChunkKey, ChunkSet, Delivery, Room};
-use crate::format::data::{finish_section, start_section};
+use super::chunks::{ChunkKey, ChunkSet, Delivery};
+use super::data_message::DataMessageWriter;
 use crate::format::peer::LaneId;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::prefetch::{prefetch, prefetch_line};
@@ -27,8 +27,8 @@ pub(super) struct Lane {
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
     pub acked_at: Instant,
-    /// The number of the last message that was routed here, among all that the outbox has routed.
-    pub last_message_number: u64,
+    /// The last message that was routed here: the low bits of `chunk_count`, and its offset.
+    pub last_message: u64,
     sent_count: usize,
     sections: VecDeque<Section>,
     /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.
@@ -66,11 +66,11 @@ impl Lane {
     }
 
     #[inline(always)]
-    pub fn push(&mut self, delivery: Delivery, cost: usize) {
+    pub fn push(&mut self, delivery: Delivery) {
         self.queue.push_back(delivery);
         // There are more lanes than the hardware prefetcher tracks streams.
         prefetch_line(self.queue.back().map_or(ptr::null(), ptr::from_ref).wrapping_add(8).cast());
-        self.queued_bytes += cost;
+        self.queued_bytes += delivery.get_cost();
     }
 
     pub fn open(&mut self, id: LaneId, window_bytes: usize) {
@@ -89,46 +89,39 @@ impl Lane {
     }
 
     /// The lane must be closed.
-    pub fn retain_deliveries(&mut self, chunks: &ChunkSet, keep: impl FnMut(&Delivery) -> bool) {
+    pub fn retain_deliveries(&mut self, keep: impl FnMut(&Delivery) -> bool) {
         self.queue.retain(keep);
-        self.queued_bytes = self.queue.iter().map(|delivery| chunks.get_cost(delivery)).sum();
+        self.queued_bytes = self.queue.iter().map(Delivery::get_cost).sum();
     }
 
-    /// Appends unsent deliveries to `data`. The last may overshoot the window or `max_bytes`, so
-    /// that a message larger than either still moves.
+    /// Adds a section with as many unsent deliveries as the window and `max_bytes` allow.
     pub fn write_section(
         &mut self,
         shard: ShardId,
-        data: &mut Vec<u8>,
+        writer: &mut DataMessageWriter,
         max_bytes: usize,
         chunks: &mut ChunkSet,
     ) {
         let Some(id) = self.id.filter(|_| self.can_send()) else { return };
-        let start = start_section(data, shard, id);
         let max_cost = (self.window_bytes - self.in_flight_bytes).min(i32::MAX as usize);
-        let max_end = data.len() + chunks.get_message_bytes() + max_bytes;
-        let mut section = Section { run_count: 0, delivery_count: 0, cost: 0 };
+        let mut section = writer.start_section(shard, id, max_cost, max_bytes);
+        let previous_run_count = self.chunk_runs.len();
         let (front, back) = self.queue.as_slices();
         let unsent = [
             front.get(self.sent_count..).unwrap_or_default(),
             &back[self.sent_count.saturating_sub(front.len())..],
         ];
         prefetch(unsent[0]);
-        let mut is_full = false;
         for mut deliveries in unsent {
-            while let Some(first) = deliveries.first().filter(|_| !is_full) {
-                let room = Room { cost: max_cost - section.cost, end: max_end };
-                let (count, cost) = chunks.write_run(deliveries, data, room);
+            while let Some(first) = deliveries.first().filter(|_| !section.is_full()) {
+                let count = section.write_run(deliveries, chunks);
                 self.chunk_runs.push_back((first.chunk, count as u32));
-                section.run_count += 1;
-                section.delivery_count += count;
-                section.cost += cost;
-                is_full =
-                    section.cost >= max_cost || data.len() + chunks.get_message_bytes() >= max_end;
                 deliveries = &deliveries[count..];
             }
         }
-        finish_section(data, start, section.delivery_count, section.cost);
+        let (delivery_count, cost) = section.finish();
+        let run_count = self.chunk_runs.len() - previous_run_count;
+        let section = Section { run_count, delivery_count, cost };
         self.sent_count += section.delivery_count;
         self.in_flight_bytes += section.cost;
         self.sections.push_back(section);

@@ -4,9 +4,11 @@
 //! retransmission is identical to the original.
 
 mod chunks;
+mod data_message;
 mod flow;
 mod holds;
 mod lane;
+mod routing;
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -15,17 +17,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::chunks::{ChunkSet, Delivery};
+use self::chunks::ChunkSet;
+use self::data_message::DataMessageWriter;
 use self::holds::Holds;
 use self::lane::Lane;
 use crate::config::Limits;
-use crate::format::chunk::ChunkIndex;
-use crate::format::data::{finish_sections, start_sections};
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
 use crate::id::{ActorId, NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::link::Links;
-use crate::placement::{ShardLookup, ShardMap, Table};
+use crate::placement::Table;
 use crate::time::Instant;
 
 /// A change to a shard's outbox chunks, for that shard's next record.
@@ -45,9 +46,10 @@ pub(crate) struct Outbox {
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
+    /// The number of chunks ever added. Unlike a key, it is never reused.
+    chunk_count: u64,
     table_version: u64,
-    section_buffer: Vec<u8>,
-    shard_buffer: Vec<ShardId>,
+    writer: DataMessageWriter,
     next_compaction_at: Instant,
     limits: Limits,
     backlogged_shards: FxHashSet<ShardId>,
@@ -68,9 +70,9 @@ impl Outbox {
             used: Vec::new(),
             ready: Vec::new(),
             next_lane_id: 0,
+            chunk_count: 0,
             table_version: 0,
-            section_buffer: Vec::new(),
-            shard_buffer: Vec::new(),
+            writer: DataMessageWriter::default(),
             next_compaction_at: Instant(0),
             limits,
             backlogged_shards: FxHashSet::default(),
@@ -123,56 +125,6 @@ impl Outbox {
         }
     }
 
-    /// Queues the deliveries of a committed chunk. A shard's chunks must arrive in order.
-    pub fn add_chunk(
-        &mut self,
-        now: Instant,
-        (source, id): (ShardId, ChunkId),
-        bytes: Bytes,
-        index: &ChunkIndex,
-        shard_map: &ShardMap,
-    ) {
-        let chunk = self.chunks.insert(now, source, id, bytes, index);
-        let mut shard_lookup = ShardLookup::new(shard_map);
-        // With the shards known in advance, a lane's fields are loaded while earlier stores finish.
-        let mut shard_buffer = mem::take(&mut self.shard_buffer);
-        shard_buffer.clear();
-        shard_buffer
-            .extend(index.tags.iter().map(|tag| shard_lookup.get_shard(tag.get_recipient())));
-        let mut routes = index.tags.iter().zip(&shard_buffer);
-        for (message, (&(start, end), &delivery_count)) in
-            (0..).zip(index.messages.iter().zip(&index.delivery_counts))
-        {
-            self.routed_count += u64::from(delivery_count);
-            let number = self.routed_count;
-            for _ in 0..delivery_count {
-                let Some((&tag, &shard)) = routes.next() else { break };
-                if !self.holds.queues.is_empty()
-                    && let delivery = Delivery::new(tag, chunk, message, false)
-                    && let Some(queue) = self.holds.find_queue(shard, &delivery, &self.chunks)
-                {
-                    queue.push(delivery);
-                    continue;
-                }
-                let lane = &mut self.lanes[shard.to_index()];
-                let is_shared = mem::replace(&mut lane.last_message_number, number) == number;
-                let delivery = Delivery::new(tag, chunk, message, is_shared);
-                lane.push(delivery, delivery.get_cost(start, end));
-                if !lane.is_ready {
-                    lane.is_ready = true;
-                    self.ready.push(shard);
-                    if !mem::replace(&mut lane.is_used, true) {
-                        self.used.push(shard);
-                    }
-                }
-                if lane.queued_bytes > self.limits.lane_queue_bytes {
-                    self.is_admission_changed |= self.backlogged_shards.insert(shard);
-                }
-            }
-        }
-        self.shard_buffer = shard_buffer;
-    }
-
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
     pub fn remove_source(&mut self, source: ShardId) {
         for held in self.holds.queues.values_mut() {
@@ -186,9 +138,8 @@ impl Outbox {
             {
                 let shard = ShardId(index as u16);
                 self.close_lane(shard);
-                self.lanes[index].retain_deliveries(&self.chunks, |delivery| {
-                    self.chunks.get_source(delivery) != source
-                });
+                self.lanes[index]
+                    .retain_deliveries(|delivery| self.chunks.get_source(delivery) != source);
                 self.update_backlog(shard);
             }
         }
@@ -258,8 +209,7 @@ impl Outbox {
         if !self.has_link_room(peer, links) {
             return false;
         }
-        self.section_buffer.clear();
-        start_sections(&mut self.section_buffer);
+        self.writer.start_message();
         for &shard in shards {
             let lane = &mut self.lanes[shard.to_index()];
             let Some((_, primary_epoch)) = lane.target.filter(|_| !lane.queue.is_empty()) else {
@@ -271,15 +221,9 @@ impl Outbox {
                 let open = LaneMessage::Open { shard, primary_epoch, lane_id: self.next_lane_id };
                 links.send(peer, PeerMessage::Lane(open), vec![]);
             }
-            lane.write_section(
-                shard,
-                &mut self.section_buffer,
-                self.limits.part_bytes,
-                &mut self.chunks,
-            );
+            lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
         }
-        finish_sections(&mut self.section_buffer);
-        let Some(data) = self.chunks.finish_data_message(&self.section_buffer) else {
+        let Some(data) = self.writer.finish_message(&self.chunks) else {
             return false;
         };
         links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), vec![data.into()]);

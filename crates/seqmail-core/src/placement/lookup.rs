@@ -6,23 +6,22 @@ use crate::id::{ActorId, GroupId, ShardId};
 /// Remembers the graph map of the last group, since consecutive recipients mostly share one.
 pub(crate) struct ShardLookup<'a> {
     map: &'a ShardMap,
-    group: Option<GroupId>,
+    group: GroupId,
     /// Indexed by key. Empty if `group` is placed by hash.
     graph: &'a [ShardId],
 }
 
 impl<'a> ShardLookup<'a> {
-    #[inline]
-    pub fn new(map: &'a ShardMap) -> Self {
-        Self { map, group: None, graph: &[] }
+    #[inline(never)]
+    pub fn new(map: &'a ShardMap, group: GroupId) -> Self {
+        Self { map, group, graph: map.graphs.get(&group).map_or(&[], |graph| graph) }
     }
 
     /// The hash (the SplitMix64 finalizer) is part of the stored format.
     #[inline(always)]
     pub fn get_shard(&mut self, actor: ActorId) -> ShardId {
-        if self.group != Some(actor.group) {
-            self.group = Some(actor.group);
-            self.graph = self.map.graphs.get(&actor.group).map_or(&[], |graph| graph);
+        if self.group != actor.group {
+            *self = Self::new(self.map, actor.group);
         }
         if let Some(shard) = usize::try_from(actor.key).ok().and_then(|key| self.graph.get(key)) {
             return *shard;

@@ -216,7 +216,7 @@ impl Assignment {
 impl ShardMap {
     #[inline]
     pub fn get_shard(&self, actor: ActorId) -> ShardId {
-        ShardLookup::new(self).get_shard(actor)
+        ShardLookup::new(self, actor.group).get_shard(actor)
     }
 
     pub(crate) fn is_valid_graph(&self, graph: &GraphMap) -> bool {

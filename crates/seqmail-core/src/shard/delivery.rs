@@ -13,10 +13,10 @@ use super::reclamation::PairClose;
 use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::DecodeError;
-use crate::format::chunk::{DeliveryKind, DeliveryTag};
 use crate::format::codec::Reader;
-use crate::format::data::DataSection;
+use crate::format::data::{DataSection, read_delivery};
 use crate::format::message::Message;
+use crate::format::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use crate::id::{ActorId, CLIENT_GROUP, NodeId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::pair::Arrival;
@@ -154,10 +154,10 @@ impl ShardHost {
     ) -> Result<(), DecodeError> {
         let buffer = self.inbox.sections[section.key as usize].bytes.clone();
         let messages = &buffer[..];
-        let mut reader = Reader::new(&section.deliveries);
+        let mut input = (Reader::new(&section.deliveries), TagCodec::default());
         let mut block = [DecodedDelivery::default(); BLOCK_LENGTH];
-        while !reader.is_empty() {
-            let length = self.decode_block(&mut reader, messages, &mut block)?;
+        while !input.0.is_empty() {
+            let length = self.decode_block(&mut input, messages, &mut block)?;
             let mut deliveries = &mut block[..length];
             if !is_preloaded {
                 self.prefetch_recipients(deliveries, log);
@@ -189,21 +189,21 @@ impl ShardHost {
     #[inline(never)]
     fn decode_block(
         &self,
-        input: &mut Reader<'_>,
+        input: &mut (Reader<'_>, TagCodec),
         messages: &[u8],
         block: &mut [DecodedDelivery],
     ) -> Result<usize, DecodeError> {
         // A copy stays in registers.
-        let (mut reader, mut length) = (input.clone(), 0);
+        let ((mut reader, mut tags), mut length) = (input.clone(), 0);
         while length < block.len() && !reader.is_empty() {
             let delivery = &mut block[length];
-            let tag = DeliveryTag::read(&mut reader)?;
-            (delivery.tag, delivery.offset) = (tag, reader.read_integer()?);
+            let (tag, offset) = read_delivery(&mut reader, &mut tags)?;
+            (delivery.tag, delivery.offset) = (tag, offset);
             prefetch_line(messages.as_ptr().wrapping_add(delivery.offset as usize));
             delivery.slot = self.slots.get(&tag.get_recipient()).copied().unwrap_or(Slot::MAX);
             length += 1;
         }
-        *input = reader;
+        *input = (reader, tags);
         Ok(length)
     }
 

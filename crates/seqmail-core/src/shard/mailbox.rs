@@ -16,19 +16,20 @@ pub(super) struct Envelope {
 }
 
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Mailbox {
-    pub envelopes: VecDeque<Envelope>,
     /// The live actor has handled this many at the front. Their receipts are not recorded yet.
     pub handled_count: u32,
     /// This many after them are the input of a turn that is running.
     pub running_count: u32,
     /// This many at the front are in the inbox journal.
     pub parked_count: u32,
-    pub parked_bytes: usize,
     was_used: bool,
+    pub parked_bytes: usize,
     /// Sections with a duplicate of a message in this mailbox. Each may be acknowledged only once
     /// the given number of envelopes at the front are recorded or parked.
     duplicates: Vec<(SectionKey, u32)>,
+    pub envelopes: VecDeque<Envelope>,
 }
 
 impl Mailbox {

@@ -80,15 +80,16 @@ pub(crate) struct ShardHost {
     gaps: BTreeMap<(ActorId, ActorId), ActorFault>,
 }
 
-/// The volatile part of one actor.
+/// The volatile part of one actor. The fields that a delivery uses share the second cache line.
 #[derive(Default)]
+#[repr(C, align(64))]
 struct Cell {
-    mailbox: Mailbox,
-    schedule: Schedule,
     behavior: Option<Box<dyn Behavior>>,
-    failures: Option<Box<Failures>>,
+    mailbox: Mailbox,
     /// Present on a step actor.
     step: Option<Box<StepState>>,
+    schedule: Schedule,
+    failures: Option<Box<Failures>>,
 }
 
 impl Cell {
@@ -172,9 +173,8 @@ impl ShardHost {
             let chunks = chunks
                 .take_while(|(id, _)| id.index <= commit_index)
                 .filter(|(id, _)| id.is_outbox());
-            for (id, bytes) in chunks.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
-                let index = log.take_chunk_index(id, &bytes);
-                outbox.add_chunk(environment.now, (self.shard, id), bytes, &index, shard_map);
+            for (id, bytes) in chunks {
+                outbox.add_chunk(environment.now, (self.shard, id), bytes, shard_map);
             }
             self.next_routed_index = commit_index + 1;
         }

@@ -16,8 +16,9 @@ use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
 use super::{Cell, ShardHost};
 use crate::config::{Limits, NodeConfig};
-use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries, write_delivery};
+use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::CLIENT_GROUP;
 use crate::image::{ShardLog, Slot};
 use crate::pair::Arrival;
@@ -150,7 +151,8 @@ impl ShardHost {
             *later_counts.entry(envelope.pair_index).or_default() += 1;
         }
         let key = self.inbox.sections.vacant_key() as SectionKey;
-        let (mut chunk, mut sources, mut reference_count) = (Vec::new(), BTreeSet::new(), 0);
+        let (mut chunk, mut sources, mut reference_count) =
+            (ChunkWriter::default(), BTreeSet::new(), 0);
         for envelope in mailbox.envelopes.range_mut(unparked) {
             let section = &self.inbox.sections[envelope.section as usize];
             if let Origin::Lane(origin) = section.origin {
@@ -162,16 +164,15 @@ impl ShardHost {
             let pair_index = envelope.pair_index as usize;
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
             let sequence = actor.inbound.get_count(pair_index) + u64::from(distance);
-            envelope.offset = chunk.len() as u32;
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
-            write_delivery(&mut chunk, message, tag);
+            envelope.offset = chunk.write_message(message, [tag]);
             mailbox.parked_bytes += message.get_cost();
             self.inbox.release_section(mem::replace(&mut envelope.section, key));
             reference_count += 1;
         }
         mailbox.parked_count += reference_count;
         mailbox.release_duplicates(|section| self.inbox.release_section(section));
-        let bytes = Bytes::from(chunk);
+        let bytes = Bytes::from(chunk.finish());
         let origin = Origin::Parked(log.add_inbox_chunk(bytes.clone()));
         self.add_section(Section { bytes, reference_count, origin, received_at }, log);
         self.pause_senders(now, slot, sources, config, log);
@@ -184,25 +185,21 @@ impl ShardHost {
         for (id, bytes) in parked.map(|(id, bytes)| (id, bytes.clone())).collect::<Vec<_>>() {
             let section = self.inbox.sections.vacant_key() as SectionKey;
             let mut reference_count = 0;
-            visit_valid_deliveries(&bytes, |item, tag| {
+            ChunkView::parse_valid(&bytes).visit_deliveries(|message, offset, tag| {
                 let Some(&slot) = self.slots.get(&tag.get_recipient()) else { return };
                 if tag.get_kind() == DeliveryKind::Close {
-                    let Message { actor, payload } = item.message;
+                    let Message { actor, payload } = message;
                     return closes.extend(PairClose::new(slot, actor, tag.get_sequence(), payload));
                 }
                 let inbound = &mut log.image.actors[slot as usize].inbound;
                 // A pair that is missing was reclaimed after its messages were handled.
-                let Some(pair_index) = inbound.find_index(item.message.actor) else { return };
+                let Some(pair_index) = inbound.find_index(message.actor) else { return };
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
-                    let envelope = Envelope {
-                        section,
-                        offset: item.start as u32,
-                        pair_index: pair_index as u32,
-                    };
+                    let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
                     self.push_envelope(slot, envelope, log);
                     let mailbox = &mut self.cells[slot as usize].mailbox;
                     mailbox.parked_count += 1;
-                    mailbox.parked_bytes += item.message.get_cost();
+                    mailbox.parked_bytes += message.get_cost();
                     reference_count += 1;
                 }
             });

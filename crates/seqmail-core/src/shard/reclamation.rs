@@ -12,8 +12,9 @@ use std::mem;
 use super::ShardHost;
 use super::inbox::Origin;
 use crate::config::NodeConfig;
-use crate::format::chunk::{DeliveryKind, DeliveryTag, visit_valid_deliveries, write_delivery};
+use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
+use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::image::{ChunkId, ShardLog, Slot};
@@ -108,13 +109,12 @@ impl ShardHost {
             last_sequence,
             DeliveryKind::Close,
         );
-        let mut chunk = Vec::new();
-        write_delivery(
-            &mut chunk,
+        let mut chunk = ChunkWriter::default();
+        chunk.write_message(
             Message { actor: sender, payload: &encode_value(&table_version) },
-            tag,
+            [tag],
         );
-        let entry = (close, log.add_inbox_chunk(chunk.into()));
+        let entry = (close, log.add_inbox_chunk(chunk.finish().into()));
         if let Some((_, replaced_id)) = self.reclamation.deferred.insert((slot, sender), entry) {
             log.remove_chunk(replaced_id);
         }
@@ -144,17 +144,17 @@ impl ShardHost {
         for id in chunk_ids {
             let stored = log.image.iter_chunks(id.index).find(|(other, _)| *other == id);
             let (_, stored) = stored.expect("a parked message is in the image");
-            let mut chunk = Vec::with_capacity(stored.len());
-            visit_valid_deliveries(stored, |item, tag| {
-                let shift = if item.message.actor == sender { distance } else { 0 };
+            let mut chunk = ChunkWriter::default();
+            ChunkView::parse_valid(stored).visit_deliveries(|message, _, tag| {
+                let shift = if message.actor == sender { distance } else { 0 };
                 let tag = DeliveryTag::new(
                     tag.get_recipient(),
                     tag.get_sequence() + shift,
                     tag.get_kind(),
                 );
-                write_delivery(&mut chunk, item.message, tag);
+                chunk.write_message(message, [tag]);
             });
-            log.put_chunk(id, chunk.into());
+            log.put_chunk(id, chunk.finish().into());
         }
         log.restart_sender(slot, index, count + distance);
     }
@@ -188,20 +188,13 @@ impl ShardHost {
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
-        let sealed = log
-            .image
-            .iter_chunks(0)
-            .filter(|(id, _)| id.is_outbox())
-            .map(|(_, bytes)| bytes.clone());
-        for chunk in sealed.chain([log.get_open_chunk().to_vec().into()]).collect::<Vec<_>>() {
-            visit_valid_deliveries(&chunk, |item, tag| {
-                let Some(&slot) = self.slots.get(&item.message.actor) else { return };
-                let outbound = &mut log.image.actors[slot as usize].outbound;
-                if let Some(index) = outbound.find_index(tag.get_recipient()) {
-                    outbound.replace_idle_flag(index, false);
-                }
-            });
-        }
+        log.visit_outbox(|actors, sender, recipient| {
+            let Some(&slot) = self.slots.get(&sender) else { return };
+            let outbound = &mut actors[slot as usize].outbound;
+            if let Some(index) = outbound.find_index(recipient) {
+                outbound.replace_idle_flag(index, false);
+            }
+        });
         for (key, (close, chunk_id)) in mem::take(&mut self.reclamation.deferred) {
             if self.apply_close(close, log) {
                 log.remove_chunk(chunk_id);

@@ -91,8 +91,8 @@ impl ShardHost {
         log.request_commit();
         let actor = &mut log.image.actors[slot as usize];
         let (accepted_count, consumed_count) = (actor.accepted_total, actor.handled_total);
-        let state = actor.state.as_mut().map(|state| state.get_bytes().clone());
-        let owner = state.as_deref().and_then(|state| decode_value::<NameOwner>(state).ok());
+        let state = actor.state.as_mut().map(|state| state.get_bytes());
+        let owner = state.and_then(|state| decode_value::<NameOwner>(state).ok());
         if let Some(owner) = owner {
             if owner.name != name || (is_reconnect && owner.instance != instance) {
                 self.respond(log, connection, Response::SessionFenced { attempt });

@@ -26,9 +26,8 @@ pub(super) struct Scheduler {
 
 /// The scheduling state of one actor.
 #[derive(Default)]
+#[repr(C)]
 pub(super) struct Schedule {
-    /// A copy, so that starting a turn does not touch the actor's image.
-    pub id: ActorId,
     pub state: TurnState,
     pub is_timer_due: bool,
     /// The next turn must be recorded, even if it only saves.
@@ -39,6 +38,8 @@ pub(super) struct Schedule {
     pub is_behind: bool,
     pub is_waiting_for_room: bool,
     is_late: bool,
+    /// A copy, so that starting a turn does not touch the actor's image.
+    pub id: ActorId,
     pub unrecorded_since: Option<Instant>,
     watched_due: Option<WallTime>,
     /// When the last turn started.

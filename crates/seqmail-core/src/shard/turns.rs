@@ -87,10 +87,8 @@ impl ShardHost {
         turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
         turn.behavior = cell.behavior.take();
         if turn.behavior.is_none() {
-            turn.saved_state = log.image.actors[slot as usize]
-                .state
-                .as_mut()
-                .map(|state| state.get_bytes().clone());
+            turn.saved_state =
+                log.image.actors[slot as usize].state.as_mut().map(SavedState::share_bytes);
         }
         turn.inputs.clear();
         turn.is_step = false;
@@ -292,9 +290,11 @@ impl ShardHost {
                     Message::read_validated(&section.bytes, envelope.offset).get_cost();
             }
         }
-        let handled = mailbox.envelopes.range(..handled_count);
-        log.record_receipts(slot, handled.clone().map(|envelope| envelope.pair_index));
-        handled.for_each(|envelope| self.inbox.release_section(envelope.section));
+        let pair_indexes = mailbox.envelopes.range(..handled_count).map(|envelope| {
+            self.inbox.release_section(envelope.section);
+            envelope.pair_index
+        });
+        log.record_receipts(slot, pair_indexes);
         mailbox.remove_handled();
         mailbox.release_duplicates(|section| self.inbox.release_section(section));
         self.retire_sections(log);

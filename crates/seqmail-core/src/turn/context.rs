@@ -40,7 +40,7 @@ pub struct TurnContext {
     room_bytes: usize,
     /// The turn has waited for room, so backlogs do not refuse its sends.
     is_paced: bool,
-    /// Every member of this group has passed admission in this turn.
+    /// Every member of this group passes admission. It outlasts the turn if nothing is backlogged.
     admitted_group: Option<GroupId>,
     /// The encoded messages, concatenated.
     pub(crate) messages: Vec<u8>,
@@ -78,7 +78,7 @@ impl TurnContext {
     }
 
     /// Like `multicast`, with `prefix` and `payload` concatenated.
-    #[inline]
+    #[inline(always)]
     pub fn multicast_with_prefix(
         &mut self,
         recipients: impl IntoIterator<Item = ActorId>,
@@ -87,37 +87,18 @@ impl TurnContext {
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) {
         let length = prefix.len() + payload.len();
-        let admission = self.admission.as_deref().expect("the node sets up a turn before it runs");
         let first_index = self.recipients.len();
-        let mut room_bytes = self.room_bytes;
-        let has_backlogs = !self.is_paced && admission.backlogs.is_some();
-        // Without backlogs, the verdict on a recipient holds for its whole group.
-        let mut admitted_group = self.admitted_group.filter(|_| length <= MAX_MESSAGE_BYTES);
-        for recipient in recipients {
-            if admitted_group != Some(recipient.group) || room_bytes == 0 {
-                let result = if length > MAX_MESSAGE_BYTES {
-                    Err(SendError::TooLarge(length as u64))
-                } else if room_bytes == 0 {
-                    Err(SendError::OutboxFull)
-                } else if has_backlogs {
-                    admission
-                        .check_address(recipient)
-                        .and_then(|()| admission.check_room(self.actor, recipient))
-                } else {
-                    admission.check_address(recipient)
-                };
-                if let Err(error) = result {
-                    count_refusals(&mut self.refusal_counts, error, 1);
-                    on_refusal(recipient, error);
-                    continue;
-                }
-                admitted_group = (!has_backlogs).then_some(recipient.group);
-                self.admitted_group = admitted_group;
-            }
-            self.recipients.push(recipient);
-            room_bytes = room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
+        let (admitted_group, mut is_admitted) = (self.admitted_group, length <= MAX_MESSAGE_BYTES);
+        let recipients = recipients.into_iter();
+        self.recipients.extend(
+            recipients.inspect(|recipient| is_admitted &= admitted_group == Some(recipient.group)),
+        );
+        let overhead_bytes = (self.recipients.len() - first_index) * DELIVERY_OVERHEAD_BYTES;
+        if is_admitted && overhead_bytes <= self.room_bytes {
+            self.room_bytes -= overhead_bytes;
+        } else {
+            self.remove_refused(first_index, length, &mut on_refusal);
         }
-        self.room_bytes = room_bytes;
         if self.recipients.len() > first_index {
             Message::write_header(&mut self.messages, self.actor, length);
             if !prefix.is_empty() {
@@ -160,6 +141,7 @@ impl TurnContext {
         self.actor = actor;
         if !self.admission.as_ref().is_some_and(|current| Arc::ptr_eq(current, admission)) {
             self.admission = Some(admission.clone());
+            self.admitted_group = None;
         }
         self.room_bytes = room_bytes.min(MAX_TURN_SEND_BYTES);
         self.messages.clear();
@@ -168,7 +150,7 @@ impl TurnContext {
         self.timer_changes.clear();
         self.voters = None;
         self.is_paced = false;
-        self.admitted_group = None;
+        self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }
 
     pub(crate) fn reserve_room(&mut self) {
@@ -181,6 +163,43 @@ impl TurnContext {
 
     pub(crate) fn has_outputs(&self) -> bool {
         !self.send_ends.is_empty() || !self.timer_changes.is_empty() || self.voters.is_some()
+    }
+
+    /// Checks each recipient from `first_index` onward, for a payload of `length` bytes.
+    #[inline(never)]
+    fn remove_refused(
+        &mut self,
+        first_index: usize,
+        length: usize,
+        on_refusal: &mut dyn FnMut(ActorId, SendError),
+    ) {
+        let admission = self.admission.as_deref().expect("the node sets up a turn before it runs");
+        let has_backlogs = !self.is_paced && admission.backlogs.is_some();
+        let mut end = first_index;
+        for index in first_index..self.recipients.len() {
+            let recipient = self.recipients[index];
+            let result = if length > MAX_MESSAGE_BYTES {
+                Err(SendError::TooLarge(length as u64))
+            } else if self.room_bytes == 0 {
+                Err(SendError::OutboxFull)
+            } else if has_backlogs {
+                (admission.check_address(recipient))
+                    .and_then(|()| admission.check_room(self.actor, recipient))
+            } else {
+                admission.check_address(recipient)
+            };
+            if let Err(error) = result {
+                count_refusals(&mut self.refusal_counts, error, 1);
+                on_refusal(recipient, error);
+                continue;
+            }
+            // Without backlogs, the verdict on a recipient holds for its whole group.
+            self.admitted_group = (!has_backlogs).then_some(recipient.group);
+            self.room_bytes = self.room_bytes.saturating_sub(DELIVERY_OVERHEAD_BYTES);
+            self.recipients[end] = recipient;
+            end += 1;
+        }
+        self.recipients.truncate(end);
     }
 }
 

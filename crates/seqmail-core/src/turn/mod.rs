@@ -10,7 +10,6 @@ mod input_buffers;
 mod unwinding;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
@@ -35,7 +34,7 @@ pub struct Turn {
     pub(crate) owner: TurnOwner,
     /// `None` on activation and after a rollback: the turn then loads `saved_state`.
     pub(crate) behavior: Option<Box<dyn Behavior>>,
-    pub(crate) saved_state: Option<Arc<Vec<u8>>>,
+    pub(crate) saved_state: Option<Bytes>,
     pub(crate) timer: Option<Timer>,
     /// The inputs are one step's votes.
     pub(crate) is_step: bool,
@@ -123,7 +122,7 @@ impl Turn {
             None => {
                 let group = (application.groups.get(&actor.group))
                     .ok_or_else(|| format!("the application has no group {}", actor.group))?;
-                (group.load)(actor.key, self.saved_state.take().as_deref().map(Vec::as_slice))?
+                (group.load)(actor.key, self.saved_state.take().as_deref())?
             }
         };
         self.handled_count = 0;

@@ -1,0 +1,87 @@
+//! A delivery's recipient, sequence number and kind, and the encoding of a series of them.
+
+use serde::{Deserialize, Serialize};
+
+use super::DecodeError;
+use super::codec::{Reader, write_varints};
+use crate::id::ActorId;
+
+const SEQUENCE_SHIFT: u32 = 18;
+const GROUP_AND_KIND_MASK: u64 = (1 << SEQUENCE_SHIFT) - 1;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct DeliveryTag {
+    key: u64,
+    /// The sequence number, the group, then two bits of kind.
+    fields: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DeliveryKind {
+    Next = 0,
+    /// The first message of a pair. Its number is above every number of the pair's earlier lives.
+    First = 1,
+    /// Not a message: the sender has forgotten the pair, whose last number this was.
+    Close = 2,
+}
+
+/// Writes or reads a series of tags. Pairs that send in rounds have equal sequence numbers, so a
+/// tag that differs from the previous one only in its key is one 32-bit word, with its low bit set.
+/// Any other is three varints, of which the first is even.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct TagCodec {
+    previous_fields: u64,
+}
+
+impl DeliveryTag {
+    #[inline(always)]
+    pub fn new(recipient: ActorId, sequence: u64, kind: DeliveryKind) -> Self {
+        let fields = sequence << SEQUENCE_SHIFT | u64::from(recipient.group) << 2 | kind as u64;
+        Self { key: recipient.key, fields }
+    }
+
+    #[inline(always)]
+    pub fn get_recipient(self) -> ActorId {
+        ActorId { group: (self.fields >> 2) as u16, key: self.key }
+    }
+
+    #[inline(always)]
+    pub fn get_sequence(self) -> u64 {
+        self.fields >> SEQUENCE_SHIFT
+    }
+
+    #[inline(always)]
+    pub fn get_kind(self) -> DeliveryKind {
+        match self.fields & 3 {
+            0 => DeliveryKind::Next,
+            1 => DeliveryKind::First,
+            _ => DeliveryKind::Close,
+        }
+    }
+}
+
+impl TagCodec {
+    #[inline(always)]
+    pub fn write_tag(&mut self, buffer: &mut Vec<u8>, tag: DeliveryTag) {
+        if tag.fields == self.previous_fields && tag.key < 1 << 31 {
+            buffer.extend_from_slice(&((tag.key as u32) << 1 | 1).to_le_bytes());
+        } else {
+            self.previous_fields = tag.fields;
+            let group_and_kind = tag.fields & GROUP_AND_KIND_MASK;
+            write_varints(buffer, [group_and_kind << 1, tag.key, tag.get_sequence()]);
+        }
+    }
+
+    #[inline(always)]
+    pub fn read_tag(&mut self, reader: &mut Reader<'_>) -> Result<DeliveryTag, DecodeError> {
+        let key = if reader.peek_byte()? & 1 == 1 {
+            u64::from(reader.read_u32()? >> 1)
+        } else {
+            let group_and_kind = reader.read_varint()? >> 1 & GROUP_AND_KIND_MASK;
+            let key = reader.read_varint()?;
+            self.previous_fields = reader.read_varint()? << SEQUENCE_SHIFT | group_and_kind;
+            key
+        };
+        Ok(DeliveryTag { key, fields: self.previous_fields })
+    }
+}
