@@ -28,7 +28,6 @@ pub(crate) struct DirectoryEntry {
 }
 
 /// Reads each entry, and then exactly its `delivery_count` tags.
-#[derive(Clone)]
 pub(crate) struct DirectoryReader<'a> {
     reader: Reader<'a>,
     tags: TagCodec,

@@ -19,7 +19,7 @@ use crate::time::Instant;
 pub(super) type ChunkKey = u32;
 
 /// One message for one recipient.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
     pub chunk: ChunkKey,

@@ -27,8 +27,8 @@ pub(super) struct Lane {
     pub queue: VecDeque<Delivery>,
     pub queued_bytes: usize,
     pub acked_at: Instant,
-    /// The last message that was routed here: the low bits of `chunk_count`, and its offset.
-    pub last_message: u64,
+    /// The number of the last message that was routed here, among all that the outbox has routed.
+    pub last_message_number: u64,
     sent_count: usize,
     sections: VecDeque<Section>,
     /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.

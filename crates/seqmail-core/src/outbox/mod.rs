@@ -46,8 +46,6 @@ pub(crate) struct Outbox {
     /// Lanes that may have something to transmit.
     ready: Vec<ShardId>,
     next_lane_id: LaneId,
-    /// The number of chunks ever added. Unlike a key, it is never reused.
-    chunk_count: u64,
     table_version: u64,
     writer: DataMessageWriter,
     next_compaction_at: Instant,
@@ -70,7 +68,6 @@ impl Outbox {
             used: Vec::new(),
             ready: Vec::new(),
             next_lane_id: 0,
-            chunk_count: 0,
             table_version: 0,
             writer: DataMessageWriter::default(),
             next_compaction_at: Instant(0),

@@ -321,12 +321,15 @@ fn regressed_accepted_count_fails_the_session() {
 
 #[test]
 fn impossible_responses_close_the_connection() {
+    let mut message = Vec::new();
+    Message { actor: build_actor(1), payload: &[9] }.write(&mut message);
+    let truncated_message = message[..message.len() - 1].to_vec();
     let responses = [
         Response::Accepted { count: 7 },
         Response::Refused { number: 5, error: BACKLOGGED },
         Response::Refused { number: 7, error: BACKLOGGED },
-        Response::Messages { first_number: 2, messages: vec![1, 1, 0].into() },
-        Response::Messages { first_number: 1, messages: vec![1, 1, 9].into() },
+        Response::Messages { first_number: 2, messages: message.into() },
+        Response::Messages { first_number: 1, messages: truncated_message.into() },
     ];
     for response in responses {
         let (mut script, connection) = Script::with_session(5);
