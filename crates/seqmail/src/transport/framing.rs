@@ -52,9 +52,6 @@ impl FrameQueue {
                 _ => break,
             }
         }
-        if let Some(Piece::Part(part)) = self.pieces.front() {
-            prefetch_bytes(part, *SEND_PREFETCH_BYTES);
-        }
         Ok(offset)
     }
 
@@ -84,13 +81,6 @@ pub struct FrameDecoder {
 }
 
 impl FrameDecoder {
-    pub fn get_missing_bytes(&self) -> usize {
-        if self.header_length < HEADER_BYTES {
-            return 0;
-        }
-        u32::from_le_bytes(self.header) as usize - self.body.len()
-    }
-
     /// Takes the next bytes of the stream, and appends the frames that they complete to `frames`.
     pub fn decode(&mut self, mut input: &[u8], frames: &mut Vec<Bytes>) -> Result<(), CloseReason> {
         while !input.is_empty() {
@@ -115,25 +105,7 @@ impl FrameDecoder {
                 frames.push(mem::take(&mut self.body).into());
             }
         }
-        prefetch_bytes(self.body.spare_capacity_mut(), *RECEIVE_PREFETCH_BYTES);
         Ok(())
-    }
-}
-
-static SEND_PREFETCH_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| read_setting("SEQMAIL_SEND_PREFETCH_BYTES"));
-static RECEIVE_PREFETCH_BYTES: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| read_setting("SEQMAIL_RECEIVE_PREFETCH_BYTES"));
-
-fn read_setting(name: &str) -> usize {
-    std::env::var(name).map_or(0, |value| value.parse().unwrap())
-}
-
-#[allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
-fn prefetch_bytes<T>(bytes: &[T], max_bytes: usize) {
-    use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-    for byte in bytes.iter().take(max_bytes).step_by(64) {
-        unsafe { _mm_prefetch::<_MM_HINT_T1>(std::ptr::from_ref(byte).cast()) };
     }
 }
 

@@ -39,7 +39,6 @@ pub struct Stream {
     remainder: Vec<u8>,
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
-    low_watermark: i32,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream, or an error, waits behind the data and causes no further event.
@@ -54,21 +53,6 @@ impl Stream {
         // Some sandboxed kernels lack the option, and it affects only latency.
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
-        {
-            let s = socket2::SockRef::from(&socket);
-            if let Ok(v) = std::env::var("TR_CC") {
-                s.set_tcp_congestion(v.as_bytes()).unwrap();
-            }
-            if let Some(v) = knob("TR_LOWAT") {
-                s.set_tcp_notsent_lowat(v as u32).unwrap();
-            }
-            if let Some(v) = knob("TR_SND") {
-                s.set_send_buffer_size(v).unwrap();
-            }
-            if let Some(v) = knob("TR_RCV") {
-                s.set_recv_buffer_size(v).unwrap();
-            }
-        }
         let mut client_hello = Vec::new();
         session.decrypt(&mut [], &mut client_hello, |_| Ok(()))?;
         Ok(Self {
@@ -77,7 +61,6 @@ impl Stream {
             decoder: FrameDecoder::default(),
             remainder: Vec::new(),
             backlog: client_hello.into(),
-            low_watermark: 1,
             is_readable: true,
             is_writable: true,
             is_end_pending: false,
@@ -112,7 +95,7 @@ impl Stream {
         frames: &mut Vec<Bytes>,
     ) -> Result<(), CloseReason> {
         let start = self.remainder.len();
-        let length = match self.socket.read(&mut scratch.ciphertext[start..*RB]) {
+        let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
             Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
             Ok(length) => length,
             Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
@@ -124,7 +107,7 @@ impl Stream {
         };
         // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
         // that arrived before the last event does not, but that event reported it.
-        self.is_readable = start + length == *RB || self.is_end_pending;
+        self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;
 
         let input = &mut scratch.ciphertext[..start + length];
         input[..start].copy_from_slice(&self.remainder);
@@ -145,20 +128,6 @@ impl Stream {
             )));
         }
         self.remainder = remainder.to_vec();
-        let missing_bytes = self.decoder.get_missing_bytes().saturating_sub(remainder.len());
-        let low_watermark = if missing_bytes > *MIN_LOW_WATERMARK {
-            missing_bytes.min(512 << 10) as i32
-        } else {
-            1
-        };
-        if std::mem::replace(&mut self.low_watermark, low_watermark) != low_watermark {
-            let descriptor = std::os::fd::AsRawFd::as_raw_fd(&self.socket);
-            let value = (&raw const low_watermark).cast();
-            #[allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
-            unsafe {
-                libc::setsockopt(descriptor, libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, 4)
-            };
-        }
         Ok(())
     }
 
@@ -174,7 +143,7 @@ impl Stream {
         let Some(records) = self.session.get_record_layer() else { return Ok(0) };
         const { assert!(MAX_SEALED_BYTES <= MAX_REMAINDER_BYTES) };
         let mut length = 0;
-        while length < *WB && !queue.is_empty() {
+        while length < BATCH_BYTES && !queue.is_empty() {
             let output = &mut scratch.ciphertext[length..];
             length += records.seal_data(output, |plaintext| queue.pop_bytes(plaintext))?;
         }
@@ -217,13 +186,3 @@ impl Stream {
 pub fn describe_error(error: io::Error) -> CloseReason {
     CloseReason::Failed(error.to_string())
 }
-
-static MIN_LOW_WATERMARK: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| knob("TR_RCVLOWAT").unwrap_or(usize::MAX));
-fn knob(n: &str) -> Option<usize> {
-    std::env::var(n).ok().map(|v| v.parse::<usize>().unwrap() << 10)
-}
-static RB: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| knob("TR_RB").unwrap_or(BATCH_BYTES + MAX_REMAINDER_BYTES));
-static WB: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| knob("TR_WB").unwrap_or(BATCH_BYTES));
