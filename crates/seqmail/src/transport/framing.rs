@@ -55,14 +55,6 @@ impl FrameQueue {
         Ok(offset)
     }
 
-    /// Passes `length` bytes to `consume` without a copy, if the next part has that many.
-    pub fn pop_slice<T>(&mut self, length: usize, consume: impl FnOnce(&[u8]) -> T) -> Option<T> {
-        let Piece::Part(part) = self.pieces.front()? else { return None };
-        let result = consume(part.get(..length)?);
-        self.advance_part(length);
-        Some(result)
-    }
-
     /// The frame bytes, headers excluded, that were popped since the last call.
     pub fn take_drained_bytes(&mut self) -> usize {
         if self.pieces.is_empty() {
@@ -85,7 +77,7 @@ impl FrameQueue {
 pub struct FrameDecoder {
     header: [u8; HEADER_BYTES],
     header_length: usize,
-    pub body: Vec<u8>,
+    body: Vec<u8>,
 }
 
 impl FrameDecoder {

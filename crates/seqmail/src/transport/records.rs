@@ -5,7 +5,6 @@
 
 use std::mem;
 
-use aws_lc_rs::aead;
 use rustls::client::ClientConnectionData;
 use rustls::kernel::KernelConnection;
 use rustls::quic::PacketKey;
@@ -86,47 +85,6 @@ impl RecordLayer {
         let output = &mut output[update_bytes..];
         let length = fill(&mut output[HEADER_BYTES..][..RECORD_BYTES])?;
         Ok(update_bytes + self.seal_in_place(ContentType::ApplicationData, length, output)?)
-    }
-
-    /// Like `seal_data`, but encrypts `data` from where it is.
-    pub fn seal_slice(&mut self, data: &[u8], output: &mut [u8]) -> Result<usize, RecordError> {
-        let update_bytes = self.seal_due_key_update(output)?;
-        let record = &mut output[update_bytes..][..OVERHEAD_BYTES + data.len()];
-        let (header, body) = record.split_at_mut(HEADER_BYTES);
-        header[..3].copy_from_slice(&HEADER_PREFIX);
-        header[3..].copy_from_slice(&(body.len() as u16).to_be_bytes());
-        let (ciphertext, trailer) = body.split_at_mut(data.len());
-        let nonce = self.transmit_key.take_nonce();
-        (self.transmit_key.scatter_cipher)
-            .seal_out_of_place_scatter(
-                nonce,
-                aead::Aad::from(&*header),
-                data,
-                ciphertext,
-                &[23],
-                trailer,
-            )
-            .map_err(|_| rustls::Error::EncryptError)?;
-        Ok(update_bytes + record.len())
-    }
-
-    /// Decrypts a complete record into the spare capacity of `body`, if it fits. Handles only
-    /// application data without padding.
-    #[allow(unsafe_code, clippy::undocumented_unsafe_blocks)]
-    pub fn open_into(&mut self, input: &[u8], body: &mut Vec<u8>) -> Option<usize> {
-        let record = input.get(..get_record_length(input)?)?;
-        let (header, tail) = record.split_at(HEADER_BYTES);
-        let (ciphertext, tag) = tail.split_at(tail.len().checked_sub(TAG_BYTES)?);
-        let spare = body.spare_capacity_mut().get_mut(..ciphertext.len())?;
-        let output =
-            unsafe { std::slice::from_raw_parts_mut(spare.as_mut_ptr().cast(), spare.len()) };
-        let nonce = self.receive_key.take_nonce();
-        (self.receive_key.scatter_cipher)
-            .open_separate_gather(nonce, aead::Aad::from(header), ciphertext, tag, output)
-            .unwrap();
-        assert_eq!(output.last(), Some(&23));
-        unsafe { body.set_len(body.len() + ciphertext.len() - 1) };
-        Some(record.len())
     }
 
     /// Writes one record with `content` to `output`, and returns its length.
@@ -270,8 +228,6 @@ struct TrafficKey {
     /// the IV XOR the number, and the header is the associated data. This is the only interface of
     /// rustls that encrypts in place, and it covers both cipher libraries.
     cipher: Box<dyn PacketKey>,
-    scatter_cipher: aead::LessSafeKey,
-    iv: rustls::crypto::cipher::Iv,
     sequence_number: u64,
 }
 
@@ -287,20 +243,7 @@ impl TrafficKey {
             unreachable!("{suite:?} is not enabled")
         };
         let algorithm = suite.quic.expect("every enabled suite supports QUIC");
-        let scatter_key = aead::UnboundKey::new(&aead::AES_128_GCM, &key.as_ref()[..16]).unwrap();
-        Self {
-            scatter_cipher: aead::LessSafeKey::new(scatter_key),
-            iv: <[u8; 12]>::try_from(iv.as_ref()).unwrap().into(),
-            cipher: algorithm.packet_key(key, iv),
-            sequence_number,
-        }
-    }
-
-    fn take_nonce(&mut self) -> aead::Nonce {
-        let sequence_number = self.take_sequence_number();
-        aead::Nonce::assume_unique_for_key(
-            rustls::crypto::cipher::Nonce::new(&self.iv, sequence_number).0,
-        )
+        Self { cipher: algorithm.packet_key(key, iv), sequence_number }
     }
 
     fn take_sequence_number(&mut self) -> u64 {

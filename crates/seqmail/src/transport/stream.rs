@@ -20,11 +20,6 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
 const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
 
-static IS_SEAL_OUT_OF_PLACE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("SEQMAIL_SEAL_OUT_OF_PLACE").is_ok());
-static IS_OPEN_OUT_OF_PLACE: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var("SEQMAIL_OPEN_OUT_OF_PLACE").is_ok());
-
 /// The buffer that all streams share. It holds nothing between calls.
 pub struct Scratch {
     ciphertext: Box<[u8]>,
@@ -117,26 +112,9 @@ impl Stream {
         let input = &mut scratch.ciphertext[..start + length];
         input[..start].copy_from_slice(&self.remainder);
         let mut response = Vec::new();
-        let result = match self.session.get_record_layer() {
-            Some(records) if *IS_OPEN_OUT_OF_PLACE => (|| {
-                let mut offset = 0;
-                loop {
-                    if let Some(length) =
-                        records.open_into(&input[offset..], &mut self.decoder.body)
-                    {
-                        offset += length;
-                        continue;
-                    }
-                    let Some((length, data)) = records.open_record(&mut input[offset..])? else {
-                        return Ok(offset);
-                    };
-                    self.decoder.decode(data, frames)?;
-                    offset += length;
-                }
-            })(),
-            _ => (self.session)
-                .decrypt(input, &mut response, |plaintext| self.decoder.decode(plaintext, frames)),
-        };
+        let result = self
+            .session
+            .decrypt(input, &mut response, |plaintext| self.decoder.decode(plaintext, frames));
         if !response.is_empty() {
             self.backlog = [&self.backlog[..], &response].concat().into();
         }
@@ -167,13 +145,6 @@ impl Stream {
         let mut length = 0;
         while length < BATCH_BYTES && !queue.is_empty() {
             let output = &mut scratch.ciphertext[length..];
-            if *IS_SEAL_OUT_OF_PLACE
-                && let Some(result) =
-                    queue.pop_slice(RECORD_BYTES, |data| records.seal_slice(data, output))
-            {
-                length += result?;
-                continue;
-            }
             length += records.seal_data(output, |plaintext| queue.pop_bytes(plaintext))?;
         }
         let written_bytes = self.write_socket(&scratch.ciphertext[..length]);
