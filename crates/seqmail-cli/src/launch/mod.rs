@@ -76,6 +76,7 @@ impl LaunchArguments {
         let mut signals = StopSignals::install().context("cannot install signal handlers")?;
         let (config, hosts) = (self.config.load()?, self.hosts.resolve()?);
         let command_line = program.get_command_line()?;
+        parameters::check_seed(&self.run_directory, program.seed)?;
         let (directory, plan) = history::choose_launch(&history::Request {
             run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,
             hosts: &hosts.names,

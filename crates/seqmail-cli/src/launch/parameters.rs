@@ -3,18 +3,34 @@
 //! Input is skipped by its count, and actors keep their random streams, so a change would combine
 //! two different runs and label the result with the second one's values.
 
+use std::path::Path;
+
 use anyhow::{Result, bail};
 
+use super::records::RESULTS_DIRECTORY_NAME;
 use super::run::Run;
-use super::shared_file::{read_text, replace_text};
+use super::shared_file::{publish_text, read_text, replace_text};
 use crate::Config;
 
 /// Call it before the first send.
 pub fn record_parameters(run: &Run, seed: Option<u64>) -> Result<()> {
     record_config(run)?;
-    seed.map_or(Ok(()), |seed| record_seed(run, seed))
+    let path = run.get_results_directory().join(SEED_FILE_NAME);
+    seed.map_or(Ok(()), |seed| publish_text(&path, &format!("{seed}\n")).map(drop))
 }
 
+/// Call it before a node starts. An actor that runs with another seed would keep its stream.
+pub fn check_seed(run_directory: &Path, seed: Option<u64>) -> Result<()> {
+    let path = run_directory.join(RESULTS_DIRECTORY_NAME).join(SEED_FILE_NAME);
+    if let Some(seed) = seed
+        && read_text(&path)?.is_some_and(|text| text.trim() != seed.to_string())
+    {
+        bail!("seed {seed} differs from {}, {ADVICE}", path.display());
+    }
+    Ok(())
+}
+
+const SEED_FILE_NAME: &str = "seed.txt";
 const ADVICE: &str = "with which the run has started; restore it, or pass another --run-dir";
 
 fn record_config(run: &Run) -> Result<()> {
@@ -32,12 +48,4 @@ fn record_config(run: &Run) -> Result<()> {
         }
     }
     replace_text(&path, config.get_text())
-}
-
-fn record_seed(run: &Run, seed: u64) -> Result<()> {
-    let (path, text) = (run.get_results_directory().join("seed.txt"), format!("{seed}\n"));
-    if run.has_earlier_input() && read_text(&path)?.is_some_and(|earlier| earlier != text) {
-        bail!("seed {seed} differs from {}, {ADVICE}", path.display());
-    }
-    replace_text(&path, &text)
 }

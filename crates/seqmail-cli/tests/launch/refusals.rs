@@ -50,6 +50,7 @@ pub fn changed_input_is_refused() {
     workspace.write_config("[application]\nrate = 1");
     workspace.create_file(CHANGED_SEED_FILE);
     workspace.start_launcher("").expect_exit(1, "seed 1 differs");
+    assert!(!workspace.get_path("run/launch-3").exists(), "nodes ran with the other seed");
     workspace.remove_file(CHANGED_SEED_FILE);
     workspace.create_file(NO_INPUT_FILE);
     workspace.start_launcher("").expect_exit(1, "actor 1/0 26 fewer messages");
