@@ -85,3 +85,19 @@ The checks were repeated at `aab31a8` with release builds, after the last change
 
 All 32 planted bugs were caught. The Python run evicted one healthy node, during a kill that followed a hung
 disk on another machine, while compilers saturated the host. Its cause was not found.
+
+## Planted bugs in the Python workload
+
+Each row is one short run (three machines, two kills) of an edited copy of `python/faults`. The unedited copy passed.
+
+| Edit | Violation |
+|-|-|
+| A step applies its votes in reverse order | `WrongStep` |
+| One step writes its word 512 bytes further on | `WrongStep` |
+| A NumPy view stops sharing memory when the state is loaded | `UncommittedTurn` |
+| 1% of the sends are made twice | `Duplicated` |
+| Requests get no reply | `Failure` |
+
+Reading the checker had shown that it could miss the second and the last. A cell's fingerprint was the plain sum of
+its mostly zero words, and a requester accepted any number of timeouts. The sum is now weighted by index, and a
+requester must get a reply after the faults.
