@@ -32,7 +32,8 @@ AES-128-GCM. Median (range) of 5.
 - **The kernel-connection API** only hands out keys. Kernel TLS could not be measured: this kernel
   offers no `tls` upper-layer protocol. The last row stands in for a hand-written record layer on
   those keys, with one copy at each end and no alerts or key updates. It would save 4-22%, which
-  does not pay for owning nonces, key refresh and record parsing.
+  at first did not seem to pay for owning key refresh and record parsing. It was
+  [built later](#our-own-record-layer).
 
 Wrong guess: that the unbuffered API avoids copies. In rustls 0.23 it allocates and copies each
 record in both directions, and on the sending side it makes one copy more than the buffered API.
@@ -93,6 +94,99 @@ next frames fault it in again. 512 KiB frames then cost 0.65-1.58 ns/B, against 
 trimming off and 0.67-0.81 with mimalloc (3 runs each). Every large buffer of a node has this
 problem, so the allocator is the place to fix it, not a pool in the transport.
 
+## Our own record layer
+
+The second round measured the whole job instead of the transport alone: 8 local nodes on the Zen 5,
+at a load average of 20-40, with the options running **at the same time** under `perf`. A figure is a
+stage's samples for each 100 samples of user code that no option changes, summed over 3-5 rounds.
+Stages repeat to about 1 point. The total is less steady, because the disk's kernel time varies.
+`distinct` has 3,000 actors. ring was forced on for its rows; nothing here ran on a Zen 3.
+
+Commit `4c8e77f` leaves the handshake and the key schedule to rustls, and handles records in the
+socket buffer. A byte is copied once at each end instead of twice or three times, and a record
+allocates nothing.
+
+| Workload, cipher | Copies | TLS and transport code | Allocation | Total | CPU time per vote, new to old |
+|-|-|-|-|-|-|
+| `distinct`, AWS-LC | 23.6 to 20.3 | 6.7 to 4.3 | 13.9 to 10.9 | 257 to 244 | 0.98, 0.97, 0.97 |
+| The same, 2,000 actors | 21.7 to 17.2 | 8.8 to 5.2 | 16.1 to 13.5 | 276 to 262 | 1.03, 1.03, 1.00 |
+| `distinct`, ring | 25.8 to 21.2 | 6.6 to 3.3 | 12.6 to 11.2 | 281 to 273 | 0.98, 0.97, 1.01, 0.96 |
+| `random`, ring | 13.3 to 11.1 | 3.3 to 1.6 | 8.1 to 7.3 | 192 to 186 | 0.98, 0.99, 0.93 |
+| `sheet`, ring | 9.3 to 8.3 | 2.5 to 1.2 | 7.3 to 7.1 | 170 to 168 | 1.00, 0.99, 0.97 |
+| 64 KiB payloads, fan-out 1, ring | 46.5 to 35.4 | 13.8 to 6.9 | 28.6 to 22.5 | 511 to 467 | 0.90, 0.91, 0.93 |
+
+The three stages fall by 3.3-3.9% of the `distinct` total, 2.4% of `random`, 1.5% of `sheet` and 4.7%
+with 64 KiB payloads. The second row's CPU time contradicts its profile; it ran at the highest load.
+
+Over 8 simultaneous pairs, a message in a quiet cluster took 1.02-1.26 ms at p50 before and 1.04-1.29
+after, and each version had the higher p99 four times. A client's send rate, new to old, had a median
+of 1.00 over 12 pairs (0.53-1.14; all but one were above 0.94).
+
+- **Cipher interface.** rustls's `MessageEncrypter` returns a new allocation. Its QUIC `PacketKey`
+  works in place, builds the same nonce and exists for both libraries, so the layer has no
+  cryptographic code and no `unsafe`.
+- **Handover.** rustls gets one record at a time until the handshake ends. Otherwise it could consume
+  a key update that follows in the same read, and its queued answer would be lost with it.
+- **rustls 0.24** is only a pre-release, and was not tried.
+
+### Removing the last copy gains nothing
+
+The remaining copies are 2.5% (sending) and 1.3% (receiving) of `distinct`. AWS-LC can encrypt and
+decrypt from one buffer to another, which ring cannot. Commit `a5619af` does so for every full record
+within a part or frame, and commit `c770748` has the prefetching.
+
+| Option | Cipher | Copies | Transport code | Sum |
+|-|-:|-:|-:|-:|
+| AWS-LC, copy and work in place | 19.4 | 21.4 | 4.2 | 45.0 |
+| Encrypt from the frame's part | 25.3 | 17.5 | 4.2 | 47.0 |
+| Also decrypt into the frame's allocation | 27.2 | 14.9 | 4.2 | 46.3 |
+| ring, copy and work in place | 34.3 | 22.5 | 2.8 | 59.6 |
+| Prefetch 4 KiB of the next record's source or destination | 33.7 | 21.3 | 3.4 | 58.4 |
+| Prefetch all 16 KiB | 33.8 | 18.8 | 5.7 | 58.3 |
+
+Wrong guess: that the cipher's arithmetic would hide the cache misses. The cost of these copies is
+evidently the misses, and whichever code touches the bytes first pays it. Prefetching may gain 0.5% of
+the total, which is within the noise. Neither was kept.
+
+## Socket options
+
+In one tick of `distinct` with 6,000 actors, a node makes 38 writes, 38 reads and 34 polls, and sends
+206 segments of which 27 carry no data. 55% of the writes are under 1 KiB (66% in `random`), 1.6% are
+partial, no read fails, and a quarter of the polls return nothing. So the transport adds almost no
+system call of its own, and their number is set by how often the node has something to send.
+
+Commit `c770748` has each option behind an environment variable. The unit is as above, and each
+group ran together.
+
+| Option | Writes | Reads | Polls | Total | CPU time per vote, to the group's first row |
+|-|-:|-:|-:|-:|-|
+| The system's BBR | 31.7 | 14.4 | 12.5 | 259 | |
+| Reno | 36.7 | 16.6 | 13.7 | 278 | 1.12, 1.21, 1.06, 1.00 |
+| BBR | 32.5 | 15.3 | 11.5 | 256 | |
+| CUBIC | 35.5 | 16.6 | 14.1 | 278 | 1.13, 1.13, 1.16, 1.00 |
+| Reno, `TCP_NOTSENT_LOWAT` of 1 MiB | 36.5 | 16.7 | 13.5 | 274 | 1.24, 1.09, 1.13, 1.00 |
+| Defaults | 30.4 | 14.3 | 10.6 | 251 | |
+| `TCP_NOTSENT_LOWAT` of 16 MB | 29.7 | 14.3 | 10.6 | 250 | 1.00, 1.02, 0.99 |
+| Fixed socket buffers of 2 MiB | 28.9 | 14.5 | 10.1 | 251 | 1.05, 0.96, 0.98 |
+| Defaults | 32.8 | 15.1 | 12.0 | 261 | |
+| Reads of 128 KiB | 32.6 | 14.5 | 12.1 | 261 | 1.08, 1.03, 1.02 |
+| Writes of 128 KiB | 35.6 | 15.6 | 11.9 | 266 | 1.02, 1.01, 1.06 |
+| BBR | 28.7 | 13.6 | 7.7 | | |
+| BBR, `SO_RCVLOWAT` at the rest of a partial frame | 27.9 | 13.0 | 7.6 | | 0.88, 1.06, 1.22, 1.03 |
+| CUBIC | 29.8 | 14.9 | 9.3 | | 1.08, 1.20, 1.27, 1.07 |
+| CUBIC, `SO_RCVLOWAT` | 30.1 | 14.2 | 8.9 | | 1.07, 1.17, 1.18, 1.13 |
+
+The last group saturated the disk, so its totals say nothing. No option was kept.
+
+Wrong guess: that BBR's pacing is a cost for bursty flows. CUBIC and Reno cost about 8% more. With
+the same number of packets, CUBIC made 24-40% more reads and 19-31% more polls, probably because the
+receiver wakes for a frame's first segment. That explains only part of the difference. The transport
+leaves the choice to the system: loopback cannot show what is right for a network, and an
+unprivileged process may select only the algorithms that the administrator allows. On a system that
+defaults to CUBIC, local benchmarks will probably be that much slower.
+
+Clock readings in the transport are under 0.1% of `distinct`, and copies after partial writes 0.02%.
+
 ## Behavior that the code relies on
 
 - **Short reads.** epoll(7) states that a short read has exhausted a stream socket, so no second
@@ -100,9 +194,9 @@ problem, so the allocator is the place to fix it, not a pool in the transport.
   event. That event carries `EPOLLRDHUP`, and such a socket is read to its end.
 - **Write errors.** A peer may send a last frame, such as a rejection, and close. A failed write is
   therefore reported only after the socket has been read to its end.
-- **Key refresh.** rustls allows 2^24 records for an AES-GCM key: at most 275 GB. The unbuffered
-  `encrypt` sends the key update itself. A test lowers the limit to 50 records and passes it dozens
-  of times, with a silent peer and with a sending one.
+- **Key refresh.** rustls sets a limit of 2^24 records for an AES-GCM key: at most 275 GB. The record
+  layer sends a key update as the key's last record. Tests lower the limit and pass it dozens of
+  times, with a silent peer, a sending one and plain rustls.
 - **Timeouts.** mio rounds a nonzero timeout up to a millisecond, so a short one does not spin.
 - **Clocks.** Certificates are verified against a constant time.
 

@@ -95,15 +95,16 @@ impl Handshake {
         let mut offset = 0;
         while !self.is_complete() {
             let start = offset + self.offered_bytes;
-            let Some(end) = get_record_length(&input[start..])
+            let end = get_record_length(&input[start..])
                 .map(|record_bytes| start + record_bytes)
-                .filter(|&end| end <= input.len())
-            else {
-                // rustls checks the header of an incomplete record, and starts a client.
-                return Ok(offset + self.process_records(&mut input[offset..], output)?);
-            };
-            offset += self.process_records(&mut input[offset..end], output)?;
-            self.offered_bytes = end - offset;
+                .filter(|&end| end <= input.len());
+            // Without a complete record, rustls still checks the header, and starts a client.
+            let input_end = end.unwrap_or(input.len());
+            offset += self.process_records(&mut input[offset..input_end], output)?;
+            self.offered_bytes = end.unwrap_or(start).saturating_sub(offset);
+            if end.is_none() {
+                break;
+            }
         }
         Ok(offset)
     }
