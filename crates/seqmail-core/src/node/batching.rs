@@ -107,10 +107,6 @@ impl Batching {
         }
     }
 
-    pub fn is_gathering(&self) -> bool {
-        self.gathering_since.is_some()
-    }
-
     pub fn finish_gathering(&mut self) {
         (self.gathering_since, self.gathered_count) = (None, 0);
         self.peers.values_mut().for_each(|(_, is_gathered)| *is_gathered = false);

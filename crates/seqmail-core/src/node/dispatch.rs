@@ -1,4 +1,4 @@
-//! When waiting work starts: arrivals, timers, transmission, journal writes and socket reads.
+//! When waiting work starts: arrivals, timers, transmission and journal writes.
 
 use std::time::Duration;
 
@@ -15,8 +15,6 @@ const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
 const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
 /// How long a busy node's background entries wait for a commit's write.
 const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
-/// A node that waits for more frames reads them once in this fraction of the batching delay.
-const READ_DELAY_DIVISOR: u32 = 8;
 
 impl Node {
     /// Queues the actors that have arrivals, due timers or the room that they waited for.
@@ -154,21 +152,6 @@ impl Node {
         } else {
             self.outputs.extend(storage.poll_write(*now).map(Output::Write));
         }
-    }
-
-    /// Returns until when the driver may leave the sockets unread if no journal write completes,
-    /// which may be in the past. Valid after [`Node::flush`].
-    ///
-    /// Each stage of a round ends with the last of many frames, and waking for the others is waste.
-    pub fn get_read_deadline(&self) -> Instant {
-        let delay = self.batching.get_timer_delay();
-        if let Some(started_at) = self.environment.storage.get_write_started_at() {
-            return started_at + delay;
-        }
-        let is_waiting = self.environment.now < self.round.get_write_deadline(false)
-            || self.transmit_pending_since.is_some()
-            || self.batching.is_gathering();
-        if is_waiting { self.last_frame_at + delay / READ_DELAY_DIVISOR } else { Instant(0) }
     }
 
     /// Sends the acknowledgements that a sender is waiting for, where no data has carried them.

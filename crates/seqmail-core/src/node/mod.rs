@@ -110,7 +110,6 @@ pub struct Node {
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
     last_tick_at: Instant,
-    last_frame_at: Instant,
     deadline: Instant,
     outputs: VecDeque<Output>,
 }
@@ -182,7 +181,6 @@ impl Node {
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
             last_tick_at: now.monotonic,
-            last_frame_at: now.monotonic,
             deadline: now.monotonic,
             outputs: VecDeque::new(),
             environment,

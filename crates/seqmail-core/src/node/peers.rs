@@ -16,7 +16,6 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let (header, messages) = decode_frame(frame)?;
         self.environment.links.handle_header(self.environment.now, peer, &header);
-        self.last_frame_at = self.environment.now;
         self.controller.observe_version(header.table_version);
         if usize::from(header.graph_count) > self.known_graph_count {
             self.known_graph_count = header.graph_count.into();

@@ -10,9 +10,8 @@ use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
 
 use rustix::fs::OFlags;
 use rustix::io::Errno;
@@ -71,13 +70,12 @@ impl Disk {
         let _ = self.writes.send(Some(write));
     }
 
-    /// Returns `Ok` once for each write that is durable, and waits up to `timeout` for that. An
-    /// error is final: the node must stop.
-    pub fn poll_completion(&self, timeout: Duration) -> Option<io::Result<()>> {
-        match self.completions.recv_timeout(timeout) {
+    /// Returns `Ok` once for each write that is durable. An error is final: the node must stop.
+    pub fn poll_completion(&self) -> Option<io::Result<()>> {
+        match self.completions.try_recv() {
             Ok(result) => Some(result),
-            Err(RecvTimeoutError::Timeout) => None,
-            Err(RecvTimeoutError::Disconnected) => {
+            Err(TryRecvError::Empty) => None,
+            Err(TryRecvError::Disconnected) => {
                 Some(Err(io::Error::other("the disk thread has stopped after an error")))
             }
         }

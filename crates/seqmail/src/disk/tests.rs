@@ -36,7 +36,7 @@ fn the_largest_write_is_stored_and_counted() {
     let entry: Bytes = (0..MAX_WRITE_BYTES).map(|offset| (offset % 251) as u8).collect();
     fixture.journal.append([entry.clone()]);
     fixture.sync_journal().unwrap();
-    assert!(fixture.disk.poll_completion(Duration::ZERO).is_none());
+    assert!(fixture.disk.poll_completion().is_none());
     assert_eq!(fixture.disk.get_bytes_written(), (MAX_WRITE_BYTES + BLOCK_BYTES) as u64);
     drop(fixture);
     assert!(Fixture::open(root.path(), MAX_WRITE_BYTES).1 == [(Lsn(0), entry)]);
@@ -102,7 +102,7 @@ impl Fixture {
         while let Some(write) = self.journal.poll_write() {
             self.disk.submit(write);
             self.wakeups.recv().unwrap();
-            self.disk.poll_completion(Duration::ZERO).expect("a wakeup follows a completion")?;
+            self.disk.poll_completion().expect("a wakeup follows a completion")?;
             self.journal.handle_synced();
         }
         Ok(())

@@ -10,7 +10,6 @@ use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::ConnectionId;
 use seqmail_core::io::NetworkEvent;
 use seqmail_core::node::Output;
-use seqmail_core::time::Instant;
 
 use super::NodeError;
 use super::queries::{ApplicationQuery, QueryQueue, measure_usage};
@@ -31,14 +30,6 @@ pub(super) struct Io {
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
-}
-
-/// Until when a pass may wait. The default is not at all.
-#[derive(Clone, Copy, Default)]
-struct Deadlines {
-    flush_at: Instant,
-    /// Before this, only the disk ends the wait.
-    read_at: Instant,
 }
 
 impl Io {
@@ -70,62 +61,39 @@ impl Io {
         mut state: StateGuard<'a>,
     ) -> Result<StateGuard<'a>, Stopped> {
         state.core.set_time(runtime.clock.get_now());
-        let mut deadlines = self.execute_outputs(state);
-        if deadlines.flush_at > runtime.clock.get_monotonic() && self.has_inputs() {
+        let mut timeout = self.execute_outputs(runtime, state);
+        if !timeout.is_zero() && self.has_inputs() {
             // Writes report their progress, which the core must see before the poll may block.
             // Doing that here saves a poll that would find nothing.
             let mut state = runtime.lock_state()?;
             self.deliver_inputs(&mut state);
-            deadlines = self.execute_outputs(state);
+            timeout = self.execute_outputs(runtime, state);
         }
         if self.has_inputs() {
-            deadlines = Deadlines::default();
+            timeout = Duration::ZERO;
         }
-        let has_synced = self.wait_for_input(runtime, deadlines)?;
+        (self.transport.poll(Some(timeout), &mut self.events))
+            .map_err(|error| runtime.fail(NodeError::Network(error)))?;
+        let completion = (self.disk.poll_completion().transpose())
+            .map_err(|error| runtime.fail(NodeError::Disk(error)))?;
 
         let mut state = runtime.lock_state()?;
         state.is_poll_blocking = false;
         state.core.set_time(runtime.clock.get_now());
         self.deliver_inputs(&mut state);
         self.transport.adopt_connections(|| state.core.accept_connection());
-        if has_synced {
+        if completion.is_some() {
             state.core.handle_journal_synced();
         }
         Ok(state)
     }
 
-    /// Returns whether the journal write has completed.
-    fn wait_for_input(&mut self, runtime: &Runtime, deadlines: Deadlines) -> Result<bool, Stopped> {
-        let get_timeout =
-            |deadline: Instant| (deadline - runtime.clock.get_monotonic()).min(MAX_POLL_TIMEOUT);
-        let poll_disk = |timeout| match self.disk.poll_completion(timeout) {
-            Some(Err(error)) => Err(runtime.fail(NodeError::Disk(error))),
-            completion => Ok(completion.is_some()),
-        };
-        let read_delay = get_timeout(deadlines.read_at.min(deadlines.flush_at));
-        let has_synced =
-            !read_delay.is_zero() && !self.transport.has_queued_work() && poll_disk(read_delay)?;
-        let timeout = if has_synced { Duration::ZERO } else { get_timeout(deadlines.flush_at) };
-        (self.transport.poll(Some(timeout), &mut self.events))
-            .map_err(|error| runtime.fail(NodeError::Network(error)))?;
-        Ok(has_synced || poll_disk(Duration::ZERO)?)
-    }
-
-    /// Releases the lock before any I/O.
-    fn execute_outputs(&mut self, mut state: StateGuard<'_>) -> Deadlines {
+    /// Releases the lock before any I/O. Returns how long a poll may wait.
+    fn execute_outputs(&mut self, runtime: &Runtime, mut state: StateGuard<'_>) -> Duration {
         state.core.flush();
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
-        let deadlines = (!state.must_skip_poll()).then(|| Deadlines {
-            flush_at: state.core.get_deadline(),
-            // Other threads can interrupt a poll, but not the wait before it.
-            read_at: if state.scheduler.get_busy_count() == 1 && !state.scheduler.has_global_lock()
-            {
-                state.core.get_read_deadline()
-            } else {
-                Instant(0)
-            },
-        });
-        state.is_poll_blocking = deadlines.is_some();
+        let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
+        state.is_poll_blocking = deadline.is_some();
         drop(state);
 
         let mut outputs = std::mem::take(&mut self.outputs);
@@ -140,7 +108,9 @@ impl Io {
         }
         self.outputs = outputs;
         self.transport.flush(&mut self.events);
-        deadlines.unwrap_or_default()
+        deadline.map_or(Duration::ZERO, |deadline| {
+            (deadline - runtime.clock.get_monotonic()).min(MAX_POLL_TIMEOUT)
+        })
     }
 
     fn has_inputs(&self) -> bool {

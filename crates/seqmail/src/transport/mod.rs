@@ -203,8 +203,7 @@ impl Transport {
         }
     }
 
-    /// Whether a socket is ready for a read or a write that `poll` has not made yet.
-    pub fn has_queued_work(&self) -> bool {
+    fn has_queued_work(&self) -> bool {
         !self.read_queue.is_empty() || !self.write_queue.is_empty()
     }
 
