@@ -19,6 +19,10 @@ const DELIVERIES_PER_TIMER: u64 = 24;
 const MAX_DELAY: Duration = Duration::from_millis(16);
 /// A shorter wait is below the resolution of the driver's poll.
 const MIN_DELAY: Duration = Duration::from_millis(1);
+/// Timers wait up to this multiple of their part of the delay, and up to this fraction of their
+/// shortest interval.
+const TIMER_DELAY_FACTOR: u32 = 8;
+const TIMER_INTERVAL_DIVISOR: u64 = 6;
 const PEERS_PER_TRANSMIT_DELAY: f64 = 64.0;
 const RATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A peer that has sent no data for this long is not waited for.
@@ -39,6 +43,10 @@ pub(super) struct Batching {
     timer_count: u64,
     /// The deliveries that timers have sent since `rate_measured_at`.
     timer_delivery_count: u64,
+    /// The least time from one of them to a timer that its turn has set, in microseconds.
+    min_timer_interval: Option<u64>,
+    /// In microseconds. Zero or a power of two.
+    timer_period: u64,
     timer_start: Instant,
     /// Since when late timers have been waiting for the node to drain.
     pub late_since: Option<Instant>,
@@ -57,8 +65,12 @@ impl Batching {
 
     #[inline]
     pub fn record_turn(&mut self, turn: &Turn) {
-        if turn.timer.is_some() {
-            self.timer_delivery_count += turn.context.recipients.len() as u64;
+        let Some(fired) = &turn.timer else { return };
+        self.timer_delivery_count += turn.context.recipients.len() as u64;
+        for next in turn.context.timer_changes.iter().filter_map(|(_, timer)| timer.as_ref()) {
+            let interval = next.due.saturating_sub(fired.due);
+            self.min_timer_interval =
+                Some(self.min_timer_interval.unwrap_or(interval).min(interval));
         }
     }
 
@@ -83,6 +95,7 @@ impl Batching {
             let timer_share = (2 * mem::take(&mut self.timer_delivery_count)).min(count);
             self.delay = compute_delay(timer_cost + count, elapsed, limits);
             self.timer_delay = compute_delay(timer_cost + timer_share, elapsed, limits);
+            self.update_timer_period();
             self.rate_measured_at = now;
         }
         self.peers.retain(|_, (data_at, is_gathered)| *is_gathered || now - *data_at < PEER_MEMORY);
@@ -121,10 +134,19 @@ impl Batching {
     /// loads therefore fire together, and their records share journal writes and wake-ups.
     pub fn handle_timers_fired(&mut self, now: Now, timer_count: usize) {
         self.timer_count += timer_count as u64;
-        if !self.delay.is_zero() {
-            let period = (self.delay.as_micros() as u64 * 3 / 4).next_power_of_two();
-            self.timer_start = now.monotonic + Duration::from_micros(period - now.wall % period);
+        if let Some(phase) = now.wall.checked_rem(self.timer_period) {
+            self.timer_start = now.monotonic + Duration::from_micros(self.timer_period - phase);
         }
+    }
+
+    /// Each round of timers costs three frames on every link, however few timers it has. So timers
+    /// wait longer than the batching delay, if that is little compared with their own intervals.
+    fn update_timer_period(&mut self) {
+        let max_wait = self.min_timer_interval.take().unwrap_or(0) / TIMER_INTERVAL_DIVISOR;
+        let timer_wait =
+            (self.timer_delay * TIMER_DELAY_FACTOR).min(Duration::from_micros(max_wait));
+        let wait = timer_wait.clamp(self.delay, MAX_DELAY).as_micros() as u64;
+        self.timer_period = if wait == 0 { 0 } else { (wait * 3 / 4).next_power_of_two() };
     }
 }
 
