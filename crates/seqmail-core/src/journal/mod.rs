@@ -29,8 +29,8 @@ use crate::id::NodeId;
 
 /// The alignment of every write's offset and length.
 pub const BLOCK_BYTES: usize = 4096;
-/// The largest write. It bounds the disk thread's buffer and the latency of one commit.
-pub const MAX_WRITE_BYTES: usize = 4 << 20;
+/// The largest write. It bounds the disk thread's buffer.
+pub const MAX_WRITE_BYTES: usize = 16 << 20;
 /// The largest segment file. Recovery holds whole files in memory.
 pub const MAX_SEGMENT_BYTES: usize = 1 << 30;
 
@@ -56,6 +56,7 @@ pub struct Journal {
     durable_end: Lsn,
     /// What the outstanding write has taken from `queue`.
     outstanding_bytes: Option<u64>,
+    max_write_bytes: usize,
     has_torn_tail: bool,
 }
 
@@ -92,6 +93,7 @@ impl Journal {
             release: scan.release,
             durable_end: scan.next_lsn,
             outstanding_bytes: None,
+            max_write_bytes: MAX_WRITE_BYTES,
             has_torn_tail: scan.has_torn_tail,
         };
         scan.chain.iter().for_each(|header| journal.record_batch(header));
@@ -157,6 +159,16 @@ impl Journal {
         (self.queue.get_bytes() + self.outstanding_bytes.unwrap_or(0)) as usize
     }
 
+    /// Limits later writes to `byte_count`, rounded up to a block, and to [`MAX_WRITE_BYTES`].
+    pub fn set_max_write_bytes(&mut self, byte_count: usize) {
+        self.max_write_bytes = byte_count.clamp(1, MAX_WRITE_BYTES).next_multiple_of(BLOCK_BYTES);
+    }
+
+    /// Returns whether the queued entries fill the next write.
+    pub fn is_write_full(&self) -> bool {
+        self.queue.get_bytes() >= self.max_write_bytes as u64
+    }
+
     /// Returns whether an entry, or the rest of one, is not part of any write yet.
     pub fn has_unwritten_entry(&self) -> bool {
         !self.queue.is_empty()
@@ -172,7 +184,7 @@ impl Journal {
         let first_lsn = self.queue.get_first_lsn();
         let is_continuation = self.queue.is_first_started();
         let queued_bytes = self.queue.get_bytes();
-        let body = self.queue.pop_body(free_bytes.min(MAX_WRITE_BYTES) - HEADER_BYTES);
+        let body = self.queue.pop_body(free_bytes.min(self.max_write_bytes) - HEADER_BYTES);
         self.outstanding_bytes = Some(queued_bytes - self.queue.get_bytes());
         let header = Header {
             version: FORMAT_VERSION,

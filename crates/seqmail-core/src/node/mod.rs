@@ -228,7 +228,7 @@ impl Node {
 
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
-        self.environment.storage.handle_synced();
+        self.environment.storage.handle_synced(self.environment.now);
         for local in self.shards.iter_mut() {
             local.replica.handle_synced(&mut self.environment);
         }

@@ -107,7 +107,7 @@ impl Fixture {
         let mut byte_count = 0;
         while let Some(write) = self.environment.storage.poll_write(self.environment.now) {
             write.encode_into(&mut self.segment[write.offset as usize..][..write.get_length()]);
-            self.environment.storage.handle_synced();
+            self.environment.storage.handle_synced(self.environment.now);
             byte_count += write.get_length();
         }
         self.replica.handle_synced(&mut self.environment);

@@ -5,8 +5,11 @@
 
 mod checkpoint;
 mod replay;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -19,9 +22,17 @@ use crate::format::encode_value;
 use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
-use crate::journal::{Journal, JournalWrite, Lsn, MAX_WRITE_BYTES};
+use crate::journal::{Journal, JournalWrite, Lsn};
 use crate::placement::{Table, TableDelta};
 use crate::time::Instant;
+
+/// A write costs about the same CPU time whatever its size, but one that takes long looks like a
+/// stalled disk. So it is as large as the disk has recently written in this time.
+const TARGET_WRITE_DURATION: Duration = Duration::from_millis(50);
+/// The least such limit.
+const SLOW_DISK_WRITE_BYTES: usize = 4 << 20;
+/// A smaller write shows the disk's latency and not its rate.
+const MIN_TIMED_WRITE_BYTES: usize = 1 << 20;
 
 /// The start of a journal entry. The rest is its body.
 #[derive(Serialize, Deserialize)]
@@ -83,6 +94,7 @@ pub(crate) struct Storage {
     idle_end: Lsn,
     marked_end: Lsn,
     write_started_at: Option<Instant>,
+    write_bytes: usize,
     /// The highest among the entries that no write holds.
     priority: Option<Priority>,
     /// The last result of `poll_priority`, until the next write.
@@ -93,7 +105,8 @@ pub(crate) struct Storage {
 }
 
 impl Storage {
-    fn new(journal: Journal, limits: &Limits) -> Self {
+    fn new(mut journal: Journal, limits: &Limits) -> Self {
+        journal.set_max_write_bytes(SLOW_DISK_WRITE_BYTES);
         Self {
             journal,
             pins: BTreeMap::new(),
@@ -105,6 +118,7 @@ impl Storage {
             idle_end: Lsn::default(),
             marked_end: Lsn::default(),
             write_started_at: None,
+            write_bytes: 0,
             priority: None,
             polled_priority: None,
             next_estimate_at: Instant::default(),
@@ -220,7 +234,7 @@ impl Storage {
 
     /// Returns the next write's priority and since when it has had it, if a write could start.
     pub fn poll_priority(&mut self, now: Instant) -> Option<(Priority, Instant)> {
-        let is_full = self.journal.get_queued_bytes() >= MAX_WRITE_BYTES;
+        let is_full = self.journal.is_write_full();
         let priority =
             if is_full || self.checkpoint.is_some() { Priority::Immediate } else { self.priority? };
         if self.polled_priority.is_none_or(|(polled, _)| polled != priority) {
@@ -236,14 +250,21 @@ impl Storage {
         self.continue_checkpoint();
         let write = self.journal.poll_write()?;
         self.write_started_at = Some(now);
+        self.write_bytes = write.get_length();
         if !self.journal.has_unwritten_entry() {
             (self.priority, self.polled_priority) = (None, None);
         }
         Some(write)
     }
 
-    pub fn handle_synced(&mut self) {
-        self.write_started_at = None;
+    pub fn handle_synced(&mut self, now: Instant) {
+        if let Some(started_at) = self.write_started_at.take()
+            && self.write_bytes >= MIN_TIMED_WRITE_BYTES
+        {
+            let max_bytes =
+                self.write_bytes as f64 * TARGET_WRITE_DURATION.div_duration_f64(now - started_at);
+            self.journal.set_max_write_bytes((max_bytes as usize).max(SLOW_DISK_WRITE_BYTES));
+        }
         self.journal.handle_synced();
     }
 
