@@ -1,5 +1,6 @@
 //! The disk thread, which encodes, writes and fsyncs the journal's batches.
 
+mod segment_files;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use seqmail_core::journal::{BLOCK_BYTES, JournalWrite, MAX_WRITE_BYTES};
 
+use self::segment_files::SegmentFiles;
 use crate::data_directory::{DataDirectory, PathContext};
 
 /// The handle of the disk thread. Dropping it waits for the submitted write, then unlocks the data
@@ -27,7 +29,7 @@ pub(crate) struct Disk {
     completions: Receiver<io::Result<()>>,
     bytes_written: Arc<AtomicU64>,
     /// The result holds the directory's lock until the join, also after an error.
-    thread: Option<JoinHandle<DataDirectory>>,
+    thread: Option<JoinHandle<SegmentFiles>>,
 }
 
 impl Disk {
@@ -41,8 +43,7 @@ impl Disk {
         let (completion_sender, completions) = mpsc::channel();
         let bytes_written = Arc::new(AtomicU64::new(0));
         let mut writer = SegmentWriter {
-            directory,
-            segment_bytes,
+            files: SegmentFiles::new(directory, segment_bytes),
             segment: None,
             buffer: vec![0; MAX_WRITE_BYTES + BLOCK_BYTES],
             bytes_written: Arc::clone(&bytes_written),
@@ -60,7 +61,7 @@ impl Disk {
                     break;
                 }
             }
-            writer.directory
+            writer.files
         })?;
         Ok(Self { writes, completions, bytes_written, thread: Some(thread) })
     }
@@ -97,8 +98,7 @@ impl Drop for Disk {
 }
 
 struct SegmentWriter {
-    directory: DataDirectory,
-    segment_bytes: usize,
+    files: SegmentFiles,
     segment: Option<OpenSegment>,
     /// One block longer than the largest write, so that it contains an aligned range of that size.
     buffer: Vec<u8>,
@@ -110,7 +110,7 @@ impl SegmentWriter {
         let segment = match &mut self.segment {
             Some(segment) if segment.index == write.segment => segment,
             slot => {
-                let path = self.directory.prepare_segment(write.segment, self.segment_bytes)?;
+                let path = self.files.prepare_segment(write.segment)?;
                 let file = open_direct(&path).with_path("open", &path)?;
                 slot.insert(OpenSegment { index: write.segment, path, file })
             }
@@ -122,6 +122,7 @@ impl SegmentWriter {
         // `write_all_at` continues after a short or interrupted write.
         segment.file.write_all_at(batch, write.offset).with_path("write", &segment.path)?;
         segment.file.sync_data().with_path("fdatasync", &segment.path)?;
+        self.files.handle_write(write);
         self.bytes_written.fetch_add(batch.len() as u64, Ordering::Relaxed);
         Ok(())
     }

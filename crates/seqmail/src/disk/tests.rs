@@ -43,6 +43,21 @@ fn the_largest_write_is_stored_and_counted() {
 }
 
 #[test]
+fn the_next_segment_is_created_before_a_write_needs_it() {
+    let root = tempdir().unwrap();
+    let segment_bytes = 4 * BLOCK_BYTES;
+    for (entry_count, expected_segment_count) in [(1, 1), (2, 2), (3, 2), (4, 2), (5, 2), (6, 3)] {
+        let (mut fixture, _) = Fixture::open(root.path(), segment_bytes);
+        fixture.journal.append([Bytes::from("entry")]);
+        fixture.sync_journal().unwrap();
+        drop(fixture);
+        let summary = verify_journal(root.path()).unwrap();
+        assert_eq!(summary.entry_count, entry_count);
+        assert_eq!(summary.file_bytes as usize, expected_segment_count * segment_bytes);
+    }
+}
+
+#[test]
 fn drop_finishes_the_submitted_write_and_unlocks_the_directory() {
     let root = tempdir().unwrap();
     let (mut fixture, _) = Fixture::open(root.path(), BLOCK_BYTES);
