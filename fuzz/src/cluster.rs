@@ -245,7 +245,7 @@ impl Cluster {
                 let Some(&(peer, peer_connection)) = self.sockets.get(&(host, connection)) else {
                     return;
                 };
-                let (byte_count, mut frame) = (frame.get_length(), frame.parts.concat());
+                let (byte_count, mut frame) = (frame.get_length(), Vec::from(frame.into_bytes()));
                 if host == CLIENT {
                     frame = shrink_first_table(frame);
                 }

@@ -2,29 +2,12 @@
 
 use bytes::Bytes;
 
+pub use crate::frame::{Frame, FramePart};
 use crate::id::ConnectionId;
 
 /// The largest frame that a transport accepts. It holds the largest record: one turn's state and
 /// sends, each at its limit.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
-
-/// An outgoing frame, as parts that the receiver gets concatenated in one buffer.
-#[derive(Clone, Debug, Default)]
-pub struct Frame {
-    pub parts: Vec<Bytes>,
-}
-
-impl Frame {
-    pub fn get_length(&self) -> usize {
-        self.parts.iter().map(Bytes::len).sum()
-    }
-}
-
-impl From<Vec<u8>> for Frame {
-    fn from(bytes: Vec<u8>) -> Self {
-        Self { parts: vec![bytes.into()] }
-    }
-}
 
 /// A request to the transport. A connection delivers a prefix of its frames, intact and in order.
 #[derive(Debug)]

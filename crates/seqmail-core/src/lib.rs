@@ -8,6 +8,7 @@ pub mod client;
 pub mod config;
 pub mod consensus;
 pub mod format;
+mod frame;
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing;

@@ -184,7 +184,7 @@ impl Network {
                 if let Some(&socket) = self.hosts[host.0].sockets.get(&connection)
                     && self.ends[socket.0].is_open
                 {
-                    let frame = Bytes::from(frame.parts.concat());
+                    let frame = frame.into_bytes();
                     scheduler.add_to_digest(&frame);
                     self.record_frame(socket, &frame);
                     self.ends[socket.0].unsent.push_back(frame);

@@ -112,7 +112,7 @@ impl Listing {
             is_disk_stalled: false,
             idle_percent: 7,
         };
-        self.add_bytes("Frame with data", &builder.finish(&header).parts.concat());
+        self.add_bytes("Frame with data", &builder.finish(&header).into_bytes());
         self.add_enum(&[DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close]);
     }
 

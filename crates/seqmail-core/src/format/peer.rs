@@ -13,7 +13,7 @@ use super::codec::{Reader, Writer};
 use super::handshake::NodeHello;
 use super::{DecodeError, append_value, encode_value};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
-use crate::io::Frame;
+use crate::io::{Frame, FramePart};
 use crate::journal::Lsn;
 use crate::placement::{Table, TableDelta};
 
@@ -212,7 +212,7 @@ impl ControlReport {
 /// Collects everything pending for one peer.
 #[derive(Default)]
 pub(crate) struct FrameBuilder {
-    parts: Vec<Bytes>,
+    parts: Vec<FramePart>,
     tail: Vec<u8>,
     length: usize,
     pub ack_bytes: usize,
@@ -223,20 +223,20 @@ impl FrameBuilder {
         self.length + self.tail.len()
     }
 
-    pub fn push(&mut self, message: &PeerMessage, body: Vec<Bytes>) {
+    pub fn push(&mut self, message: &PeerMessage, body: Vec<FramePart>) {
         let start = self.tail.len();
         append_value(&mut self.tail, message);
-        self.tail.write_length(body.iter().map(Bytes::len).sum());
+        self.tail.write_length(body.iter().map(FramePart::get_length).sum());
         if let PeerMessage::Lane(LaneMessage::Ack { .. })
         | PeerMessage::Replication { message: ReplicationMessage::Durable { .. }, .. } = message
         {
             self.ack_bytes += self.tail.len() - start;
         }
-        for part in body {
-            if part.len() < MIN_REFERENCED_BYTES {
-                self.tail.extend_from_slice(&part);
+        for mut part in body {
+            if part.get_length() < MIN_REFERENCED_BYTES {
+                part.consume_bytes(usize::MAX, |bytes| self.tail.extend_from_slice(bytes));
             } else {
-                self.length += self.tail.len() + part.len();
+                self.length += self.tail.len() + part.get_length();
                 self.parts.extend([mem::take(&mut self.tail).into(), part]);
             }
         }
@@ -246,7 +246,7 @@ impl FrameBuilder {
         let Self { mut parts, tail, .. } = mem::take(self);
         parts.insert(0, encode_value(header).into());
         parts.push(tail.into());
-        parts.retain(|part| !part.is_empty());
+        parts.retain(|part| part.get_length() > 0);
         Frame { parts }
     }
 }
@@ -281,8 +281,8 @@ mod tests {
     fn messages_are_decoded_one_at_a_time_up_to_the_first_error() {
         let mut builder = FrameBuilder::default();
         builder.push(&PeerMessage::Consensus, vec![]);
-        let valid = builder.finish(&FrameHeader::default()).parts.concat();
-        let frame = Bytes::from([valid, vec![0xff; 100]].concat());
+        let valid = builder.finish(&FrameHeader::default()).into_bytes();
+        let frame = Bytes::from([&valid[..], &[0xff; 100]].concat());
         let (_, messages) = decode_frame(&frame).unwrap();
         assert_eq!(messages.map(|result| result.is_ok()).collect::<Vec<_>>(), [true, false]);
     }

@@ -16,7 +16,7 @@ use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::id::{ConnectionId, NodeId};
-use crate::io::{Frame, NetworkCommand};
+use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
 use crate::time::Instant;
@@ -176,7 +176,7 @@ impl Links {
         })
     }
 
-    pub fn send(&mut self, peer: NodeId, message: PeerMessage, body: Vec<Bytes>) {
+    pub fn send(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
         if peer != self.node_id {
             self.due.insert(peer);
         }
@@ -184,7 +184,7 @@ impl Links {
     }
 
     /// Queues a message that no commit waits for. On a busy node it causes no frame of its own.
-    pub fn send_in_background(&mut self, peer: NodeId, message: PeerMessage, body: Vec<Bytes>) {
+    pub fn send_in_background(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
         self.send_with_next_frame(peer, message, body);
         if self.get_backlog(peer) > self.max_deferred_bytes {
             self.due.insert(peer);
@@ -215,11 +215,10 @@ impl Links {
         &mut self,
         peer: NodeId,
         message: PeerMessage,
-        mut body: Vec<Bytes>,
+        body: Vec<FramePart>,
     ) {
         if peer == self.node_id {
-            let body = if body.len() == 1 { body.remove(0) } else { body.concat().into() };
-            self.loopback.push_back((message, body));
+            self.loopback.push_back((message, Frame { parts: body }.into_bytes()));
         } else {
             self.get_link_mut(peer).builder.push(&message, body);
         }

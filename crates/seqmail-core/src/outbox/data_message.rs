@@ -1,19 +1,20 @@
 //! Builds the data message for one peer: a section for each lane, then each payload once.
 
 use std::hint::select_unpredictable;
-use std::ptr;
+use std::{mem, ptr};
 
-use super::chunks::{ChunkKey, ChunkSet, Delivery};
+use bytes::Bytes;
+
+use super::chunks::{ChunkSet, Delivery};
 use crate::format::data::{
     SectionStart, finish_section, finish_sections, start_section, start_sections, write_delivery,
 };
 use crate::format::peer::LaneId;
 use crate::format::tag::TagCodec;
+use crate::frame::{BufferRange, FramePart, ScatteredBytes};
 use crate::id::ShardId;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::prefetch_line;
 
-/// How many messages ahead of the copy their bytes are loaded.
-const MESSAGE_PREFETCH_DISTANCE: usize = 8;
 /// How many deliveries ahead of the encoder a lane's queue is loaded.
 const QUEUE_PREFETCH_DISTANCE: usize = 48;
 
@@ -24,8 +25,10 @@ pub(super) struct DataMessageWriter {
     sections: Vec<u8>,
     start_position: u64,
     end_position: u64,
-    /// The messages so far, by chunk, start and length.
-    ranges: Vec<(ChunkKey, u32, u32)>,
+    /// Indexed by chunk key. Empty unless `ranges` refers to the chunk.
+    chunks: Vec<Bytes>,
+    /// The messages so far.
+    ranges: Vec<BufferRange>,
 }
 
 /// The last delivery may overshoot either limit, so that a message larger than both still moves.
@@ -67,22 +70,23 @@ impl DataMessageWriter {
     }
 
     /// Returns `None` if there is no delivery.
-    pub fn finish_message(&mut self, chunks: &ChunkSet) -> Option<Vec<u8>> {
+    pub fn finish_message(&mut self) -> Option<Vec<FramePart>> {
         if self.ranges.is_empty() {
             return None;
         }
         finish_sections(&mut self.sections);
-        let mut data = Vec::with_capacity(self.get_length());
-        data.extend_from_slice(&self.sections);
-        let get_message = |&(chunk, start, length): &(ChunkKey, u32, u32)| {
-            &chunks.get_bytes(chunk)[start as usize..][..length as usize]
-        };
-        for (index, range) in self.ranges.iter().enumerate() {
-            let later = self.ranges.get(index + MESSAGE_PREFETCH_DISTANCE);
-            later.map(get_message).into_iter().for_each(prefetch);
-            data.extend_from_slice(get_message(range));
+        let length = (self.end_position - self.start_position) as usize;
+        let messages =
+            ScatteredBytes::new(mem::take(&mut self.chunks), self.ranges.clone(), length);
+        Some(vec![self.sections.clone().into(), FramePart::Scattered(messages)])
+    }
+
+    #[inline]
+    fn retain_chunk(&mut self, index: usize, bytes: &Bytes) {
+        self.chunks.resize(self.chunks.len().max(index + 1), Bytes::new());
+        if self.chunks[index].is_empty() {
+            self.chunks[index] = bytes.clone();
         }
-        Some(data)
     }
 
     #[inline(always)]
@@ -102,6 +106,7 @@ impl SectionWriter<'_> {
     #[inline]
     pub fn write_run(&mut self, deliveries: &[Delivery], chunks: &mut ChunkSet) -> usize {
         let chunk = deliveries[0].chunk;
+        self.message.retain_chunk(chunk as usize, chunks.get_bytes(chunk));
         let multicast_positions = chunks.get_multicast_positions(chunk);
         // Local copies stay in registers.
         let DataMessageWriter {
@@ -109,12 +114,13 @@ impl SectionWriter<'_> {
             mut end_position,
             ref mut sections,
             ref mut ranges,
+            ..
         } = *self.message;
         let (mut tags, mut cost, mut count) = (self.tags, self.cost, 0);
         for delivery in deliveries.iter().take_while(|delivery| delivery.chunk == chunk) {
             prefetch_line(ptr::from_ref(delivery).wrapping_add(QUEUE_PREFETCH_DISTANCE).cast());
             let length = delivery.get_length();
-            ranges.push((chunk, delivery.start, length));
+            ranges.push(BufferRange { buffer: chunk, start: delivery.start, length });
             let mut position = end_position + u64::from(length);
             if let Some(number) = delivery.multicast_number {
                 // Whether the message is there already is not predictable, so nothing branches on it.

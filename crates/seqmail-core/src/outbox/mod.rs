@@ -220,10 +220,10 @@ impl Outbox {
             }
             lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
         }
-        let Some(data) = self.writer.finish_message(&self.chunks) else {
+        let Some(data) = self.writer.finish_message() else {
             return false;
         };
-        links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), vec![data.into()]);
+        links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), data);
         true
     }
 

@@ -331,6 +331,7 @@ impl LocalCopy {
         body: Vec<Bytes>,
         environment: &mut Environment,
     ) {
+        let body = body.into_iter().map(Into::into).collect();
         let (shard, epoch) = (self.shard, self.get_assignment().epoch);
         let message = PeerMessage::Replication { shard, epoch, message };
         if self.is_ready_standby(peer) || self.is_ready_standby(environment.config.node_id) {

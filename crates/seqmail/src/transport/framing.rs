@@ -3,8 +3,8 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use bytes::{Buf, Bytes};
-use seqmail_core::io::{CloseReason, Frame, MAX_FRAME_BYTES};
+use bytes::Bytes;
+use seqmail_core::io::{CloseReason, Frame, FramePart, MAX_FRAME_BYTES};
 
 use super::MAX_IDLE_CAPACITY;
 
@@ -23,7 +23,7 @@ impl FrameQueue {
     pub fn push_frame(&mut self, frame: Frame) {
         self.pieces.push_back(Piece::Header { frame_bytes: frame.get_length() });
         self.pieces
-            .extend(frame.parts.into_iter().filter(|part| !part.is_empty()).map(Piece::Part));
+            .extend(frame.parts.into_iter().filter(|part| part.get_length() > 0).map(Piece::Part));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -34,20 +34,25 @@ impl FrameQueue {
     /// This is the only copy of an outgoing byte in user space: `output` is encrypted in place.
     pub fn pop_bytes(&mut self, output: &mut [u8]) -> Result<usize, CloseReason> {
         let mut offset = 0;
-        while let Some(piece) = self.pieces.front() {
+        while let Some(piece) = self.pieces.front_mut() {
             let free = &mut output[offset..];
             match piece {
-                &Piece::Header { frame_bytes } if free.len() >= HEADER_BYTES => {
+                &mut Piece::Header { frame_bytes } if free.len() >= HEADER_BYTES => {
                     check_frame_length(frame_bytes)?;
                     free[..HEADER_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
                     offset += HEADER_BYTES;
                     self.pieces.pop_front();
                 }
                 Piece::Part(part) if !free.is_empty() => {
-                    let length = part.len().min(free.len());
-                    free[..length].copy_from_slice(&part[..length]);
-                    offset += length;
-                    self.advance_part(length);
+                    let start = offset;
+                    part.consume_bytes(free.len(), |bytes| {
+                        output[offset..][..bytes.len()].copy_from_slice(bytes);
+                        offset += bytes.len();
+                    });
+                    self.drained_bytes += offset - start;
+                    if part.get_length() == 0 {
+                        self.pieces.pop_front();
+                    }
                 }
                 _ => break,
             }
@@ -61,14 +66,6 @@ impl FrameQueue {
             self.pieces.shrink_to(MAX_IDLE_CAPACITY);
         }
         mem::take(&mut self.drained_bytes)
-    }
-
-    fn advance_part(&mut self, length: usize) {
-        self.drained_bytes += length;
-        match self.pieces.front_mut() {
-            Some(Piece::Part(part)) if length < part.len() => part.advance(length),
-            _ => drop(self.pieces.pop_front()),
-        }
     }
 }
 
@@ -114,7 +111,7 @@ enum Piece {
         frame_bytes: usize,
     },
     /// Never empty.
-    Part(Bytes),
+    Part(FramePart),
 }
 
 fn take_prefix<'a>(input: &mut &'a [u8], max_bytes: usize) -> &'a [u8] {
@@ -156,7 +153,7 @@ mod tests {
             read_bytes in prop_oneof![1..6usize, 1..50_000usize],
         ) {
             let mut queue = FrameQueue::default();
-            frames.iter().for_each(|parts| queue.push_frame(Frame { parts: parts.clone() }));
+            frames.iter().for_each(|parts| queue.push_frame(Frame { parts: parts.iter().cloned().map(Into::into).collect() }));
             let (mut decoder, mut decoded) = (FrameDecoder::default(), Vec::new());
             while !queue.is_empty() {
                 let mut output = [0; RECORD_BYTES];

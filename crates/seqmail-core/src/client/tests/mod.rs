@@ -214,7 +214,7 @@ impl Script {
                 if self.greeted.insert(connection) || node.mode != Mode::Running {
                     return;
                 }
-                match decode_value(&frame.parts.concat()).unwrap() {
+                match decode_value(&frame.into_bytes()).unwrap() {
                     Request::GetTable { known_version } => {
                         node.table_request_count += 1;
                         let table = node.table.clone().filter(|t| t.version > known_version);
