@@ -28,7 +28,7 @@ poll, TLS or a handler.
 - **`watchdog.rs`:** every 4 ms it reads each worker's slice number, without the mutex. The same number
   twice is a stall: it ends that turn's batch and has another thread take the loop. It watches slices
   and not turns, because 16 turns of 3 ms would starve the loop without any of them being seen twice.
-  It parks while no turn runs.
+  It sleeps while one thread runs short slices, each of which arms a timer for it: see [wake-ups](wake-ups.md).
 - **`scheduler.rs`:** the policy, without threads or clocks. It adds three rules to the watchdog:
   1. *Remember slow actors.* After a stall, the actor's turns go straight to other threads, until one
      takes under 1 ms.
@@ -60,7 +60,7 @@ neighbor; a rule was turned off by a temporary edit. The probe program is not in
 Without rule 2 the process was so starved that the probe's own 4 s window stretched, so that rate
 means nothing.
 
-The watchdog woke 236 to 242 times a second per node with only healthy actors, and never on an idle
+Before that timer, the watchdog woke 236 to 242 times a second per node with only healthy actors, and never on an idle
 node. With 2,100 handlers that never return (one run), each node reached its 512 threads and ran no
 more turns, and the placement table did not change: heartbeats continued.
 
