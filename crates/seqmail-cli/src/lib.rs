@@ -99,6 +99,8 @@ impl Command {
     /// Returns the exit status. Logs to standard error, unless the program has set a `tracing` subscriber.
     pub fn run(self, program: impl Into<Program>) -> Result<u8> {
         start_logging()?;
+        #[cfg(feature = "mimalloc")]
+        configure_allocator();
         let program = program.into();
         let app = &program.app;
         let result = match self {
@@ -148,5 +150,15 @@ fn write_output(text: impl Display) -> Result<()> {
     match write!(io::stdout(), "{text}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
+    }
+}
+
+/// Keeps freed memory for longer than mimalloc's 1 s, because each burst of traffic would otherwise
+/// fault it in again. `journal/wake-ups.md` has the measurements.
+#[cfg(feature = "mimalloc")]
+fn configure_allocator() {
+    const PURGE_DELAY_MILLIS: std::ffi::c_long = 10_000;
+    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
+        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
     }
 }
