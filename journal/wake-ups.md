@@ -27,8 +27,8 @@ all of the first four on, a node makes 17.5 voluntary context switches a tick.
 | Standby deltas, their confirmations, checkpoints and sync markers had frames and writes of their own, and a delta sealed an otherwise empty record | On a busy node they wait for the next frame, write and seal | +5.2% ± 1.9 | 22.3 |
 | The watchdog woke every 4 ms during turns | Each slice arms and disarms a `timerfd`, which is 0.2% of the profile | +2.9% ± 1.4 | 23.0 |
 | A write costs about 150 µs in the kernel whatever its size, and a round of `distinct` took three of 4 MiB | Up to 16 MiB, if the disk takes them in 50 ms | `distinct`: +3.6% ± 1.2 | 28.4 instead of 18.1 |
-| Unaligned timers fired 12 to 50 times a tick | Up to 8 times their delay between rounds, within 16 ms and about a sixth of their shortest interval | Fan-out 1: +13% ± 3 at 12,000 actors, +49% ± 14 at 3,000 | 129 instead of 111; 337 instead of 230 |
-| mimalloc returned a burst's memory after 1 s | After 10 s | `skewed`, 4,000 actors, three simultaneous runs: +3% to +6% | |
+| Unaligned timers fired in 12 rounds a tick, and in more at a lower load | Up to 8 times their delay between rounds, within 16 ms and about a sixth of their shortest interval | Fan-out 1: +13% ± 3 at 12,000 actors, +49% ± 14 at 3,000 | 129 instead of 111; 337 instead of 230 |
+| mimalloc returned a burst's memory after 1 s | After 10 s | `skewed`, 4,000 actors, six simultaneous runs: +2% to +6% | |
 
 The first four leave 22 frames and 1.8 writes a tick. Turning them off together costs less than the sum of
 their rows: 5.3% ± 2.0 for `random` and 6.4% ± 1.4 for `distinct` on 8 nodes, and 9.9% ± 1.3 for `random`
