@@ -35,14 +35,14 @@ files can be equal byte for byte, so only the rest of the graph is evidence.
 | Rule | Outcome |
 |-|-|
 | Always an edge (the first version) | Adds an edge to a graph from pandas, without any sign |
-| Always an error | Refuses nearly every sorted file without a header |
+| Always an error, unless the second row repeats it (chosen) | Refuses nearly every sorted file without a header, with a message that gives two remedies |
 | An edge if the rows are sorted | The header sorts first too |
 | An edge if key 0 or the edge `1,0` occurs again | True of most graphs from pandas whose keys start at 0 |
-| An edge if it recurs, or makes the degrees balanced or regular; otherwise an error (chosen) | Wrong only if the file from pandas lacks exactly that edge of such a graph. An irregular directed graph needs a header or the option. |
+| An edge if it recurs, or makes the degrees balanced or regular (the second version) | Wrong if the file from pandas lacks exactly that edge of such a graph, is empty, or is two files concatenated |
 
-The first version of that rule accepted any constant degree. With the header as an edge, a tree of
-`child,parent` rows and a ring of keys from 1 both have the out-degree 1 everywhere, so it must be at least 2.
-A test then showed that it closes a path from 0 to 1 into a cycle, so a constant total degree must be at least 3.
+The second version needed two corrections: the header made trees regular, and closed a path from 0 to 1 into
+a cycle. It still misread a ring with the edge `0,1` removed, which is an ordinary lesion experiment. Any rule
+that accepts a file misreads the pandas file with the same bytes, so no threshold can be right.
 
 ## Cost
 

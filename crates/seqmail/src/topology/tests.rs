@@ -87,7 +87,7 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
 fn floats_are_keys_only_if_exact() {
     let text = "0.000000000000000000e+00 1.234567000000000000e+06\n1e+05 2.0\n";
     assert_eq!(parse(text), Ok(vec![(0, 1_234_567), (100_000, 2)]));
-    assert_eq!(parse(b"R\xe9seau\n0,1\n"), Ok(vec![(0, 1)]), "a title in Latin-1");
+    assert_eq!(parse(b"R\xe9seau\n0,2\n"), Ok(vec![(0, 2)]), "a title in Latin-1");
 }
 
 #[test]
@@ -157,6 +157,11 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
         ("0,1\n", "1,2\n2,1\n", "pandas"),
         ("0,1\n", "0,2\n2,0\n1,2\n2,1\n", "pandas"),
         ("0,1\n", "1,0\n2,0\n3,1\n", "pandas"),
+        // As an edge, the header would make these graphs balanced or regular.
+        ("0,1\n", "1,2\n2,0\n", "pandas"),
+        ("0,1\n", "1,0\n1,2\n2,1\n", "pandas"),
+        ("0 1\n", "0 2\n0 3\n1 2\n1 3\n2 3\n", "pandas"),
+        ("0,1\n", "0,2\n1,0\n1,2\n2,0\n2,1\n3,0\n3,1\n", "pandas"),
         ("0,1,2\n", "4,5,0.5\n4,6,0.5\n", "pandas"),
         ("4 3\n", "0 1\n1 2\n2 3\n", "the numbers of keys and edges"),
     ] {
@@ -175,18 +180,17 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
 }
 
 #[test]
-fn first_row_is_an_edge_if_the_file_confirms_it() {
-    for text in [
-        "0,1\n",
-        "0,1\n1,2\n2,0\n",
-        "0,1\n1,0\n1,2\n2,1\n",
-        "0 1\n0 2\n0 3\n1 2\n1 3\n2 3\n",
-        "0,1\n0,2\n1,0\n1,2\n2,0\n2,1\n3,0\n3,1\n",
-        "0,1\n0,1\n1,2\n",
-        "0.0,1.0\n1,2\n",
-        "0,1,0.5\n1,2,0.5\n",
-        "# source,target\n0,1\n1,2\n",
-    ] {
+fn pandas_header_of_an_empty_or_concatenated_file_is_not_an_edge() {
+    for text in ["0,1\n", "0,1\n2,3\n0,1\n3,4\n"] {
+        assert!(parse(text).expect_err(text).contains("pandas"));
+    }
+}
+
+#[test]
+fn first_row_is_an_edge_if_no_header_would_give_another_graph() {
+    for text in
+        ["0,1\n0,1\n1,2\n", "0.0,1.0\n1,2\n", "0,1,0.5\n1,2,0.5\n", "# source,target\n0,1\n1,2\n"]
+    {
         assert_eq!(parse(text).map(|edges| edges[0]), Ok((0, 1)), "{text:?}");
     }
 }
