@@ -38,6 +38,29 @@ only after a crash, as a slightly different result.
 - What cannot be restored with its sharing, such as an array over a `bytearray` that is also in the
   state, fails the save.
 
+## Sets and NaN keys
+
+Both behaved differently after a load, in `python/tests/test_reloaded_behavior.py`.
+
+A set's order depends on the history of its hash table, and `pickle` keeps only the elements.
+
+| Option | Why not, or why |
+|-|-|
+| Tell users to sort (the first version) | The run differs only after a failover, and nothing reports it |
+| Refuse sets | Most are used only for membership |
+| Rebuild each live set at each save, as a load would | Saves depend on timing, and a run would differ from the same code without seqmail |
+| Search for an insertion order that gives the same iteration order | Removed slots, the table size and the position of `pop` also decide later orders |
+| **Save the table's layout, one byte a slot, and write it back** | Chosen. It uses `PySetObject`, which is outside the stable ABI, so its size and fields are checked once, and a mismatch fails the save. |
+
+The layout is built in a scratch set, and swapped in only if every element can be found there. That covers
+hashes that are addresses, a reader with another `PYTHONHASHSEED`, and damage, without a stored checksum.
+
+A NaN is equal only to itself, and `pickle` writes a float again for each reference. So `counts[math.nan]` became
+a new key after a load, and `value is MISSING` became false. A NaN or plain `object()` that a module or class holds is now
+saved by name, and any other NaN by an index. The search of the modules runs only once a state has such a value.
+
+A damaged, empty or short segment used to load as uninitialized memory. An array that owns its segment must now fill it.
+
 ## Results
 
 `python/benchmarks/save_state.py`, an optimized build without LTO, on a busy 32-core AMD EPYC VM. The

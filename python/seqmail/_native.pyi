@@ -1,4 +1,5 @@
 from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Set as AbstractSet
 from os import PathLike
 from pathlib import Path
 from typing import Any, ClassVar, Self, SupportsIndex, TypeAlias, TypeVar, final
@@ -24,7 +25,9 @@ __all__ = [
     "StateRecorder",
     "Timer",
     "Topology",
+    "apply_set_layout",
     "create_view",
+    "encode_set_layout",
     "run_vote_mesh",
 ]
 
@@ -231,6 +234,8 @@ class StateRecorder:
     def save(self) -> int: ...
     def reload(self) -> Any: ...
 
+def encode_set_layout(set: AbstractSet[Any]) -> bytes: ...
+def apply_set_layout(set: AbstractSet[Any], elements: tuple[Any, ...], layout: bytes) -> None: ...
 def create_view(
     owner: NDArray[Any],
     dtype: np.dtype[Any],

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from seqmail._errors import StateError
 from seqmail._native import create_view
+from seqmail._sets import reduce_set_subclass
 
 
 def reduce_special_object(value: Any) -> Any:
@@ -20,6 +21,8 @@ def reduce_special_object(value: Any) -> Any:
         return _reduce_object_array(value) if type(value) is np.ndarray else _reduce_subclass(value)
     if isinstance(value, np.void) and value.base is not None:
         return operator.getitem, (np.asarray(value), ())
+    if isinstance(value, (set, frozenset)):
+        return reduce_set_subclass(value)
     torch = sys.modules.get("torch")
     if torch is not None and isinstance(value, torch.Tensor):
         return _reduce_tensor(torch, value)

@@ -1,7 +1,7 @@
 """Pickles an actor and restores it. `crates/seqmail-python/src/state` is the other half.
 
-The pickle refers by persistent id to the actor itself, to its generator, and to each array, whose
-memory is stored apart in segments. Saved states name the functions of `_reducers`.
+The pickle refers by persistent id to the actor itself, to its generator, to each set and
+sentinel, and to each array, whose memory is stored apart in segments.
 """
 
 import io
@@ -12,9 +12,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from seqmail._errors import StateError
 from seqmail._native import Address
 from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
+from seqmail._sentinels import SentinelId, restore_sentinel
 
 # offset, type code or dtype index, shape, strides, is_writeable, is_owner
 Layout = tuple[int, str | int, tuple[int, ...], tuple[int, ...], bool, bool]
@@ -56,13 +58,20 @@ class _StateUnpickler(pickle.Unpickler):
     def __init__(self, pickled_state: bytes, objects: list[Any]) -> None:
         super().__init__(io.BytesIO(pickled_state))
         self._objects = objects
+        self._sentinels: dict[SentinelId, Any] = {}
 
-    def persistent_load(self, persistent_id: int | bytes | tuple[int, int]) -> Any:
+    def persistent_load(self, persistent_id: Any) -> Any:
         if isinstance(persistent_id, int):
             return self._objects[persistent_id]
         if isinstance(persistent_id, bytes):
             return np.frombuffer(persistent_id[1:], chr(persistent_id[0]))[0]
-        return Address(*persistent_id)
+        if isinstance(persistent_id, set | frozenset):
+            return persistent_id
+        if isinstance(persistent_id[1], int):
+            return Address(*persistent_id)
+        if persistent_id not in self._sentinels:
+            self._sentinels[persistent_id] = restore_sentinel(*persistent_id)
+        return self._sentinels[persistent_id]
 
 
 def _restore_arrays(records: list[Record], segments: list[Segment], dtypes: list[Any]) -> list[Any]:
@@ -79,9 +88,16 @@ def _restore_arrays(records: list[Record], segments: list[Segment], dtypes: list
         dtype = dtypes[dtype_id] if isinstance(dtype_id, int) else dtype_id
         if not content:
             array = np.empty(shape, dtype)
+            _check_segment_length(array, content)
         elif is_owner:
             array = np.ndarray(shape, dtype, strides=strides)
+            _check_segment_length(array, content)
             memory = memories[segment_index] = array.ravel("K").view(np.uint8)
+            # `ravel` copies an array whose elements overlap.
+            if not np.may_share_memory(memory, array):
+                raise StateError(
+                    f"the strides {strides} do not fill a segment of {len(content)} bytes"
+                )
             memory[:] = np.frombuffer(content, np.uint8)
         else:
             if segment_index not in memories:
@@ -91,6 +107,13 @@ def _restore_arrays(records: list[Record], segments: list[Segment], dtypes: list
             array.flags.writeable = False
         objects[index] = array
     return objects
+
+
+def _check_segment_length(array: NDArray[Any], content: bytes) -> None:
+    if array.nbytes != len(content):
+        raise StateError(
+            f"a saved array of {array.nbytes} bytes has a segment of {len(content)} bytes"
+        )
 
 
 def _copy_with_misalignment(content: bytes, misalignment: int) -> NDArray[np.uint8]:

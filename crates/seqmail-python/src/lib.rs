@@ -40,7 +40,7 @@ mod _native {
     #[pymodule_export]
     use crate::run::Run;
     #[pymodule_export]
-    use crate::state::StateRecorder;
+    use crate::state::{StateRecorder, apply_set_layout, encode_set_layout};
     #[pymodule_export]
     use crate::topology::Topology;
 

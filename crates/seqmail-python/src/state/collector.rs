@@ -1,11 +1,12 @@
 //! Takes the arrays out of a pickle while it is being written.
 
+use std::collections::hash_map::Entry;
 use std::ops::Range;
 
 use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
-use pyo3::types::{PyBytes, PyList};
+use pyo3::types::{PyBytes, PyFloat, PyFrozenSet, PyList, PySet};
 use rustc_hash::FxHashMap;
 use seqmail_core::config::MAX_STATE_BYTES;
 
@@ -15,6 +16,7 @@ use crate::address::Address;
 use crate::array::{self, Array};
 use crate::errors::StateError;
 use crate::format::Format;
+use crate::interpreter::import_cached;
 
 /// A shorter `bytes` object stays in the pickle, where a change of length before it rewrites it.
 const MIN_SEGMENT_BYTES: usize = 1024;
@@ -29,6 +31,8 @@ pub struct Collector {
     /// The arrays and `bytes` objects. Holding them keeps temporary ones and their addresses alive.
     objects: Vec<Py<PyAny>>,
     indexes: FxHashMap<usize, usize>,
+    /// Each set and sentinel by its address, which it keeps unique, with its persistent id.
+    shared_ids: FxHashMap<usize, [Py<PyAny>; 2]>,
     /// Pickled objects with memory that an array could share, such as a `bytearray`.
     exporters: Vec<Py<PyAny>>,
     has_borrowed_memory: bool,
@@ -38,13 +42,24 @@ pub struct Collector {
 #[pymethods]
 impl Collector {
     /// Returns an index for an array or a root, bytes for a NumPy scalar, a pair for an address,
-    /// and `None` for an object that `pickle` is to handle.
+    /// the id of `_sets.py` or `_sentinels.py`, and `None` for an object that `pickle` is to handle.
     fn identify<'py>(&mut self, object: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let (py, pointer) = (object.py(), object.as_ptr().addr());
         if let Some(index) = self.roots.iter().position(|root| *root == pointer) {
             return Ok(Some((-1 - index as isize).into_pyobject(py)?.into_any()));
         }
         if !array::has_buffer(object) {
+            if object.is_exact_instance_of::<PySet>()
+                || object.is_exact_instance_of::<PyFrozenSet>()
+            {
+                return self.share_id(object, |_| {
+                    import_cached!(py, "seqmail._sets", "SetReference")?.call1((object,))
+                });
+            }
+            // The type filter has declined every float except a NaN.
+            if object.is_exact_instance_of::<PyFloat>() || object.is_exact_instance_of::<PyAny>() {
+                return self.identify_sentinel(object);
+            }
             let Ok(address) = object.cast_exact::<Address>() else { return Ok(None) };
             let actor = address.get().0;
             return Ok(Some((actor.group, actor.key).into_pyobject(py)?.into_any()));
@@ -61,7 +76,9 @@ impl Collector {
             }
         } else {
             let scalar = array::encode_scalar(object);
-            if scalar.is_none() && !object.is_instance_of::<PyUntypedArray>() {
+            if scalar.is_some() && object.ne(object)? {
+                return self.identify_sentinel(object);
+            } else if scalar.is_none() && !object.is_instance_of::<PyUntypedArray>() {
                 self.exporters.push(object.clone().unbind());
             }
             return Ok(scalar.map(Bound::into_any));
@@ -105,9 +122,34 @@ impl Collector {
         self.pickle.clear();
         self.objects.clear();
         self.indexes.clear();
+        self.shared_ids.clear();
         self.exporters.clear();
         self.has_borrowed_memory = false;
         Ok(())
+    }
+
+    fn identify_sentinel<'py>(
+        &mut self,
+        object: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let identify = import_cached!(object.py(), "seqmail._sentinels", "identify_sentinel")?;
+        self.share_id(object, |index| identify.call1((object, index)))
+    }
+
+    /// Gives all references to `object` one id, which `build_id` makes of a unique index.
+    fn share_id<'py>(
+        &mut self,
+        object: &Bound<'py, PyAny>,
+        build_id: impl FnOnce(usize) -> PyResult<Bound<'py, PyAny>>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let index = self.shared_ids.len();
+        let [_, id] = match self.shared_ids.entry(object.as_ptr().addr()) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                entry.insert([object.clone().unbind(), build_id(index)?.unbind()])
+            }
+        };
+        Ok(Some(id.bind(object.py()).clone()))
     }
 
     /// Returns a pickled list with the dtype of each array that has no type code.

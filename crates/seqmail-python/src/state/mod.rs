@@ -6,6 +6,7 @@
 mod collector;
 mod pickler;
 mod segments;
+mod set_layout;
 mod snapshot;
 mod type_filter;
 
@@ -14,6 +15,8 @@ use pyo3::prelude::*;
 use seqmail::{SaveFormat, StateSaver};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
+
+pub use self::set_layout::{apply_set_layout, encode_set_layout};
 
 use self::pickler::Pickler;
 use self::snapshot::Snapshot;

@@ -8,7 +8,7 @@ use std::ptr;
 use pyo3::ffi;
 use pyo3::prelude::*;
 
-/// Returns a function of one argument: `None` for a built-in value, and otherwise `function`'s result.
+/// Returns a function of one argument: `None` for a plain built-in value, else `function`'s result.
 pub fn add_type_filter<'py>(function: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyAny>> {
     static mut DEFINITION: ffi::PyMethodDef = ffi::PyMethodDef {
         ml_name: c"persistent_id".as_ptr(),
@@ -30,7 +30,6 @@ unsafe extern "C" fn call_unless_built_in(
     // SAFETY: Python calls it while attached, with two live objects, and takes a new reference.
     unsafe {
         let built_in_types = [
-            &raw mut ffi::PyFloat_Type,
             &raw mut ffi::PyLong_Type,
             &raw mut ffi::PyUnicode_Type,
             &raw mut ffi::PyTuple_Type,
@@ -38,7 +37,10 @@ unsafe extern "C" fn call_unless_built_in(
             &raw mut ffi::PyDict_Type,
             &raw mut ffi::PyBool_Type,
         ];
-        if built_in_types.contains(&ffi::Py_TYPE(value)) || value == ffi::Py_None() {
+        let value_type = ffi::Py_TYPE(value);
+        let is_number =
+            value_type == &raw mut ffi::PyFloat_Type && !ffi::PyFloat_AsDouble(value).is_nan();
+        if is_number || built_in_types.contains(&value_type) || value == ffi::Py_None() {
             ffi::Py_NewRef(ffi::Py_None())
         } else {
             ffi::PyObject_CallFunctionObjArgs(function, value, ptr::null_mut::<ffi::PyObject>())

@@ -1,0 +1,150 @@
+"""An actor that is loaded again behaves as the original would have."""
+
+import dataclasses
+import math
+import random
+from typing import Any
+
+import numpy as np
+import pytest
+
+import seqmail
+from seqmail import Address
+from seqmail._native import apply_set_layout, encode_set_layout
+from seqmail._state import restore_actor
+from seqmail.testing import StateRecorder
+
+app = seqmail.App("reloaded-behavior")
+
+MISSING = object()
+NO_READING = float("nan")
+
+
+@app.actor(1)
+class Holder:
+    UNSET = object()
+    value: Any = None
+
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: seqmail.Context, sender: Address, message: None) -> None:
+        pass
+
+
+class Tags(set[Any]):
+    label = ""
+
+
+@dataclasses.dataclass(unsafe_hash=True)
+class Vertex:
+    key: int
+    neighbors: Any = dataclasses.field(default=None, compare=False)
+
+
+def reload_value(value: Any) -> Any:
+    actor = Holder(0)
+    actor.value = value
+    recorder = StateRecorder(app, actor)
+    recorder.save()
+    return recorder.reload().value
+
+
+def draw_element(generator: random.Random) -> Any:
+    # -1 and -2 have the same hash.
+    key = generator.randrange(-2, 300)
+    return generator.choice([key, key << 6, key / 7, str(key), (key, 1), Address(Holder, key + 2)])
+
+
+def apply_random_operation(elements: set[Any], seed: float) -> Any:
+    generator = random.Random(seed)
+    others = [draw_element(generator) for _ in range(generator.choice([1, 1, 3, 100]))]
+    match generator.randrange(5):
+        case 0:
+            return [elements.pop() for _ in range(min(len(others), len(elements)))]
+        case 1:
+            elements.difference_update(list(elements)[:: generator.randint(1, 3)])
+        case 2:
+            elements ^= set(others)
+        case _:
+            elements.update(others)
+    return list(elements), list(elements | set(others)), list(elements.copy())
+
+
+@pytest.mark.parametrize("set_type", [set, Tags])
+def test_set_keeps_its_order_now_and_after_later_changes(set_type: type[set[Any]]) -> None:
+    generator = random.Random(0)
+    for _ in range(30):
+        original, reloaded = set_type(), set_type()
+        for _ in range(30):
+            seed = generator.random()
+            assert apply_random_operation(reloaded, seed) == apply_random_operation(original, seed)
+            reloaded = reload_value(reloaded)
+            assert type(reloaded) is set_type
+            assert list(reloaded) == list(original)
+
+
+def test_frozenset_keeps_its_order() -> None:
+    generator = random.Random(0)
+    for count in range(200):
+        original = frozenset(draw_element(generator) for _ in range(count))
+        [reloaded] = reload_value({original: None})
+        assert (list(reloaded), hash(reloaded)) == (list(original), hash(original))
+
+
+def test_sets_keep_repeated_references_cycles_and_attributes() -> None:
+    vertex, tags = Vertex(1), Tags([8, 0])
+    vertex.neighbors, tags.label = {vertex}, "label"
+    first, second, loaded_tags = reload_value([vertex.neighbors, vertex.neighbors, tags])
+    assert first is second is next(iter(first)).neighbors
+    assert (list(loaded_tags), loaded_tags.label) == ([8, 0], "label")
+
+
+def test_set_whose_hashes_change_in_a_load_finds_its_elements() -> None:
+    elements = reload_value({Holder(key) for key in range(100)} | {1, 2})
+    assert len(elements) == 102
+    assert all(element in elements for element in list(elements))
+
+
+def test_damaged_set_layout_is_an_error_or_leaves_the_same_elements() -> None:
+    generator, original = random.Random(0), set(range(0, 400, 16))
+    original -= {0, 32}
+    error_count = 0
+    for _ in range(2000):
+        layout, elements = bytearray(encode_set_layout(original)), set(original)
+        for _ in range(generator.randint(1, 3)):
+            layout[generator.randrange(len(layout))] = generator.randrange(4)
+        length = generator.choice([len(layout)] * 9 + [generator.randrange(len(layout))])
+        try:
+            apply_set_layout(elements, tuple(original), bytes(layout[:length]))
+        except seqmail.StateError:
+            error_count += 1
+        assert original <= elements <= original and -1 not in elements
+    assert 0 < error_count < 2000
+
+
+def test_global_nan_and_sentinel_stay_the_same_object() -> None:
+    keys = [math.nan, np.nan, NO_READING, MISSING, Holder.UNSET]
+    counts = reload_value({key: index for index, key in enumerate(keys)})
+    assert [counts.get(key) for key in keys] == list(range(len(keys)))
+
+
+@pytest.mark.parametrize("nan_type", [float, np.float64, np.float32])
+def test_nan_keys_keep_their_identity_within_the_state(nan_type: Any) -> None:
+    keys = [nan_type("nan"), -nan_type("nan")]
+    loaded_keys, counts = reload_value([keys, {keys[0]: 1, keys[1]: 2}])
+    assert [counts.get(key) for key in loaded_keys] == [1, 2]
+    assert [type(key) for key in loaded_keys] == [nan_type] * 2
+    assert np.array(loaded_keys).tobytes() == np.array(keys).tobytes()
+
+
+@pytest.mark.parametrize(
+    ("content", "strides", "is_owner"),
+    [(b"", (2, 1), True), (b"", (2, 1), False), (b"a", (2, 1), True), (b"abcd", (1, 1), True)],
+)
+def test_array_that_its_segment_does_not_fill_is_an_error(
+    content: bytes, strides: tuple[int, int], is_owner: bool
+) -> None:
+    layout = (0, "B", (2, 2), strides, True, is_owner)
+    with pytest.raises(seqmail.StateError, match=f"segment of {len(content)} bytes"):
+        restore_actor(Holder, b"N.", [(0, layout)], [(content, 0)], b"", b"")
