@@ -49,9 +49,10 @@ At first only the count was checked, so an edited input file spliced two runs, a
 | A digest for each pair in the cluster | A cost on every message's path, for the sake of one sender. Not built. |
 | Digests in the run directory, written at each checkpoint | Misses a driver's failover. Not built. |
 | A record in the run directory, synced before each send | Puts the shared storage's latency on all input. Not built. |
-| A record written before each send, and synced every 100 ms and before each wait (chosen) | Only a power loss of the driver's host leaves the last messages unverified |
+| A record written before each send, and synced every 100 ms and before each wait (the first version) | A power loss of the driver's host left the last messages unverified. So a missing record had to be tolerated, and damage silently ended the comparison. |
+| Messages are held for up to 10 ms, and sent after one sync of all their records (chosen) | Every accepted message has a record, so a missing one is an error. A thread sends for a hook that is busy. |
 
-The record costs a `write` and 15 bytes. For 500,000 messages of 200 bytes from Python, in three alternating runs
+In the first version, the record cost a `write` and 15 bytes. For 500,000 messages of 200 bytes from Python, in three alternating runs
 of a development build, the hook took 2.9 µs of CPU for each with it, and 0.7 to 0.8 µs without.
 
 The comparison is of bytes, so a `HashMap` or a pickled tensor can differ with equal content. That is an

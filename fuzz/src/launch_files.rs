@@ -21,6 +21,7 @@ pub fn fuzz_input_digests(input: &[u8]) {
         for (recipient, payload) in list_messages() {
             log.record_message(recipient, &payload).unwrap();
         }
+        log.sync_file().unwrap();
         fs::read(directory.path().join(FILE_NAME)).unwrap()
     });
     let header = get_header(&VALID_FILE);
@@ -30,14 +31,14 @@ pub fn fuzz_input_digests(input: &[u8]) {
         let directory = tempdir().unwrap();
         fs::write(directory.path().join(FILE_NAME), &content).unwrap();
         let result = InputLog::open(directory.path(), &accepted_counts);
-        assert_eq!(result.is_ok(), content.starts_with(header));
+        assert!(result.is_ok() || !content.starts_with(&VALID_FILE), "intact records were refused");
         let Ok(mut log) = result else { continue };
         let [unchanged_recipient, changed_recipient] = ACTORS;
         for payload in PAYLOADS {
             log.verify_message(unchanged_recipient, payload).expect("the input is the same");
         }
         let result = PAYLOADS.iter().try_for_each(|_| log.verify_message(changed_recipient, b"x"));
-        assert!(result.is_err() || !content.starts_with(&VALID_FILE), "other input was accepted");
+        assert!(result.is_err(), "other input was accepted");
     }
 }
 

@@ -1,16 +1,15 @@
 //! Detects an input hook that repeats its messages with other content.
 //!
-//! Before each new send, the driver appends a digest of all of that recipient's input so far. The
+//! Before each new send, the driver syncs a digest of all of that recipient's input so far. The
 //! next driver compares the digest at the accepted count with that of the messages that it skips.
 //! Each driver has its own file, because a replaced one may still be writing.
 
 use std::collections::HashMap;
 use std::fs::File;
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 use seqmail::ActorId;
 use serde::{Deserialize, Serialize};
@@ -19,17 +18,15 @@ use super::shared_file::{create_directory, list_numbers, publish_text};
 
 pub struct InputLog {
     path: PathBuf,
-    file: File,
-    /// When the oldest write that is not synced was made.
-    write_time: Option<Instant>,
+    file: BufWriter<File>,
     /// What this run of the hook has sent to each recipient, skipped messages included.
     prefixes: HashMap<ActorId, Prefix>,
-    /// The last recorded prefix that each recipient has accepted.
+    /// The prefix that each recipient has accepted.
     accepted_prefixes: HashMap<ActorId, Prefix>,
 }
 
 impl InputLog {
-    /// Compares only the recipients in `accepted_counts`.
+    /// Fails unless it finds a digest for each of `accepted_counts`.
     pub fn open(directory: &Path, accepted_counts: &HashMap<ActorId, u64>) -> Result<Self> {
         create_directory(directory)?;
         let build_path = |number: u32| directory.join(format!("{number}{SUFFIX}"));
@@ -38,11 +35,22 @@ impl InputLog {
             number = earlier_number;
             let path = build_path(number);
             read_records(&path, |recipient, prefix| {
-                if accepted_counts.get(&recipient).is_some_and(|count| prefix.count <= *count) {
+                if accepted_counts.get(&recipient) == Some(&prefix.count) {
                     accepted_prefixes.insert(recipient, prefix);
                 }
             })
             .with_context(|| format!("cannot read {}", path.display()))?;
+        }
+        let missing = accepted_counts.iter().filter(|(recipient, count)| {
+            **count > 0 && !accepted_prefixes.contains_key(*recipient)
+        });
+        if let Some((recipient, count)) = missing.min() {
+            bail!(
+                "{} has no digest of the {count} input messages that actor {recipient} has \
+                 accepted, so a file in it is damaged or missing. Restore it or, if the input is \
+                 unchanged, set launch.verify_input = false",
+                directory.display()
+            );
         }
         let path = loop {
             number += 1;
@@ -52,7 +60,7 @@ impl InputLog {
         };
         let file = (File::options().append(true).open(&path))
             .with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { path, file, write_time: None, prefixes: HashMap::new(), accepted_prefixes })
+        Ok(Self { path, file: BufWriter::new(file), prefixes: HashMap::new(), accepted_prefixes })
     }
 
     /// Fails if the recipient's messages up to this one differ from those that were accepted.
@@ -70,21 +78,17 @@ impl InputLog {
         Ok(())
     }
 
-    /// Call it before the message is sent.
+    /// Call it, and then `sync_file`, before the message is sent.
     pub fn record_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
         let prefix = self.extend_prefix(recipient, payload);
         let record = Record { recipient, prefix, checksum: compute_checksum(recipient, prefix) };
         let mut buffer = [0; MAX_RECORD_BYTES];
         (self.file.write_all(postcard::to_slice(&record, &mut buffer)?))
-            .with_context(|| format!("cannot write {}", self.path.display()))?;
-        if self.write_time.get_or_insert_with(Instant::now).elapsed() >= SYNC_INTERVAL {
-            self.sync_file()?;
-        }
-        Ok(())
+            .with_context(|| format!("cannot write {}", self.path.display()))
     }
 
     pub fn sync_file(&mut self) -> Result<()> {
-        (self.write_time.take().map_or(Ok(()), |_| self.file.sync_data()))
+        (self.file.flush().and_then(|()| self.file.get_ref().sync_data()))
             .with_context(|| format!("cannot write {}", self.path.display()))
     }
 
@@ -102,8 +106,6 @@ impl InputLog {
 const SUFFIX: &str = ".digests";
 const HEADER: &str = "seqmail input digests, version 1\n";
 const MAX_RECORD_BYTES: usize = 40;
-/// A sync for each message would cost more than its send.
-const SYNC_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The first `count` messages to one recipient.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -119,7 +121,8 @@ struct Record {
     checksum: u32,
 }
 
-/// Stops at the first invalid record, because a power loss can tear the end of the file.
+/// Stops at the first invalid record. A power loss can tear the end of the file, whose messages
+/// were never sent. Any other damage leaves an accepted count without its digest.
 fn read_records(path: &Path, mut visit: impl FnMut(ActorId, Prefix)) -> Result<()> {
     let mut reader = BufReader::new(File::open(path)?);
     let header = io::read_to_string(reader.by_ref().take(HEADER.len() as u64))?;
@@ -169,15 +172,24 @@ mod tests {
     }
 
     #[test]
-    fn torn_end_leaves_the_earlier_records_in_force() {
+    fn invalid_record_is_an_error_only_if_an_accepted_message_needs_it() {
         let directory = tempfile::tempdir().unwrap();
         let (directory, path) = (directory.path(), directory.path().join("1.digests"));
-        run_hook(directory, 0, &["a", "b"]).unwrap();
+        run_hook(directory, 0, &["a", "b", "c"]).unwrap();
         let mut bytes = std::fs::read(&path).unwrap();
-        bytes.truncate(bytes.len() - 7);
-        bytes.extend([0; 100]);
-        std::fs::write(path, bytes).unwrap();
-        run_hook(directory, 2, &["a", "b"]).unwrap();
-        assert!(run_hook(directory, 2, &["x", "b"]).is_err());
+        let index = (HEADER.len() + bytes.len()) / 2;
+        bytes[index] ^= 1;
+        std::fs::write(&path, bytes).unwrap();
+        run_hook(directory, 1, &["a"]).unwrap();
+        assert!(run_hook(directory, 1, &["x"]).is_err());
+        for payloads in [&["a", "x"][..], &["a", "b", "x"]] {
+            let error = run_hook(directory, payloads.len(), payloads).unwrap_err().to_string();
+            assert!(
+                error.contains(&format!("no digest of the {} input", payloads.len())),
+                "{error}"
+            );
+        }
+        std::fs::remove_file(path).unwrap();
+        assert!(run_hook(directory, 1, &["a"]).is_err());
     }
 }

@@ -1,8 +1,9 @@
 //! What the application's hooks get: a client, the configuration, and exactly-once input.
 
 use std::collections::{HashMap, VecDeque};
+use std::mem;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -41,6 +42,9 @@ impl Run {
             skip_counts: counts.accepted.into_iter().filter(|(_, count)| *count > 0).collect(),
             pending_sends: VecDeque::new(),
             log: None,
+            held_messages: Vec::new(),
+            held_bytes: 0,
+            hold_notifier: None,
             error: None,
         };
         let (client, input) = (Arc::new(client), Mutex::new(input));
@@ -106,6 +110,19 @@ impl Run {
     pub(super) fn open_input_log(&self, directory: &Path) -> Result<()> {
         let mut input = self.lock_input();
         input.log = Some(InputLog::open(directory, &input.skip_counts)?);
+        let (notifier, notifications) = mpsc::channel();
+        input.hold_notifier = Some(notifier);
+        // The hook may not call again for a long time.
+        let shared = Arc::downgrade(&self.0);
+        thread::Builder::new().name("input-sync".to_owned()).spawn(move || {
+            while notifications.recv().is_ok() {
+                thread::sleep(MAX_HOLD_TIME);
+                notifications.try_iter().for_each(drop);
+                if let Some(run) = shared.upgrade().map(Self) {
+                    run.lock_input().send_held_messages();
+                }
+            }
+        })?;
         Ok(())
     }
 
@@ -133,6 +150,9 @@ pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<
 const INPUT_CLIENT_NAME: &str = "launch-input";
 /// Input waits for as long as the actors need. The driver's monitor detects a lost cluster.
 const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+/// Messages share one sync of their digests, up to these limits.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
+const MAX_HELD_BYTES: usize = 4 << 20;
 
 struct Shared {
     client: Arc<Client>,
@@ -147,6 +167,11 @@ struct Input {
     skip_counts: HashMap<ActorId, u64>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
     log: Option<InputLog>,
+    /// They wait for the sync of their digests, so that every accepted message has one.
+    held_messages: Vec<(ActorId, Vec<u8>)>,
+    held_bytes: usize,
+    /// Wakes the thread that sends `held_messages`.
+    hold_notifier: Option<mpsc::Sender<()>>,
     /// Fails every later send, because one after a refusal would take the refused one's number.
     error: Option<String>,
 }
@@ -154,10 +179,7 @@ struct Input {
 impl Input {
     fn send_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
         let Some(skip_count) = self.skip_counts.get_mut(&recipient) else {
-            self.log.as_mut().map_or(Ok(()), |log| log.record_message(recipient, payload))?;
-            let send = self.client.start_send_to(recipient, payload);
-            self.pending_sends.push_back((recipient, send));
-            return Ok(());
+            return self.send_new_payload(recipient, payload);
         };
         *skip_count -= 1;
         if *skip_count == 0 {
@@ -166,8 +188,42 @@ impl Input {
         self.log.as_mut().map_or(Ok(()), |log| log.verify_message(recipient, payload))
     }
 
+    fn send_new_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+        let Some((log, notifier)) = self.log.as_mut().zip(self.hold_notifier.as_ref()) else {
+            self.start_send(recipient, payload);
+            return Ok(());
+        };
+        log.record_message(recipient, payload)?;
+        if self.held_messages.is_empty() {
+            notifier.send(())?;
+        }
+        self.held_messages.push((recipient, payload.to_vec()));
+        self.held_bytes += payload.len();
+        if self.held_bytes >= MAX_HELD_BYTES {
+            self.send_held_messages();
+        }
+        Ok(())
+    }
+
+    fn send_held_messages(&mut self) {
+        self.held_bytes = 0;
+        let messages = mem::take(&mut self.held_messages);
+        let should_send = !messages.is_empty() && self.error.is_none();
+        let Some(log) = self.log.as_mut().filter(|_| should_send) else { return };
+        match log.sync_file() {
+            Ok(()) => messages
+                .iter()
+                .for_each(|(recipient, payload)| self.start_send(*recipient, payload)),
+            Err(error) => self.error = Some(format!("{error:#}")),
+        }
+    }
+
+    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) {
+        self.pending_sends.push_back((recipient, self.client.start_send_to(recipient, payload)));
+    }
+
     fn flush_sends(&mut self) -> Result<()> {
-        self.log.as_mut().map_or(Ok(()), InputLog::sync_file)?;
+        self.send_held_messages();
         self.settle_sends(|_| true)
     }
 
