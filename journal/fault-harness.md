@@ -86,6 +86,11 @@ The checks were repeated at `aab31a8` with release builds, after the last change
 All 32 planted bugs were caught. The Python run evicted one healthy node, during a kill that followed a hung
 disk on another machine, while compilers saturated the host. Its cause was not found.
 
+The simulator does not reproduce it. `kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host` overlaps the two
+faults in every order, with syncs of up to 100 ms and pauses of up to 400 ms on the healthy nodes, and 400 seeds
+evicted none of them. The likely cause is therefore a stall of the node or its disk beyond the failure timeout, which no
+peer can tell from a failure. An eviction costs a failover and no data.
+
 ## Planted bugs in the Python workload
 
 Each row is one short run (three machines, two kills) of an edited copy of `python/faults`. The unedited copy passed.

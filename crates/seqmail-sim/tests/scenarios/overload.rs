@@ -1,6 +1,6 @@
 //! Late answers from an overloaded machine or a congested link, which are not failures.
 
-use seqmail_sim::{Fault, World, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, World, assert_scenario};
 
 use crate::support::*;
 
@@ -38,6 +38,45 @@ fn links_that_stall_one_after_another_evict_no_node() {
         }
         world.run_for(millis(500))?;
         assert_no_eviction(world);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.node_counts = vec![1 + seed as usize % 2; 5];
+        config.process.max_sync_time = millis(100);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        let mut rng = fastrand::Rng::with_seed(world.get_config().seed);
+        world.create_cluster()?;
+        world.run_load(millis(500))?;
+        let mut nodes: Vec<_> = world.iter_surviving_nodes().collect();
+        rng.shuffle(&mut nodes);
+        let (hung, killed, healthy) = (nodes[0], nodes[1], &nodes[2..]);
+        let faults = [Fault::Disk(hung, DiskCondition::Hung), Fault::Kill(killed)];
+        let mut changes = [0, 0, 1, 1];
+        rng.shuffle(&mut changes[1..]);
+        let mut is_injected = [false; 2];
+        for index in changes {
+            is_injected[index] ^= true;
+            match is_injected[index] {
+                true => world.inject(faults[index].clone())?,
+                false => world.lift(&faults[index])?,
+            }
+            for _ in 0..rng.u8(..10) {
+                let node = healthy[rng.usize(..healthy.len())];
+                inject_for(world, Fault::Pause(node), rng.u64(..400))?;
+                world.run_for(millis(rng.u64(20..200)))?;
+            }
+        }
+        world.wait_until_redundant()?;
+        assert!(
+            healthy.iter().all(|node| is_up(world, *node) && get_join_version(world, *node) == 1)
+        );
         world.check_convergence()
     });
 }
