@@ -56,10 +56,6 @@ still depends on its history, which a load does not restore.
 
 ## Known and not fixed
 
-- **A second restart of an old disk,** before the table has the verdict, while its partner is away. With random
-  restarts added to `old_disk_without_its_partner_loses_nothing_under_random_load_and_timing`, 2 of 400 seeds
-  continued from the old state; without them, none. A fix needs each run's end in the journal, and the
-  version at which each shard was last complete in the table.
 - **`link` on NFS** can report `EEXIST` to the writer that won, if the server restarts before its reply. A host's
   registration then fails the launch, and a checkpoint is written again. Nothing is lost.
 - **A handler that forks without `exec`** leaves its child with the node's sockets and directory lock. If the node

@@ -24,23 +24,43 @@ return, and its partners must then continue alone, often from a journal with a t
 the numbers that it lost, and a partner can remember the higher ones. Every admitted run has a newer table than
 the runs before it. Test: `repaired_old_disk_continues_alone_after_a_power_loss`.
 
-**The verdict is in the table.** For the same reason, a second restart hides the evidence. Raising the shard's
-floor instead would also stop the good replica, if this shard had lost nothing. `Assignment::old_disk` names the
-disk until the shard has two complete replicas again.
+## Evidence that outlasts restarts
 
-The tests are in `crates/seqmail-sim/tests/scenarios/stale_disks.rs`. Before the change, the two that expect a
-stop failed with `LinearizableRead`.
+Marks were at first kept in memory, with the verdict in the table. Three scenarios still read old state:
 
-## What remains indistinguishable
+| Case | Cause | Change |
+|-|-|-|
+| A second restart, before the table had the verdict (2 of 400 random seeds) | The old disk's new writes raised its mark above the lost one | The node journals the mark that it recovered before anything else, and keeps it until all its complete replicas are confirmed. It announces no mark meanwhile. The verdict is journaled with it. |
+| A total power loss, after which the other replica stays away | Every witness had forgotten | Partners journal what they are told, at most five times a second |
+| Two old disks | Each was the other's witness | A primary also announces *floors*, its shards' committed positions. The standby sends its floor before its probe reply, so this adds no wait. |
+
+Witnesses now send their evidence to a takeover that has waited for half a second, because it cannot tell who
+they are. The 4 s count only time in which the node ran, so a pause cannot use them up.
+
+**Wrong guess: floors can replace marks.** They need no run history, and let a shard continue on an old disk
+that lacks nothing of it. The random scenario refuted that at once: a shard that was idle until the last 200 ms
+had announced no floor, while the marks showed that the disk was seconds old. Both are kept.
+
+**Storing every mark would never end,** since the write raises the witness's own mark. Only a mark that follows
+a shard update causes a write. Counting truncation's checkpoints as updates kept 9 of 2,000 seeds, with tiny journals,
+writing forever.
+
+| Not built | Why |
+|-|-|
+| Each run's end in the journal, and each shard's last complete version in the table | The same result as withholding marks, with a history that grows in a crash loop |
+| A wait for evidence at every restart | It detects three old replicas, and adds 4 s to every restart of the cluster |
+| Floors on every data frame, and in every response to a client | It would shrink the 200 ms to nothing for output that was seen, at a cost on every frame |
+
+The tests are in `crates/seqmail-sim/tests/scenarios/stale_disks.rs`.
+
+## What remains undetected
 
 Each case needs the other replica to be lost or just as old, and the standby to lack the commit.
 
-- **An old disk with no witness.** Every partner of the node has restarted or is unreachable, as after a total
-  power loss. The state of the cluster is then that of a power loss at the time of the copy, as far as this
-  shard can see.
-- **The last 200 ms.** A mark travels with the next heartbeat, so no partner may know of a node's last writes.
-  An old disk that lacks only those is not detected. Nor is a corrupt last batch that was synced less than 100 ms
-  before the node stopped, unless a partner knows of it. A node has no clean shutdown that could add the marker.
-- **Damage that also destroys the marker,** with no witness. It is an old disk.
-- **A second restart** of the old disk after its admission, and before the table has the verdict.
-- **Two old disks,** since each is the other's witness. A pair that has lost a message still reports a gap.
+- **The last 200 ms.** Evidence travels with the next heartbeat, so no partner may know of a node's last writes,
+  and a partner journals it up to 400 ms later. A disk that lacks only those writes looks like a power loss just before
+  them. So does a corrupt last batch that was synced less than 100 ms before the node stopped. A pair that has lost a
+  message still reports a gap, but a recipient takes a regressed sender's new messages for duplicates.
+- **No witness.** Every node with evidence is unreachable for 4 s or is as old, as when all disks are restored from
+  one snapshot. This is a power loss at the time of the copy, as far as any reachable node can see.
+- **Three old replicas,** which all return. No other node is waited for.

@@ -75,7 +75,7 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
             assignment.complete = [primary, backup];
             assignment.complete_epoch = assignment.epoch;
             assignment.floor = position;
-            (assignment.is_halted, assignment.old_disk) = (false, None);
+            assignment.is_halted = false;
         }
         (ShardReport::StandbyReady { standby }, _) => {
             assignment.is_standby_ready |= assignment.standby == Some(standby)
@@ -83,9 +83,6 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
         (ShardReport::Stale { floor }, _) if !assignment.is_active() => {
             assignment.floor = assignment.floor.max(floor);
             assignment.is_halted = true;
-        }
-        (ShardReport::OldDisk, _) if !assignment.is_active() => {
-            (assignment.is_halted, assignment.old_disk) = (true, assignment.primary);
         }
         _ => {}
     }

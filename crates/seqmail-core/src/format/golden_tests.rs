@@ -122,7 +122,7 @@ impl Listing {
             incarnation: INCARNATION,
             join: build_hello().node,
             suspects: vec![(OTHER_NODE, 1)],
-            shards: vec![(SHARD, EPOCH, ShardReport::OldDisk)],
+            shards: vec![(SHARD, EPOCH, ShardReport::Stale { floor: BASE })],
         };
         let (shard, primary_epoch, lane_id) = (SHARD, EPOCH, 1);
         self.add_enum(&[
@@ -135,7 +135,7 @@ impl Listing {
                 node_id: NODE,
                 is_draining: true,
             }),
-            PeerMessage::Disk(DiskMessage::Query),
+            PeerMessage::Evidence(EvidenceMessage::Floors(vec![])),
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
         let (sender, recipient) = (PEER, ACTOR);
@@ -166,14 +166,13 @@ impl Listing {
             ShardReport::Complete { position: END },
             ShardReport::StandbyReady { standby: NODE },
             ShardReport::Stale { floor: BASE },
-            ShardReport::OldDisk,
             ShardReport::Overloaded { target: NODE, table_version: 1 },
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
-            DiskMessage::Synced(mark),
-            DiskMessage::Query,
-            DiskMessage::Observed(mark),
+            EvidenceMessage::Floors(vec![(SHARD, END)]),
+            EvidenceMessage::Synced { mark, has_new_updates: true },
+            EvidenceMessage::Observed(mark),
         ]);
     }
 
@@ -389,7 +388,6 @@ fn build_table() -> Table {
         complete_epoch: Epoch(10),
         floor: BASE,
         is_halted: false,
-        old_disk: Some(NodeId(11)),
         home: NodeId(12),
         load_home: Some(NodeId(13)),
     };

@@ -55,16 +55,16 @@ pub enum PeerMessage {
         recipients: Vec<NodeId>,
     },
     Administer(Administration),
-    Disk(DiskMessage),
+    Evidence(EvidenceMessage),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum DiskMessage {
-    /// The sender's disk has reached this mark.
-    Synced(DiskMark),
-    /// Asks for the highest mark of the sender's earlier runs.
-    Query,
-    /// Answers a `Query`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum EvidenceMessage {
+    /// Positions that these shards have committed.
+    Floors(Vec<(ShardId, Position)>),
+    /// The sender's disk has reached `mark`, with or without shard updates since its last mark.
+    Synced { mark: DiskMark, has_new_updates: bool },
+    /// The highest mark that the recipient has announced to the sender.
     Observed(DiskMark),
 }
 
@@ -189,12 +189,10 @@ pub enum ShardReport {
     StandbyReady {
         standby: NodeId,
     },
-    /// Every reachable complete replica is behind `floor`.
+    /// Every reachable complete replica is behind `floor`, or on an old disk.
     Stale {
         floor: Position,
     },
-    /// The primary's disk has lost synced writes, and the other complete replica is not up.
-    OldDisk,
     /// The primary is overloaded, and `target` has time for this shard. Void in any other table
     /// version, in which either node may already have given or taken a shard.
     Overloaded {

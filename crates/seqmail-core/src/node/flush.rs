@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::outbox::ChunkChange;
+use crate::replication::Environment;
 use crate::shard::ShardHost;
 use crate::storage::Owner;
 
@@ -77,7 +78,8 @@ impl Node {
         }
         environment.storage.append_sync_marker_if_idle();
         if let Some(table) = &self.tables.table {
-            environment.disk_marks.handle_tick(table, &environment.storage, &mut environment.links);
+            let Environment { config, storage, links, evidence, .. } = environment;
+            evidence.handle_tick(now, config, table, storage, links);
         }
         environment.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
@@ -221,6 +223,9 @@ impl Node {
                 self.tables.table.iter().for_each(|table| environment.storage.append_table(table))
             }
             Some(Owner::Consensus) => self.controller.request_checkpoint(),
+            Some(Owner::Evidence) => {
+                environment.evidence.append_to_journal(&mut environment.storage);
+            }
             None => {}
         }
     }

@@ -51,7 +51,7 @@ use crate::outbox::Outbox;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
-use crate::replication::{DiskMarks, Environment, Replica};
+use crate::replication::{Environment, Evidence, Replica};
 use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
@@ -122,7 +122,7 @@ impl Node {
         segments: Vec<Bytes>,
         now: Now,
     ) -> Result<Self, RecoveryError> {
-        let (storage, recovered) = Storage::recover(&config, segments)?;
+        let (mut storage, recovered) = Storage::recover(&config, segments)?;
         let node = NodeHello {
             node_id: config.node_id,
             incarnation: config.incarnation,
@@ -138,7 +138,7 @@ impl Node {
         let environment = Environment {
             now: now.monotonic,
             links: Links::new(hello, config.node_id, config.timeouts.failure),
-            disk_marks: DiskMarks::new(&storage, recovered.table.as_ref()),
+            evidence: Evidence::recover(&recovered, &mut storage)?,
             storage,
             repair_limit: RateLimit::new(
                 config.limits.repair_bytes_per_second,
@@ -307,6 +307,7 @@ impl Node {
             match event {
                 LinkEvent::Reset(peer) => {
                     self.outbox.handle_link_reset(peer);
+                    self.environment.evidence.handle_link_reset(peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
                         local.replica.handle_link_reset(peer, &mut self.environment);

@@ -87,9 +87,7 @@ impl Node {
             PeerMessage::Report { report, recipients } => {
                 self.controller.handle_report(*report, recipients, environment)
             }
-            PeerMessage::Disk(message) => {
-                environment.disk_marks.handle_message(peer, message, &mut environment.links)
-            }
+            PeerMessage::Evidence(message) => environment.evidence.handle_message(peer, message),
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())

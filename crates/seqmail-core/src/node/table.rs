@@ -73,6 +73,9 @@ impl Node {
             }
             is_retained
         });
+        if is_joined && !self.shards.iter().any(|local| local.replica.is_unverified(node_id)) {
+            environment.evidence.handle_replicas_verified(&mut environment.storage);
+        }
 
         let primary_count =
             table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();

@@ -65,7 +65,6 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         complete_epoch: Epoch(0),
         floor: Position::default(),
         is_halted: false,
-        old_disk: None,
         home,
         load_home: None,
     }

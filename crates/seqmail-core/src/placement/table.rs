@@ -53,8 +53,6 @@ pub struct Assignment {
     pub floor: Position,
     /// The primary found only stale replicas, and refuses to continue from them.
     pub is_halted: bool,
-    /// One of `complete` whose disk has lost synced writes. It never continues without the other.
-    pub old_disk: Option<NodeId>,
     /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
     pub home: NodeId,
     /// The node to which an overloaded primary last gave the shard. Preferred while it is eligible.

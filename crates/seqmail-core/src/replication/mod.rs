@@ -4,7 +4,7 @@
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
 
-mod disk_marks;
+mod evidence;
 mod feed;
 mod primary;
 mod takeover;
@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::disk_marks::DiskMarks;
+pub(crate) use self::evidence::Evidence;
 
 use self::primary::Primary;
 use self::takeover::Takeover;
@@ -37,7 +37,7 @@ pub(crate) struct Environment {
     pub config: NodeConfig,
     pub links: Links,
     pub storage: Storage,
-    pub disk_marks: DiskMarks,
+    pub evidence: Evidence,
     pub repair_limit: RateLimit,
     pub frame_budget: FrameBudget,
     pub next_nonce: u64,
@@ -122,6 +122,12 @@ impl Replica {
         }
     }
 
+    /// Whether the table relies on this copy, which has not been confirmed since it was recovered.
+    pub fn is_unverified(&self, node_id: NodeId) -> bool {
+        let assignment = self.copy.assignment.as_ref();
+        self.copy.may_be_old && assignment.is_none_or(|entry| entry.complete.contains(&node_id))
+    }
+
     /// Takes the role that `table` gives this node. `None` means that the node is not admitted.
     pub fn handle_table(&mut self, table: Option<&Table>, environment: &mut Environment) {
         let next = table.and_then(|table| table.get_assignment(self.copy.shard));
@@ -149,7 +155,7 @@ impl Replica {
                 if is_new_epoch
                     || !matches!(role, Role::Candidate(takeover) if takeover.has_witnesses(&witnesses))
                 {
-                    *role = Role::Candidate(Takeover::new(&witnesses, environment.now));
+                    *role = Role::Candidate(Takeover::new(&witnesses, own, table, environment.now));
                 }
             }
             (None, role) if is_new_epoch => *role = Role::Follower { fetched: VecDeque::new() },
@@ -160,6 +166,8 @@ impl Replica {
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
+            // It precedes the reply, for which a takeover waits.
+            environment.evidence.send_to_primary(self.copy.shard, peer, &mut environment.links);
             let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
             self.copy.send(
                 peer,

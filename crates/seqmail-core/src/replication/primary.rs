@@ -122,6 +122,7 @@ impl Primary {
         if let Some(position) = self.get_replicated_position(copy)
             && copy.get_assignment().is_active()
         {
+            environment.evidence.record_commit(copy.shard, position);
             copy.log.commit_index = copy.log.commit_index.max(position.index);
             while let Some(record) = self.uncommitted.front()
                 && record.index <= position.index

@@ -1,11 +1,13 @@
 //! No silent regression: a new primary compares positions with every reachable replica first.
 //!
 //! It continues from the highest position, provided that the replica which holds it is known to
-//! have everything committed. Otherwise the shard stops. A recent old disk passes that test, so a
-//! replica that has restarted first gives the other complete replica time to return. Meanwhile it
-//! asks the other nodes whether they have seen its disk further ahead, and stops if so.
+//! have everything committed, and that the position is not below a floor. Otherwise the shard
+//! stops. A disk that has restarted may be old, so while a replica is absent it first gives that
+//! replica time to return, and other nodes time to send their evidence.
 
 use std::collections::BTreeSet;
+use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -17,10 +19,16 @@ use crate::id::{NodeId, Position};
 use crate::placement::{Assignment, Table};
 use crate::time::Instant;
 
+/// A longer time between two flushes is a pause, in which no evidence can have arrived.
+const MAX_FLUSH_INTERVAL: Duration = Duration::from_millis(100);
+
 pub(super) struct Takeover {
     witnesses: Vec<Feed>,
     state: State,
-    started_at: Instant,
+    has_absent_replica: bool,
+    /// How long the node has been running since the takeover started.
+    running_time: Duration,
+    advanced_at: Instant,
 }
 
 enum State {
@@ -30,8 +38,6 @@ enum State {
     Stale {
         floor: Position,
     },
-    /// Waits for the other complete replica, since this disk may have lost a commit.
-    OldDisk,
 }
 
 /// Returns the other replicas that are up. One that is not makes a new table, and a new list.
@@ -41,12 +47,30 @@ pub(super) fn list_witnesses(assignment: &Assignment, table: &Table) -> BTreeSet
     assignment.iter_replicas().filter(is_witness).collect()
 }
 
+/// Whether a complete replica is down, or no third replica is up although a machine exists for one.
+pub(super) fn has_absent_replica(assignment: &Assignment, table: &Table) -> bool {
+    let is_third = |node_id| !assignment.complete.contains(&node_id) && table.is_up(node_id);
+    let has_third_machine = || {
+        let mut machines = BTreeSet::new();
+        table.members.values().any(|member| machines.insert(&member.machine) && machines.len() > 2)
+    };
+    assignment.complete.iter().any(|node_id| !table.is_up(*node_id))
+        || (!assignment.iter_replicas().any(is_third) && has_third_machine())
+}
+
 impl Takeover {
-    pub fn new(witnesses: &BTreeSet<NodeId>, now: Instant) -> Self {
+    pub fn new(
+        witnesses: &BTreeSet<NodeId>,
+        assignment: &Assignment,
+        table: &Table,
+        now: Instant,
+    ) -> Self {
         Self {
             witnesses: witnesses.iter().copied().map(Feed::new).collect(),
             state: State::Probing,
-            started_at: now,
+            has_absent_replica: has_absent_replica(assignment, table),
+            running_time: Duration::ZERO,
+            advanced_at: now,
         }
     }
 
@@ -88,6 +112,8 @@ impl Takeover {
 
     /// Returns true once this node's copy contains everything that the shard has committed.
     pub fn advance(&mut self, copy: &LocalCopy, environment: &mut Environment) -> bool {
+        let interval = environment.now - mem::replace(&mut self.advanced_at, environment.now);
+        self.running_time += interval.min(MAX_FLUSH_INTERVAL);
         let assignment = copy.get_assignment();
         // Without a backup nothing can commit, and a replica that returns may yet be a witness.
         if !matches!(self.state, State::Probing) || assignment.backup.is_none() {
@@ -106,12 +132,13 @@ impl Takeover {
             }
         }
         let (position, is_whole, source) = best;
+        let floor = assignment.floor.max(environment.evidence.get_floor(copy.shard));
         if !is_whole
-            || position < assignment.floor
+            || position < floor
             || (source.is_none() && copy.log.image.validate_chunks().is_err())
         {
-            tracing::error!(shard = %copy.shard, ?own_position, "no reachable replica has all committed data");
-            self.state = State::Stale { floor: position.max(assignment.floor) };
+            tracing::error!(shard = %copy.shard, ?own_position, ?floor, "no reachable replica has all committed data");
+            self.state = State::Stale { floor: position.max(floor) };
             return false;
         }
         let Some(source) = source else { return self.may_continue(copy, environment) };
@@ -124,26 +151,22 @@ impl Takeover {
         match self.state {
             State::Stale { floor } => (!assignment.is_halted || assignment.floor < floor)
                 .then_some(ShardReport::Stale { floor }),
-            State::OldDisk => {
-                (assignment.old_disk != assignment.primary).then_some(ShardReport::OldDisk)
-            }
             State::Probing | State::Fetching(_) => None,
         }
     }
 
-    /// Decides for a copy that is behind no witness.
-    fn may_continue(&mut self, copy: &LocalCopy, environment: &mut Environment) -> bool {
-        let assignment = copy.get_assignment();
-        let is_alone = !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
-        if !is_alone || !copy.may_be_old {
+    /// Decides for a copy that is behind no witness and no floor.
+    fn may_continue(&mut self, copy: &LocalCopy, environment: &Environment) -> bool {
+        if !copy.may_be_old || !self.has_absent_replica {
             return true;
         }
-        if environment.disk_marks.is_disk_old || assignment.old_disk == assignment.primary {
+        let assignment = copy.get_assignment();
+        let is_alone = !self.witnesses.iter().any(|feed| assignment.complete.contains(&feed.peer));
+        if is_alone && environment.evidence.is_disk_old() {
             tracing::error!(shard = %copy.shard, "the only reachable complete replica is on an old disk");
-            self.state = State::OldDisk;
+            self.state = State::Stale { floor: assignment.floor };
             return false;
         }
-        environment.disk_marks.is_query_due = true;
-        environment.now - self.started_at >= environment.config.timeouts.cold_start
+        self.running_time >= environment.config.timeouts.cold_start
     }
 }

@@ -1,6 +1,6 @@
 //! What a node keeps in its journal, and which part of the journal is still needed.
 //!
-//! Each owner (a replica, the table, the Raft member) pins the journal from its last checkpoint.
+//! Each owner (a replica, the table, the Raft member, the evidence) pins the journal from its last checkpoint.
 //! Truncation asks the owner of the oldest pin for a new checkpoint.
 
 mod checkpoint;
@@ -14,6 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use replay::Recovered;
 pub use replay::RecoveryError;
 
 use self::checkpoint::{Checkpoint, PreparedCheckpoint};
@@ -55,6 +56,8 @@ enum EntryHeader {
     },
     /// Has no content. Its batch proves that the one before it was synced, and so is not torn.
     SyncMarker,
+    /// Replaces the previous entry of this kind.
+    Evidence,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,12 +65,13 @@ pub(crate) enum Owner {
     Shard(ShardId),
     Table,
     Consensus,
+    Evidence,
 }
 
 /// What waits for an entry, and so how long its write may wait for other entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Priority {
-    /// Standby deltas, checkpoints and sync markers.
+    /// Standby deltas, checkpoints, evidence and sync markers.
     Background,
     Commit,
     /// The control plane and repair.
@@ -90,6 +94,7 @@ pub(crate) struct Storage {
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
+    last_update_lsn: Option<Lsn>,
     /// The end of the journal at the last tick, and after the last sync marker.
     idle_end: Lsn,
     marked_end: Lsn,
@@ -115,6 +120,7 @@ impl Storage {
             recent_bytes: 0,
             received_copies: BTreeMap::new(),
             last_table_lsn: None,
+            last_update_lsn: None,
             idle_end: Lsn::default(),
             marked_end: Lsn::default(),
             write_started_at: None,
@@ -135,6 +141,11 @@ impl Storage {
         self.journal.get_durable_end()
     }
 
+    /// Whether an entry from `lsn` onward changes a replica, which a checkpoint does not.
+    pub fn has_update_from(&self, lsn: Lsn) -> bool {
+        self.last_update_lsn >= Some(lsn)
+    }
+
     /// Whether every epoch that the node knows of would survive a power loss.
     pub fn is_table_durable(&self) -> bool {
         self.last_table_lsn.is_none_or(|lsn| self.is_durable(lsn))
@@ -152,6 +163,7 @@ impl Storage {
         self.raise_priority(priority);
         let header = EntryHeader::Update { shard, base: update.base, end: update.end };
         let is_checkpoint = is_self_contained(update.base);
+        self.last_update_lsn = Some(self.journal.get_next_lsn());
         if is_checkpoint {
             self.cancel_checkpoint(shard);
         }
@@ -173,6 +185,7 @@ impl Storage {
         self.raise_priority(Priority::Immediate);
         self.cancel_checkpoint(shard);
         let lsn = self.journal.get_next_lsn();
+        self.last_update_lsn = Some(lsn);
         self.received_copies
             .entry(shard)
             .or_insert(Pin { lsn, checkpoint_bytes: 0 })
@@ -210,6 +223,10 @@ impl Storage {
     pub fn append_consensus(&mut self, bytes: Vec<u8>, is_checkpoint: bool) -> Lsn {
         let header = EntryHeader::Consensus { is_checkpoint };
         self.append_entry(Owner::Consensus, is_checkpoint, &header, vec![bytes.into()])
+    }
+
+    pub fn append_evidence(&mut self, bytes: Vec<u8>) -> Lsn {
+        self.append_entry(Owner::Evidence, true, &EntryHeader::Evidence, vec![bytes.into()])
     }
 
     /// Call once for each tick. Recovery takes a corrupt last batch for a torn write, so a batch
@@ -279,8 +296,10 @@ impl Storage {
         header: &EntryHeader,
         body: Vec<Bytes>,
     ) -> Lsn {
-        let is_shard = matches!(owner, Owner::Shard(_));
-        self.raise_priority(if is_shard { Priority::Background } else { Priority::Immediate });
+        self.raise_priority(match owner {
+            Owner::Shard(_) | Owner::Evidence => Priority::Background,
+            Owner::Table | Owner::Consensus => Priority::Immediate,
+        });
         let checkpoint_bytes = body.iter().map(Bytes::len).sum();
         self.recent_bytes += checkpoint_bytes;
         let lsn = self.journal.append([encode_value(header).into()].into_iter().chain(body));

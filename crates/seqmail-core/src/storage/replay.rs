@@ -36,6 +36,7 @@ pub(crate) struct Recovered {
     pub images: BTreeMap<ShardId, ShardImage>,
     pub table: Option<Table>,
     pub consensus_entries: Vec<Bytes>,
+    pub evidence: Option<Bytes>,
 }
 
 struct StoredUpdate {
@@ -97,6 +98,10 @@ impl Storage {
                     storage.pins.insert(Owner::Table, pin);
                 }
                 EntryHeader::SyncMarker => {}
+                EntryHeader::Evidence => {
+                    recovered.evidence = Some(body);
+                    storage.pins.insert(Owner::Evidence, pin);
+                }
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {
                         table.apply_delta(&decode_value(&body)?);

@@ -339,7 +339,7 @@ fn journal_at_its_target_still_drains_full_queues() {
     });
 }
 
-/// Two old disks at once are beyond the guarantee.
+/// Old disks for all three replicas are beyond the guarantee, and no takeover detects them.
 #[test]
 fn pair_that_has_lost_a_message_halts_and_is_reported() {
     // The copies know nothing of the pair, or have its first message.
@@ -355,8 +355,7 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
             for count in 0..2 {
                 if count == copied_count {
                     copies.extend(
-                        [recipient.primary, recipient.backup]
-                            .map(|node| (node, world.copy_disk(node))),
+                        recipient.list_replicas().map(|node| (node, world.copy_disk(node))),
                     );
                 }
                 world.send_and_wait(0, &[sender.actor, recipient.actor])?;

@@ -2,7 +2,7 @@
 
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::ShardHealth;
-use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{DiskImage, Fault, Reaction, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -18,6 +18,58 @@ fn build_lagging_standbys(seed: u64) -> WorldConfig {
 fn store_pattern(world: &mut World, subject: Subject) -> Outcome {
     let message = world.send_reaction(0, subject.actor, Reaction::Store(STATE_PATTERN.to_vec()));
     world.run_until("the state is committed", |world| is_confirmed(world, message))
+}
+
+/// Commits `STATE_PATTERN`, and returns the disks of `nodes` from before that.
+fn copy_disks_before_commit<const N: usize>(
+    world: &mut World,
+    subject: Subject,
+    nodes: [usize; N],
+) -> Outcome<[DiskImage; N]> {
+    let copies = nodes.map(|node| world.copy_disk(node));
+    store_pattern(world, subject)?;
+    world.run_for(millis(500))?;
+    Ok(copies)
+}
+
+/// Returns a new subject whose primary is down, and whose backup is booting from an old disk.
+fn start_old_backup_alone(world: &mut World) -> Outcome<Subject> {
+    world.create_cluster()?;
+    let subject = world.add_subject_apart(&world.list_client_nodes());
+    let [copy] = copy_disks_before_commit(world, subject, [subject.backup])?;
+    world.inject_all([subject.primary, subject.backup].map(Fault::PowerLoss))?;
+    world.restore_disk(subject.backup, copy);
+    world.lift(&Fault::PowerLoss(subject.backup))?;
+    Ok(subject)
+}
+
+fn wait_for_readmission(world: &mut World, node: usize) -> Outcome {
+    let join_version = get_join_version(world, node);
+    world.run_until("the node is admitted", |world| get_join_version(world, node) > join_version)
+}
+
+fn build_random_config(seed: u64) -> WorldConfig {
+    WorldConfig { node_counts: vec![1; 5], ..WorldConfig::draw(seed) }
+}
+
+/// Under load, stops both complete replicas of a shard, and returns the one that boots an old disk.
+fn roll_back_random_replica(world: &mut World, rng: &mut fastrand::Rng) -> Outcome<usize> {
+    world.create_cluster()?;
+    world.start_steps();
+    world.run_load(millis(rng.u64(..2000)))?;
+    world.wait_until_redundant()?;
+    let shard = ShardId(rng.u16(..world.get_table().shard_map.shard_count));
+    let [primary, backup, _] = world.get_replicas(shard).map(Option::unwrap);
+    let (old, partner) = if rng.bool() { (primary, backup) } else { (backup, primary) };
+    // The copy lacks more than the node's last 200 ms, which no other node need have seen.
+    let (copy, write_count) = (world.copy_disk(old), world.get_write_count(old));
+    world.run_until("the node writes", |world| world.get_write_count(old) > write_count + 1)?;
+    world.run_for(millis(rng.u64(300..1500)))?;
+    world.inject_all([Fault::PowerLoss(partner), Fault::PowerLoss(old)])?;
+    world.restore_disk(old, copy);
+    world.run_for(millis(rng.u64(..3000)))?;
+    world.lift(&Fault::PowerLoss(old))?;
+    Ok(old)
 }
 
 /// Runs for much longer than `cold_start`, and checks that the shard has not continued.
@@ -45,8 +97,102 @@ fn old_disk_that_other_nodes_have_seen_ahead_stops_until_its_partner_returns() {
             world.restore_disk(old, copy);
             world.lift(&Fault::PowerLoss(old))?;
             assert_stopped(world, subject)?;
-            // The disk has been written to since, so now only the table shows that it is old.
             world.restart_machine(old)?;
+            assert_stopped(world, subject)?;
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn old_disk_that_restarts_again_after_each_admission_stops() {
+    for delay in [millis(10), millis(40)] {
+        assert_scenario(build_lagging_standbys, |world| {
+            let subject = start_old_backup_alone(world)?;
+            for _ in 0..3 {
+                wait_for_readmission(world, subject.backup)?;
+                world.run_for(delay)?;
+                world.restart_machine(subject.backup)?;
+            }
+            assert_stopped(world, subject)?;
+            world.check_convergence()
+        });
+    }
+}
+
+#[test]
+fn old_disk_stops_after_a_total_power_loss_from_which_its_partner_does_not_return() {
+    assert_scenario(build_lagging_standbys, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart(&world.list_client_nodes());
+        let [copy] = copy_disks_before_commit(world, subject, [subject.backup])?;
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.restore_disk(subject.backup, copy);
+        let mut returning = (0..5).filter(|machine| *machine != subject.primary);
+        returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(10))?;
+        assert_stopped(world, subject)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn old_disk_stops_while_its_partner_and_the_standby_are_away() {
+    let build_config =
+        |seed| WorldConfig { node_counts: vec![1; 9], ..build_lagging_standbys(seed) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let (clients, table) = (world.list_client_nodes(), world.get_table());
+        let controllers: Vec<_> =
+            table.controllers.iter().filter_map(|node_id| world.find_node(*node_id)).collect();
+        let subject = world.add_subject(|nodes| {
+            nodes.iter().all(|node| !clients.contains(node))
+                && nodes.iter().any(|node| !controllers.contains(node))
+        });
+        let [copy] = copy_disks_before_commit(world, subject, [subject.backup])?;
+        world.inject_all(subject.list_replicas().map(Fault::PowerLoss))?;
+        world.restore_disk(subject.backup, copy);
+        world.lift(&Fault::PowerLoss(subject.backup))?;
+        assert_stopped(world, subject)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn two_old_disks_stop() {
+    assert_scenario(build_lagging_standbys, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject_apart(&world.list_client_nodes());
+        let pair = [subject.primary, subject.backup];
+        let copies = copy_disks_before_commit(world, subject, pair)?;
+        world.inject_all(pair.map(Fault::PowerLoss))?;
+        pair.into_iter().zip(copies).for_each(|(node, copy)| world.restore_disk(node, copy));
+        world.lift_all()?;
+        assert_stopped(world, subject)
+    });
+}
+
+#[test]
+fn old_disk_stops_a_shard_whose_only_lost_commit_was_never_announced() {
+    for is_power_loss_total in [false, true] {
+        assert_scenario(build_lagging_standbys, |world| {
+            world.create_cluster()?;
+            let subject = world.add_subject_apart(&world.list_client_nodes());
+            let other = world.add_subject(|[primary, backup, _]| {
+                primary == subject.backup && backup != subject.primary
+            });
+            world.run_for(seconds(2))?;
+            let [copy] = copy_disks_before_commit(world, other, [subject.backup])?;
+            store_pattern(world, subject)?;
+            let is_failing = |node: &usize| is_power_loss_total || *node == subject.backup;
+            world.inject(Fault::PowerLoss(subject.primary))?;
+            let failing = (0..5).filter(|node| *node != subject.primary).filter(is_failing);
+            world.inject_all(failing.clone().map(Fault::PowerLoss))?;
+            world.restore_disk(subject.backup, copy);
+            failing.into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+            wait_for_readmission(world, subject.backup)?;
+            world.run_for(millis(40))?;
+            world.restart_machine(subject.backup)?;
             assert_stopped(world, subject)?;
             world.check_convergence()
         });
@@ -95,24 +241,9 @@ fn bit_flip_in_the_last_commit_before_a_total_power_loss_is_not_taken_for_a_torn
 
 #[test]
 fn old_disk_without_its_partner_loses_nothing_under_random_load_and_timing() {
-    let build_config = |seed| WorldConfig { node_counts: vec![1; 5], ..WorldConfig::draw(seed) };
-    assert_scenario(build_config, |world| {
+    assert_scenario(build_random_config, |world| {
         let mut rng = fastrand::Rng::with_seed(world.get_config().seed);
-        world.create_cluster()?;
-        world.start_steps();
-        world.run_load(millis(rng.u64(..2000)))?;
-        world.wait_until_redundant()?;
-        let shard = ShardId(rng.u16(..world.get_table().shard_map.shard_count));
-        let [primary, backup, _] = world.get_replicas(shard).map(Option::unwrap);
-        let (old, partner) = if rng.bool() { (primary, backup) } else { (backup, primary) };
-        // The copy lacks more than the node's last 200 ms, which no other node need have seen.
-        let (copy, write_count) = (world.copy_disk(old), world.get_write_count(old));
-        world.run_until("the node writes", |world| world.get_write_count(old) > write_count + 1)?;
-        world.run_for(millis(rng.u64(300..1500)))?;
-        world.inject_all([Fault::PowerLoss(partner), Fault::PowerLoss(old)])?;
-        world.restore_disk(old, copy);
-        world.run_for(millis(rng.u64(..3000)))?;
-        world.lift(&Fault::PowerLoss(old))?;
+        let old = roll_back_random_replica(world, &mut rng)?;
         for _ in 0..8 {
             world.run_for(millis(rng.u64(..3000)))?;
             let node = (old + rng.usize(1..5)) % 5;
@@ -124,6 +255,28 @@ fn old_disk_without_its_partner_loses_nothing_under_random_load_and_timing() {
                 world.lift(&Fault::Pause(node))?;
             }
         }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn old_disk_without_its_partner_loses_nothing_under_random_restarts() {
+    assert_scenario(build_random_config, |world| {
+        let mut rng = fastrand::Rng::with_seed(world.get_config().seed);
+        let old = roll_back_random_replica(world, &mut rng)?;
+        for _ in 0..8 {
+            let max_delay = if rng.bool() { 300 } else { 3000 };
+            world.run_for(millis(rng.u64(..max_delay)))?;
+            let node = if rng.bool() { old } else { rng.usize(..5) };
+            if rng.u8(..4) == 0 {
+                world.inject(Fault::Pause(node))?;
+                world.run_for(millis(rng.u64(..6000)))?;
+                world.lift(&Fault::Pause(node))?;
+            } else if world.get_status(node).is_some() {
+                world.restart_machine(node)?;
+            }
+        }
+        world.run_for(seconds(10))?;
         world.check_convergence()
     });
 }

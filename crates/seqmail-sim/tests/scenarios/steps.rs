@@ -53,7 +53,8 @@ fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
         // The sources have no voters, so only flow control keeps them from sending every vote.
         let ShardStatus { mailbox_count, parked_bytes, .. } = get_status(world, actor);
         assert!(world.count_lane_messages(is_hold) > 0);
-        assert!(parked_bytes > 1 << 10 && (mailbox_count as usize) < STEP_COUNT / 4);
+        assert!(parked_bytes > 1 << 10, "{parked_bytes} parked bytes, {mailbox_count} messages");
+        assert!((mailbox_count as usize) < STEP_COUNT / 4, "{mailbox_count} messages");
         world.call_actor(actor)?;
         world.run_for(seconds(3))?;
         assert_eq!(get_status(world, actor).mailbox_count, mailbox_count);
