@@ -15,6 +15,9 @@ epoch, comes from the primary and follows the replica's position. Random bytes s
 An edit waits for a class of message, so that a rare `Fetch` is as likely as a heartbeat. Besides byte
 changes, it can add to a varint or set it to a limit, which reaches the neighboring index or epoch.
 
+Most such edits still ended at the first decoder. Half of them now move to the next offset at which that
+decoder accepts the result, and a quarter replay an earlier message, which is valid and stale.
+
 ## Speed
 
 The cluster targets first made about 30 runs a second. I blamed the cluster, cut it from 24 shards to 3 and
@@ -48,6 +51,7 @@ These are the last full runs, and found nothing. For the cluster targets they ar
 |-|-|-|
 | `client_requests` | A first table with the controller id 0 made the node panic as it founded the Raft group. | Tables and deltas are checked for it, and the id cannot join. |
 | `identity_file` | A large segment count made recovery try billions of paths. | Reading stops at the first missing file. |
+| `client_responses`, with decodable edits | A session that opened with the count `u64::MAX` overflowed the next send's number. | Such a response closes the connection. |
 | Reading the code | A frame's messages were decoded into a list first: 96 bytes for each 2, or 12 GiB for the largest frame. Inputs of 600 bytes cannot show that. | They are decoded one at a time. |
 
 Lists inside one `postcard` value still grow in memory by a constant factor, such as 32 for a read

@@ -15,7 +15,6 @@ use seqmail_core::client::{self, ClientConfig, ClientCore, Event};
 use seqmail_core::config::NodeConfig;
 use seqmail_core::format::client::Request;
 use seqmail_core::format::handshake::Hello;
-use seqmail_core::format::peer::decode_frame;
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::{ConnectionId, Incarnation, NodeId};
 use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
@@ -23,7 +22,7 @@ use seqmail_core::node::{Node, Output};
 use seqmail_core::time::{Instant, Now};
 use seqmail_core::turn::{Application, Turn};
 
-use crate::interceptor::{Interceptor, Mutation, Traffic};
+use crate::interceptor::{Interceptor, Mutation, Traffic, is_peer_frame};
 use crate::journal::Disk;
 use crate::workload::{self, APPLICATION_VERSION, CLIENT_NAME, SHARD_COUNT};
 
@@ -303,8 +302,7 @@ impl Cluster {
                 self.inbound_traffic.insert(socket, traffic);
                 hello.is_err()
             }
-            Traffic::Peer => !decode_frame(&frame)
-                .is_ok_and(|(_, mut messages)| messages.all(|result| result.is_ok())),
+            Traffic::Peer => !is_peer_frame(&frame),
             Traffic::Request => decode_value::<Request>(&frame).is_err(),
             _ => false,
         };

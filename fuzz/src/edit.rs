@@ -26,7 +26,25 @@ enum EditKind {
 
 impl Edit {
     pub fn apply(&self, bytes: &mut Vec<u8>) {
-        let start = usize::from(self.offset) % bytes.len().max(1);
+        self.apply_shifted(bytes, 0);
+    }
+
+    /// Moves the edit forward to the first offset at which it changes `bytes` into something that
+    /// `is_valid`. Changes nothing if there is none nearby.
+    pub fn apply_valid(&self, bytes: &mut Vec<u8>, is_valid: fn(&[u8]) -> bool) {
+        const MAX_SHIFT: usize = 64;
+        for shift in 0..bytes.len().min(MAX_SHIFT) {
+            let mut edited = bytes.clone();
+            self.apply_shifted(&mut edited, shift);
+            if edited != *bytes && is_valid(&edited) {
+                *bytes = edited;
+                return;
+            }
+        }
+    }
+
+    fn apply_shifted(&self, bytes: &mut Vec<u8>, shift: usize) {
+        let start = (usize::from(self.offset) + shift) % bytes.len().max(1);
         let get_end = |length: u8| bytes.len().min(start + usize::from(length));
         let replace_varint = |change: &dyn Fn(u64) -> u64| {
             let mut reader = Reader::with_offset(bytes, start);

@@ -3,9 +3,15 @@
 use bytes::Bytes;
 
 use crate::checkpoint::{Record, decode_records};
+use crate::consensus::format::Envelope;
 use crate::format::client::SnapshotContent;
+use crate::format::decode_value;
 use crate::id::{Epoch, Position};
 use crate::image::{ShardImage, ShardLog, ShardSnapshot, StagedCopy};
+
+pub fn is_consensus_message(bytes: &[u8]) -> bool {
+    decode_value::<Envelope>(bytes).is_ok()
+}
 
 /// Applies each update as a backup would. What is accepted must also transfer to another replica,
 /// as a delta and as a full copy, with the same result.

@@ -186,6 +186,9 @@ impl Session {
                 _,
             ) if attempt != self.attempt => {}
             (Response::SessionOpened { accepted_count, consumed_count, .. }, Phase::Opening) => {
+                if accepted_count.max(consumed_count) >= u64::MAX / 2 {
+                    return Err(DecodeError("accepted or consumed count would overflow"));
+                }
                 binding.phase = Phase::Open { is_consuming: false };
                 self.progress_time = now;
                 if let Err(error) = self.handle_opened(accepted_count, consumed_count, events) {

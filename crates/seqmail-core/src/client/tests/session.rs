@@ -342,6 +342,15 @@ fn impossible_responses_close_the_connection() {
 }
 
 #[test]
+fn initial_count_that_would_overflow_closes_the_connection() {
+    for (accepted_count, consumed_count) in [(u64::MAX, 0), (0, u64::MAX)] {
+        let mut script = Script::with_cluster(Some(NAME));
+        let connection = script.open_session(accepted_count, consumed_count);
+        assert!(!script.connections.contains_key(&connection));
+    }
+}
+
+#[test]
 fn reconnect_repeats_no_message_and_loses_no_acknowledgement() {
     let mut script = Script::with_cluster(Some(NAME));
     let connection = script.open_session(0, 4);
