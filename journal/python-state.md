@@ -59,6 +59,18 @@ A NaN is equal only to itself, and `pickle` writes a float again for each refere
 a new key after a load, and `value is MISSING` became false. A NaN or plain `object()` that a module or class holds is now
 saved by name, and any other NaN by an index. The search of the modules runs only once a state has such a value.
 
+CPU time of one save, in a development build on a busy machine:
+
+| State | With sets or NaNs | As lists of integers or floats |
+|-|-|-|
+| 25 integers | 11 µs | 2.7 µs |
+| 100,000 and 1,000,000 integers | 5.6 and 56 ms | 3.8 and 36 ms |
+| 100,000 references to `math.nan` | 12 ms | 3.8 ms |
+| 100,000 separate NaNs | 280 ms | 3.8 ms |
+
+The last row calls Python for each NaN. Skipping those with one reference would need the pickler's own reference counts,
+which differ between versions. NaNs in an array cost nothing.
+
 A damaged, empty or short segment used to load as uninitialized memory. An array that owns its segment must now fill it.
 
 ## Results
