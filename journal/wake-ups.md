@@ -82,7 +82,7 @@ only the median fell, from 84-120 ms to 57-63, and p99 was 430 and 573 ms. The t
 in the loop thread while the heap grows, and the zeroing of new huge pages was 11% of the profile. That
 suggests page faults that the host must also serve: a burst grows the heap, the faults stall the node, and
 the backlog grows the heap further. With no purging, after a warm-up of 8 s, p99 was 328 and 541 ms against
-958 and 1,327.
+958 and 1,327. One run with the 10 s delay, at a calmer time, had a p50 of 75 ms, a p99 of 164 and 269 MiB.
 
 **Many actors at 1 Hz.** Each vote takes a turn of its own, and each actor is saved every 150 ms for its
 receipts. With `receipt_delay` at 1.15 s, 48,000 actors cost 15% less, and RSS rose from 142 to 184 MiB.
