@@ -4,8 +4,9 @@ use std::hint::select_unpredictable;
 use std::{mem, ptr};
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
-use super::chunks::{ChunkSet, Delivery};
+use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use crate::format::data::{
     SectionStart, finish_section, finish_sections, start_section, start_sections, write_delivery,
 };
@@ -25,8 +26,10 @@ pub(super) struct DataMessageWriter {
     sections: Vec<u8>,
     start_position: u64,
     end_position: u64,
-    /// Indexed by chunk key. Empty unless `ranges` refers to the chunk.
+    /// The chunks that `ranges` refers to.
     chunks: Vec<Bytes>,
+    /// The index of each in `chunks`. Keys are sparse, because a backlog of any lane raises them.
+    chunk_indexes: FxHashMap<ChunkKey, u32>,
     /// The messages so far.
     ranges: Vec<BufferRange>,
 }
@@ -47,6 +50,7 @@ impl DataMessageWriter {
     pub fn start_message(&mut self) {
         self.sections.clear();
         self.ranges.clear();
+        self.chunk_indexes.clear();
         self.start_position = self.end_position;
         start_sections(&mut self.sections);
     }
@@ -81,12 +85,13 @@ impl DataMessageWriter {
         Some(vec![self.sections.clone().into(), FramePart::Scattered(messages)])
     }
 
+    /// Returns the chunk's index in `chunks`.
     #[inline]
-    fn retain_chunk(&mut self, index: usize, bytes: &Bytes) {
-        self.chunks.resize(self.chunks.len().max(index + 1), Bytes::new());
-        if self.chunks[index].is_empty() {
-            self.chunks[index] = bytes.clone();
-        }
+    fn retain_chunk(&mut self, key: ChunkKey, bytes: &Bytes) -> u32 {
+        *self.chunk_indexes.entry(key).or_insert_with(|| {
+            self.chunks.push(bytes.clone());
+            self.chunks.len() as u32 - 1
+        })
     }
 
     #[inline(always)]
@@ -106,7 +111,7 @@ impl SectionWriter<'_> {
     #[inline]
     pub fn write_run(&mut self, deliveries: &[Delivery], chunks: &mut ChunkSet) -> usize {
         let chunk = deliveries[0].chunk;
-        self.message.retain_chunk(chunk as usize, chunks.get_bytes(chunk));
+        let buffer = self.message.retain_chunk(chunk, chunks.get_bytes(chunk));
         let multicast_positions = chunks.get_multicast_positions(chunk);
         // Local copies stay in registers.
         let DataMessageWriter {
@@ -120,7 +125,7 @@ impl SectionWriter<'_> {
         for delivery in deliveries.iter().take_while(|delivery| delivery.chunk == chunk) {
             prefetch_line(ptr::from_ref(delivery).wrapping_add(QUEUE_PREFETCH_DISTANCE).cast());
             let length = delivery.get_length();
-            ranges.push(BufferRange { buffer: chunk, start: delivery.start, length });
+            ranges.push(BufferRange { buffer, start: delivery.start, length });
             let mut position = end_position + u64::from(length);
             if let Some(number) = delivery.multicast_number {
                 // Whether the message is there already is not predictable, so nothing branches on it.
@@ -149,5 +154,40 @@ impl SectionWriter<'_> {
     pub fn finish(self) -> (usize, usize) {
         finish_section(&mut self.message.sections, self.start, self.delivery_count, self.cost);
         (self.delivery_count, self.cost)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::chunk::DirectoryEntry;
+    use crate::frame::Frame;
+    use crate::image::ChunkId;
+    use crate::time::Instant;
+
+    /// An unreachable recipient pins many chunks, which must not slow the other lanes.
+    #[test]
+    fn message_holds_only_the_chunks_that_it_refers_to() {
+        let (mut chunks, mut writer) = (ChunkSet::default(), DataMessageWriter::default());
+        let deliveries: Vec<_> = (0..100_000_u32)
+            .map(|index| {
+                let id = ChunkId { index: index.into(), ordinal: 0 };
+                let bytes = Bytes::copy_from_slice(&index.to_le_bytes());
+                let chunk = chunks.insert(Instant(0), ShardId(0), id, bytes);
+                let entry = DirectoryEntry { start: 0, length: 4, delivery_count: 1 };
+                Delivery::new(chunk, entry, &mut 0)
+            })
+            .collect();
+        for indexes in [[99_999_u32, 7, 99_999], [7, 50_000, 50_000]] {
+            writer.start_message();
+            let mut section = writer.start_section(ShardId(0), 1, 1000, 1000);
+            for index in indexes {
+                section.write_run(&deliveries[index as usize..][..1], &mut chunks);
+            }
+            section.finish();
+            assert_eq!(writer.chunks.len(), 2);
+            let messages = Frame { parts: writer.finish_message().unwrap().split_off(1) };
+            assert_eq!(messages.into_bytes(), indexes.map(u32::to_le_bytes).as_flattened());
+        }
     }
 }
