@@ -151,8 +151,10 @@ impl DataDirectory {
     pub fn prepare_segment(&mut self, index: u32, segment_bytes: usize) -> io::Result<PathBuf> {
         let path = self.get_segment_path(index);
         if index >= self.identity.segment_count {
-            // The file exists already if a crash came between its creation and the new count.
-            if !path.try_exists().with_path("access", &path)? {
+            if path.try_exists().with_path("access", &path)? {
+                // A crash or a full disk ended an earlier call, possibly before this fsync.
+                sync_path(&self.get_journal_path())?;
+            } else {
                 if index == 0 {
                     create_directory(&self.get_journal_path())?;
                 }
