@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 
 use clap::Parser;
 use rayon::prelude::*;
-use seqmail_sim::{SeedReport, Totals, run_checkpoint_seed, run_seed, run_step_seed};
+use seqmail_sim::{
+    SeedReport, Totals, run_checkpoint_seed, run_long_form_seed, run_seed, run_step_seed,
+};
 use tracing::Level;
 
 const WATCHDOG_INTERVAL: Duration = Duration::from_secs(60);
@@ -25,6 +27,9 @@ struct Arguments {
     /// Gives step actors fast voters, tiny inboxes, timers and long turns.
     #[arg(long, conflicts_with = "checkpoints")]
     steps: bool,
+    /// Uses keys above 31 bits and payloads above 32 KiB.
+    #[arg(long, conflicts_with_all = ["checkpoints", "steps"])]
+    long_forms: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -34,7 +39,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, checkpoints, steps, jobs, trace } = Arguments::parse();
+    let Arguments { seeds, checkpoints, steps, long_forms, jobs, trace } = Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
@@ -47,9 +52,10 @@ fn main() -> ExitCode {
     start_watchdog(running.clone());
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
-        let report = match (checkpoints, steps) {
-            (true, _) => run_checkpoint_seed(seed),
-            (_, true) => run_step_seed(seed),
+        let report = match (checkpoints, steps, long_forms) {
+            (true, ..) => run_checkpoint_seed(seed),
+            (_, true, _) => run_step_seed(seed),
+            (.., true) => run_long_form_seed(seed),
             _ => run_seed(seed),
         };
         running.lock().unwrap().remove(&seed);

@@ -49,6 +49,8 @@ pub struct ProcessConfig {
 #[derive(Clone, Debug)]
 pub struct WorkloadConfig {
     pub actor_count: u64,
+    /// Multiplies, modulo 2^64, the key of each actor that is placed by hash.
+    pub key_multiplier: u64,
     /// The longest interval between two operations of a client.
     pub max_client_interval: Duration,
     pub max_payload_bytes: usize,
@@ -90,6 +92,7 @@ impl WorldConfig {
             },
             workload: WorkloadConfig {
                 actor_count: 24,
+                key_multiplier: 1,
                 max_client_interval: millis(200),
                 max_payload_bytes: 256,
                 max_state_bytes: 256,
@@ -134,6 +137,7 @@ impl WorldConfig {
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,
+                key_multiplier: 1,
                 max_client_interval: rng.draw_duration(millis(100), millis(1000)),
                 max_payload_bytes: rng.draw_scaled(MIN_PAYLOAD_BYTES, 20_000),
                 max_state_bytes: [rng.draw_scaled(1, 20_000), 12_000]

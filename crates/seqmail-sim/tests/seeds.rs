@@ -2,21 +2,23 @@
 
 use rayon::prelude::*;
 use seqmail_sim::{
-    Fault, Property, Violation, World, WorldConfig, run_scenario, run_seed, run_step_seed,
+    Fault, Property, SeedReport, Violation, World, WorldConfig, run_long_form_seed, run_scenario,
+    run_seed, run_step_seed,
 };
 
 #[test]
 fn a_thousand_seeds_keep_every_promise() {
-    let failures = (0..1000).par_bridge().map(run_seed).filter(|report| report.result.is_err());
-    let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_seeds_pass(1000, run_seed);
 }
 
 #[test]
 fn step_actors_that_return_early_votes_keep_every_promise() {
-    let failures = (0..200).par_bridge().map(run_step_seed).filter(|report| report.result.is_err());
-    let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+    assert_seeds_pass(200, run_step_seed);
+}
+
+#[test]
+fn long_keys_and_payloads_keep_every_promise() {
+    assert_seeds_pass(60, run_long_form_seed);
 }
 
 #[test]
@@ -43,6 +45,12 @@ fn a_panic_is_reported_with_its_seed() {
     let report = run_scenario(WorldConfig::new(7, 3), |_| panic!("an invariant is broken"));
     assert!(report.to_string().starts_with("seed 7 "), "{report}");
     assert!(report.to_string().ends_with("Panic: an invariant is broken"), "{report}");
+}
+
+fn assert_seeds_pass(seed_count: u64, run: fn(u64) -> SeedReport) {
+    let failures = (0..seed_count).par_bridge().map(run).filter(|report| report.result.is_err());
+    let failures: Vec<_> = failures.map(|report| report.to_string()).collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
 /// No protocol survives this, so the checkers must report it.

@@ -117,8 +117,10 @@ struct Actor {
 
 impl SharedWorkload {
     pub fn new(config: WorkloadConfig, rng: Rng) -> Self {
-        let get_group = |key| if key % 4 == 3 { GRAPH_GROUP } else { HASH_GROUP };
-        let actors = (0..config.actor_count).map(|key| ActorId { group: get_group(key), key });
+        let actors = (0..config.actor_count).map(|key| match key % 4 {
+            3 => ActorId { group: GRAPH_GROUP, key },
+            _ => ActorId { group: HASH_GROUP, key: key.wrapping_mul(config.key_multiplier) },
+        });
         let mut actors: Vec<_> = actors.collect();
         // Near the front, so that the vertices also get many ordinary messages.
         let index = actors.len().min(3);
