@@ -27,7 +27,7 @@ use crate::time::Instant;
 /// Bounds the writes that a busy partner causes on an idle node.
 const STORE_INTERVAL: Duration = Duration::from_millis(200);
 /// How many times a waiting takeover is sent evidence within `Timeouts::cold_start`.
-const REMINDERS_PER_COLD_START: u32 = 8;
+const RESENDS_PER_COLD_START: u32 = 8;
 
 #[derive(Default)]
 pub(crate) struct Evidence {
@@ -41,9 +41,9 @@ pub(crate) struct Evidence {
     announced_mark: DiskMark,
     /// The partners whose current connection has been given every announcement.
     informed_partners: BTreeSet<NodeId>,
-    /// The shards whose takeover was waiting at the last reminder.
+    /// The shards whose takeover was waiting at the last resend.
     waiting_shards: BTreeSet<ShardId>,
-    next_reminder_at: Instant,
+    next_resend_at: Instant,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -145,9 +145,9 @@ impl Evidence {
             self.next_store_at = now + STORE_INTERVAL;
             self.append_to_journal(storage);
         }
-        if now >= self.next_reminder_at {
-            self.next_reminder_at = now + config.timeouts.cold_start / REMINDERS_PER_COLD_START;
-            self.remind_waiting_takeovers(table, links);
+        if now >= self.next_resend_at {
+            self.next_resend_at = now + config.timeouts.cold_start / RESENDS_PER_COLD_START;
+            self.resend_to_waiting_takeovers(table, links);
         }
     }
 
@@ -217,7 +217,7 @@ impl Evidence {
 
     /// A takeover cannot tell which nodes have been partners of its replicas, so they send unasked.
     /// An ordinary failover ends between two calls, and so causes no dials.
-    fn remind_waiting_takeovers(&mut self, table: &Table, links: &mut Links) {
+    fn resend_to_waiting_takeovers(&mut self, table: &Table, links: &mut Links) {
         let previous_shards = mem::take(&mut self.waiting_shards);
         for (shard, assignment) in table.iter_assignments() {
             if let Some(primary) = assignment.primary
