@@ -49,7 +49,7 @@ struct Entry<T> {
 struct Extension {
     /// One for each entry, or empty while every key fits 32 bits.
     high_keys: Vec<u32>,
-    /// Empty in a table that is small enough to scan.
+    /// Complete or empty. It is empty in a small table, and on a replica, which never searches.
     indexes: HashTable<u32>,
 }
 
@@ -176,35 +176,33 @@ impl<T: Copy + Default> PairTable<T> {
 
     /// Adds a pair that is not in the table, and returns its index.
     pub fn push(&mut self, peer: ActorId, count: u64) -> usize {
-        let index = self.entries.len();
-        if index == self.entries.capacity() {
-            // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
-            self.entries.reserve_exact(1 + index / 16);
+        self.push_entry(peer, count);
+        self.update_hash_index();
+        self.entries.len() - 1
+    }
+
+    /// Like `push`, but searches are linear until `update_hash_index` or the next `push`.
+    #[inline]
+    pub fn push_unindexed(&mut self, peer: ActorId, count: u64) {
+        self.push_entry(peer, count);
+        if let Some(extension) = &mut self.extension {
+            extension.indexes = HashTable::new();
         }
-        let count_and_group = count << COUNT_SHIFT | u64::from(peer.group);
-        self.entries.push(Entry {
-            low_key: peer.key as u32,
-            count_and_group,
-            received: T::default(),
-        });
-        self.update_tag(index);
-        let high_key = (peer.key >> 32) as u32;
-        if high_key != 0 || index >= MAX_SCANNED_PAIRS || self.extension.is_some() {
-            let Extension { high_keys, indexes } = &mut **self.extension.get_or_insert_default();
-            if high_key != 0 || !high_keys.is_empty() {
-                high_keys.resize(index, 0);
-                high_keys.push(high_key);
-            }
-            if index >= MAX_SCANNED_PAIRS || !indexes.is_empty() {
-                let hash = |index: &u32| {
-                    FxBuildHasher.hash_one(get_peer(&self.entries, high_keys, *index as usize))
-                };
-                for unindexed in indexes.len() as u32..=index as u32 {
-                    indexes.insert_unique(hash(&unindexed), unindexed, hash);
-                }
-            }
+    }
+
+    pub fn update_hash_index(&mut self) {
+        let has_index = self.extension.as_ref().is_some_and(|other| !other.indexes.is_empty());
+        if self.entries.len() <= MAX_SCANNED_PAIRS && !has_index {
+            return;
         }
-        index
+        let Extension { high_keys, indexes } = &mut **self.extension.get_or_insert_default();
+        let hash = |index: &u32| {
+            FxBuildHasher.hash_one(get_peer(&self.entries, high_keys, *index as usize))
+        };
+        indexes.reserve(self.entries.len() - indexes.len(), hash);
+        for unindexed in indexes.len() as u32..self.entries.len() as u32 {
+            indexes.insert_unique(hash(&unindexed), unindexed, hash);
+        }
     }
 
     /// Removes a pair. The last pair takes its index.
@@ -238,6 +236,29 @@ impl<T: Copy + Default> PairTable<T> {
     pub fn clear(&mut self) {
         self.entries.clear();
         self.extension = None;
+    }
+
+    #[inline]
+    fn push_entry(&mut self, peer: ActorId, count: u64) {
+        let index = self.entries.len();
+        if index == self.entries.capacity() {
+            // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
+            self.entries.reserve_exact(1 + index / 16);
+        }
+        let count_and_group = count << COUNT_SHIFT | u64::from(peer.group);
+        self.entries.push(Entry {
+            low_key: peer.key as u32,
+            count_and_group,
+            received: T::default(),
+        });
+        self.update_tag(index);
+        let high_key = (peer.key >> 32) as u32;
+        if high_key != 0 || self.extension.as_ref().is_some_and(|other| !other.high_keys.is_empty())
+        {
+            let high_keys = &mut self.extension.get_or_insert_default().high_keys;
+            high_keys.resize(index, 0);
+            high_keys.push(high_key);
+        }
     }
 
     /// Returns a bit for each of the first entries that may have `low_key`.
@@ -366,13 +387,18 @@ mod tests {
         fn table_matches_a_list(
             added in prop::collection::btree_set((0..2_u16, 0..100_u64, prop::bool::weighted(0.02)), 0..150),
             removed in prop::collection::vec(any::<prop::sample::Index>(), 0..150),
+            unindexed in (0..150_usize, 0..150_usize).prop_map(|(start, end)| start..end),
         ) {
             let mut table = OutboundPairs::default();
             let mut expected = Vec::new();
             for (count, (group, low_key, is_wide)) in added.into_iter().enumerate() {
                 let peer = ActorId { group, key: u64::from(is_wide) << 40 | low_key };
                 prop_assert_eq!(table.find_index(peer), None);
-                prop_assert_eq!(table.push(peer, count as u64), expected.len());
+                if unindexed.contains(&count) {
+                    table.push_unindexed(peer, count as u64);
+                } else {
+                    prop_assert_eq!(table.push(peer, count as u64), expected.len());
+                }
                 expected.push((peer, count as u64));
             }
             for choice in removed.iter().take(expected.len()) {

@@ -303,7 +303,7 @@ fn add_pairs<T: Copy + Default>(
     reader: &mut Reader<'_>,
 ) -> Result<(), DecodeError> {
     for _ in 0..reader.read_varint()? {
-        table.push(reader.read_actor()?, reader.read_varint()?);
+        table.push_unindexed(reader.read_actor()?, reader.read_varint()?);
     }
     Ok(())
 }

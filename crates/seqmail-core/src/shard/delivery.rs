@@ -141,8 +141,7 @@ impl ShardHost {
         prefetch_all(&self.cells);
         log.image.actors.iter().for_each(|actor| prefetch(&actor.inbound));
         for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
-            actor.inbound.prefetch();
-            cell.mailbox.prefetch_tail();
+            cell.prefetch_for_delivery(actor);
         }
     }
 
@@ -218,8 +217,7 @@ impl ShardHost {
         }
         // An actor that an earlier delivery has queued is in the cache already.
         for (cell, actor) in recipients.filter(|(cell, _)| cell.schedule.state == TurnState::Idle) {
-            actor.inbound.prefetch();
-            cell.mailbox.prefetch_tail();
+            cell.prefetch_for_delivery(actor);
         }
     }
 
@@ -350,13 +348,22 @@ impl ShardHost {
 }
 
 impl Cell {
+    #[inline(always)]
+    fn prefetch_for_delivery(&self, actor: &ActorImage) {
+        actor.inbound.prefetch();
+        self.mailbox.prefetch_tail();
+        if let Some(step) = self.step.as_deref() {
+            prefetch(step);
+            prefetch(actor.voters.as_slice());
+        }
+    }
+
     /// Returns whether the actor has a runnable message.
     #[inline(always)]
     fn push_envelope(&mut self, envelope: Envelope, actor: &ActorImage) -> bool {
         self.mailbox.envelopes.push_back(envelope);
         let Some(step) = &mut self.step else { return true };
-        step.count_arrival(envelope.pair_index, actor);
-        self.has_runnable_message(actor)
+        step.count_arrival(envelope.pair_index, actor) && self.has_runnable_message(actor)
     }
 }
 

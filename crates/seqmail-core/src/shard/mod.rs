@@ -150,6 +150,8 @@ impl ShardHost {
         for actor in &mut log.image.actors {
             let slot = host.add_cell(actor.id);
             let cell = &mut host.cells[slot as usize];
+            actor.inbound.update_hash_index();
+            actor.outbound.update_hash_index();
             (0..actor.inbound.get_length())
                 .for_each(|index| actor.inbound.set_pending_count(index, 0));
             host.scheduler.watch_timers(slot, &mut cell.schedule, &actor.timers);
@@ -250,7 +252,7 @@ impl ShardHost {
         let slot = self.cells.len() as Slot;
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
-        let step = group.map(|group| Box::new(StepState::new(group.voter_groups.clone())));
+        let step = group.map(|group| Box::new(StepState::new(&group.voter_groups)));
         self.cells.push(Cell { schedule: Schedule::new(id), step, ..Cell::default() });
         self.slots.insert(id, slot);
         slot

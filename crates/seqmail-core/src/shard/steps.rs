@@ -4,6 +4,7 @@
 //! or faults.
 
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 use super::flow::PAIR_ALLOWANCE;
 use super::mailbox::{Envelope, Mailbox};
@@ -13,11 +14,13 @@ use crate::time::Instant;
 
 /// Which of a step actor's messages can run.
 pub(super) struct StepState {
-    voter_groups: Vec<GroupId>,
+    voter_groups: SmallVec<[GroupId; 4]>,
     /// Messages in the mailbox that are not votes.
     ordinary_count: usize,
     /// This many voters, from the first, are known to have a vote in the mailbox.
     present_count: usize,
+    /// The pair of a voter that is known to have no vote in the mailbox.
+    awaited_pair: Option<u32>,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
     /// When the actor last ran a step or set its voters.
@@ -27,19 +30,25 @@ pub(super) struct StepState {
 }
 
 impl StepState {
-    pub fn new(voter_groups: Vec<GroupId>) -> Self {
+    pub fn new(voter_groups: &[GroupId]) -> Self {
         Self {
-            voter_groups,
+            voter_groups: voter_groups.into(),
             ordinary_count: 0,
             present_count: 0,
+            awaited_pair: None,
             is_waiting_for_room: false,
             waiting_since: Instant::default(),
             selection: Vec::new(),
         }
     }
 
-    pub fn count_arrival(&mut self, pair_index: u32, actor: &ActorImage) {
-        self.ordinary_count += usize::from(!self.is_vote(pair_index, actor));
+    /// Returns false if the message cannot make the actor runnable.
+    #[inline(always)]
+    pub fn count_arrival(&mut self, pair_index: u32, actor: &ActorImage) -> bool {
+        let is_vote = self.is_vote(pair_index, actor);
+        self.ordinary_count += usize::from(!is_vote);
+        self.awaited_pair.take_if(|awaited| *awaited == pair_index);
+        !is_vote || self.awaited_pair.is_none()
     }
 
     pub fn has_ordinary_message(&self) -> bool {
@@ -52,7 +61,8 @@ impl StepState {
             |pair_index: &&u32| actor.inbound.get_pending_count(**pair_index as usize) > 0;
         self.present_count +=
             actor.voters[self.present_count..].iter().take_while(has_vote).count();
-        self.present_count == actor.voters.len() && self.present_count > 0
+        self.awaited_pair = actor.voters.get(self.present_count).copied();
+        self.awaited_pair.is_none() && self.present_count > 0
     }
 
     pub fn select_ordinary_messages(
@@ -91,7 +101,7 @@ impl StepState {
             self.ordinary_count -= handled_count;
         }
         // The turn may also have changed the voters.
-        self.present_count = 0;
+        (self.present_count, self.awaited_pair) = (0, None);
         self.selection.truncate(handled_count);
         self.selection.sort_unstable();
         mailbox.mark_handled(&self.selection);
@@ -147,7 +157,13 @@ impl StepState {
         pair_index.is_some_and(|index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE)
     }
 
+    #[inline(always)]
+    #[expect(
+        clippy::manual_contains,
+        reason = "`contains` is a call that is tuned for long slices"
+    )]
     fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
-        self.voter_groups.contains(&actor.inbound.get_peer(pair_index as usize).group)
+        let group = actor.inbound.get_peer(pair_index as usize).group;
+        self.voter_groups.iter().any(|voter_group| *voter_group == group)
     }
 }
