@@ -193,7 +193,7 @@ targets for `random` and `sheet` need more than half of the total to go.
 | Turns, timers, receipts, state, and the backup's apply | 6 | 13 | 15 |
 | Everything else, each function about 1% or less | 12 | 13 | 16 |
 
-## Total against the baseline
+## Total after the third round
 
 `a89dfd8` and `193dea7`, alternately, three 4 s runs on 16 CPUs of an otherwise idle Zen 3, in
 thousands of votes per CPU-second. This includes every change between them, such as leaving released
@@ -204,3 +204,82 @@ chunks out of checkpoints and standby deltas. The baseline fell behind in its th
 | `distinct`, 6,000 actors | 421, 500, 209 | 805, 697, 693 | 1.91, 1.39, 3.32 | 84-1,786 ms | 50-55 ms |
 | `random` | 1,077, 947, 977 | 2,124, 2,126, 1,852 | 1.97, 2.24, 1.90 | 55-62 ms | 37-43 ms |
 | `sheet` | 1,806, 1,753, 1,508 | 2,568, 2,673, 2,329 | 1.42, 1.52, 1.54 | 37-42 ms | 38-41 ms |
+
+## Fourth round
+
+### Two wrong guesses
+
+The third round blamed the cold caches of a node that sleeps between ticks. But `sheet` at four times
+the tick rate, where a node hardly sleeps, cost the same (2.40 M votes per CPU-second against 2.41 M).
+On the development machine a dependent load takes 168 ns in a 4 MiB array, so there is no usable L3, and
+a node's working set exceeds its L2 at any rate. Its cores run at 2.6 GHz. A streamed copy costs 0.04 ns
+a byte in a loop and about 0.1 in the node.
+
+The earlier rounds also dropped changes of 2-4% as "within the noise". Separate runs differ by 30% here.
+Two clusters that run and are profiled at the same time agree within about 3%, and single functions within
+a few tenths of a percent. Most of this round's gains are of that size.
+
+### Changes
+
+Each row is from simultaneous runs on the busy Zen 5, as a share of the profile before the change.
+
+| Change | Functions | `random` | `distinct` |
+|-|-|-:|-:|
+| Fewer wake-ups, frames and journal writes: see [wake-ups.md](wake-ups.md) | All | -5% to -9% | -9% to -12% |
+| In-place TLS records: see [transport.md](transport.md) | Copies, rustls, allocation | -2.4% | -3.6% |
+| A one-word message header, and a one-word tag when only the key differs | `decode_block`, `read_senders`, the handler's iterator | -2.9% | -1.3% |
+| A chunk has its tags in a directory, which replaces its index; a delivery holds its message's range | `record_sends`, `add_chunk`, `write_section` | -0.6% | -0.9% |
+| Frames list ranges of chunks, which the transport copies straight into the TLS buffer | `finish_message`, `pop_bytes`, copies | Not measured | -1.4% to -1.7% |
+| Admission is checked once for a recipient list, and remembered across turns | `multicast` | -0.7% | -0.2% |
+| A delivery's fields of an actor share a cache line, and its pair is loaded once | `accept_deliveries` | -0.7% | -0.2% |
+| A small state is a plain vector, without a reference count | `record_state`, `apply_operations` | -0.2% | -0.1% |
+| **The benchmark's handler** sums a vote's words as it generates them. The bytes and the checksum are the same | `handle_timer` | 0 | -2.3% |
+
+The last row is no gain for users. The compiler had vectorized the generator's additions and not its
+multiplications, and moved each word between the two register files twice.
+
+The new header makes a small message 3 bytes longer, so `distinct` has 437 network bytes a vote instead of 429.
+
+| Change | Workload | Gain |
+|-|-|-:|
+| Only a primary keeps the hash index of a large pair table. A standby had rebuilt it with each delta | `churn` | 11% |
+| A step actor looks for a complete step only when the awaited voter's vote arrives | `lock-step` | 2% |
+| Overdue receipts are saved in slot order, and a replica prefetches the next slots only in a dense record | 60,000 actors at 1 Hz | 2-3% |
+
+`4796d63` and `6337aff`, which has the first table's changes except the longer purge delay, alternately on
+16 CPUs of an otherwise idle Zen 3, in nanoseconds a vote:
+
+| Profile | Before | After |
+|-|-|-|
+| `distinct`, 6,000 actors | 1,354, 1,096, 1,245 | 1,119, 1,160, 1,063 |
+| `random` | 560, 554, 496 | 452, 448, 453 |
+| `sheet` | 443, 401, 374 | 356, 261, 350 |
+
+### Tried, or estimated and not built
+
+| Idea | Result |
+|-|-|
+| Route in three short loops over blocks of 64 deliveries (`541bf9d`) | 3.89% of `random` against 3.94%. The time is in the lane queues' cold stores, not in the loop's length |
+| Inline `multicast` into the handler, align a lane's routing fields, copy a turn's messages after its tags | Total +0.4% and +0.8%. Not kept |
+| Sort each chunk by destination, so that lanes hold runs and not deliveries | Not built. At most 2-3% of `random` on 8 nodes, and nothing on 200, where a run has about 3 deliveries |
+| Store a chunk as the sections that go on the wire | Not built. About 7% of `distinct` on 8 nodes, as a second path beside the one that multicasts and 1,600 shards need |
+| Cache each lane's resolved slots and pair indexes | Not built. 8 bytes a pair, which has 1 byte to spare |
+| Sort a round's deliveries by actor, and check pairs in the actor's turn | Not built. At most 5% of `random`, and a section would no longer be delivered or rewound as a whole |
+
+### What remains
+
+Percent of the profile on the Zen 5, after these changes.
+
+| Stage | `distinct` | `random` |
+|-|-:|-:|
+| Kernel, of which sockets are three quarters in `distinct` | 32 | 26 |
+| Copies in user space | 12 | 7 |
+| Cipher and journal checksum | 15 | 8 |
+| The benchmark's handlers | 9 | 14 |
+| Sending: admission, numbering, routing, encoding | 9 | 10 |
+| Delivery into mailboxes | 4 | 9 |
+| Everything else: turns, receipts, state, the backup's apply | 19 | 26 |
+
+The kernel, the cipher, the checksum and the handlers are 48% of `random`, or about 215 ns. Its target of 18
+times JetStream allows about 255 ns in all, which leaves 40 ns for every copy and all bookkeeping, or a sixth
+of what they take.

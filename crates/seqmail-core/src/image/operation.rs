@@ -1,6 +1,7 @@
 //! The operations of an update: their encoding, and how a replica applies them.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -183,7 +184,7 @@ impl ShardImage {
         result
     }
 
-    /// Turns run in slot order, so the next actors are the likely subjects of a record.
+    /// A round of turns runs in slot order, so the next actors are the likely subjects of a record.
     #[inline]
     pub(super) fn prefetch_actors_after(&self, slot: Slot) {
         let find_actor = |distance: usize| self.actors.get(slot as usize + distance).into_iter();
@@ -198,13 +199,18 @@ impl ShardImage {
         operations: &Bytes,
     ) -> Result<(), DecodeError> {
         let range = IndexRange { base_index: self.position.index, end_index: end.index };
-        let mut reader = Reader::new(operations);
+        let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
                 tag @ ..=STATE => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
-                        self.prefetch_actors_after(slot);
+                        if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
+                            self.prefetch_actors_after(slot);
+                        } else if let Some(actor) = self.actors.get(slot as usize) {
+                            actor.prefetch_state();
+                            actor.prefetch_tables();
+                        }
                     } else if tag == RESET_ACTOR && slot as usize == self.actors.len() {
                         self.actors.push(ActorImage::default());
                     }

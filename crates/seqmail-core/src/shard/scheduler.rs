@@ -84,7 +84,9 @@ impl Scheduler {
 
     /// Puts the actors after the first `start` in memory order.
     pub fn sort_ready_actors(&mut self, start: usize) {
-        self.run_queue.make_contiguous()[start..].sort_unstable();
+        if self.run_queue.len() > start {
+            self.run_queue.make_contiguous()[start..].sort_unstable();
+        }
     }
 
     pub fn get_next_timer(&self) -> Option<WallTime> {
@@ -127,9 +129,7 @@ impl Scheduler {
                 self.wake_actor(slot, schedule);
             }
         }
-        if self.run_queue.len() > queued_count {
-            self.sort_ready_actors(queued_count);
-        }
+        self.sort_ready_actors(queued_count);
         self.run_queue.len() - queued_count
     }
 
@@ -161,6 +161,7 @@ impl Scheduler {
 
     /// Schedules a save of each actor that has had an unrecorded receipt since `cutoff` or earlier.
     pub fn wake_unrecorded(&mut self, cutoff: Instant, cells: &mut [Cell]) {
+        let queued_count = self.run_queue.len();
         while let Some(&(since, slot)) = self.unrecorded.front()
             && since <= cutoff
         {
@@ -171,5 +172,6 @@ impl Scheduler {
                 self.wake_actor(slot, schedule);
             }
         }
+        self.sort_ready_actors(queued_count);
     }
 }
