@@ -255,6 +255,21 @@ The new header makes a small message 3 bytes longer, so `distinct` has 437 netwo
 | `random` | 560, 554, 496 | 452, 448, 453 |
 | `sheet` | 443, 401, 374 | 356, 261, 350 |
 
+### On separate machines
+
+`4796d63` and `f91523e`, alternately, each on a new cluster of 24 two-core machines with 36,000 `random`
+actors, for 12 s. Every run was verified and refused nothing.
+
+| Commit | M votes per CPU-second | p50, ms | p99, ms |
+|-|-|-|-|
+| Before | 1.09, 1.10, 1.07 | 54 | 94, 90, 100 |
+| After | 1.29, 1.31, 1.28 | 55-56 | 88, 89, 114 |
+
+An earlier series on other machines kept both clusters running and reused them. Its CPU figures were similar
+(1.15, 1.06, 1.10 and 1.29, 1.35, 1.25), but five of its six runs had a stall of 0.8 to 3.1 s, at both commits, and one
+run of the old commit refused 644 votes. Its logs were not kept, so the cause is unknown. After it, the new
+commit passed verification through one machine's power loss, with a stall of 1,338 ms.
+
 ### Tried, or estimated and not built
 
 | Idea | Result |
