@@ -1,7 +1,7 @@
 //! What a node keeps in its journal, and which part of the journal is still needed.
 //!
-//! Each owner (a replica, the table, the Raft member, the evidence) pins the journal from its last checkpoint.
-//! Truncation asks the owner of the oldest pin for a new checkpoint.
+//! Each owner (a replica, the table, the Raft member, the evidence) pins the journal from its last
+//! checkpoint. Truncation asks the owner of the oldest pin for a new checkpoint.
 
 mod checkpoint;
 mod replay;
