@@ -306,6 +306,16 @@ def test_blocking_call_ends_on_ctrl_c_and_on_its_timeout(client: seqmail.Client)
         client.receive()
 
 
+@pytest.mark.parametrize(("version", "seed"), [(2, 7), (1, 8)])
+def test_client_with_another_version_or_seed_is_rejected(
+    cluster: LocalCluster, version: int, seed: int
+) -> None:
+    other_app = seqmail.App("actors", version, seed=seed)
+    other_app.actor(1)(type("Pickled", (Recorder,), {}))
+    with pytest.raises(seqmail.ClientError, match="the peer runs application"):
+        seqmail.Client(cluster.cluster_file, other_app, "rejected")
+
+
 def test_subcommands_run_against_the_cluster(cluster: LocalCluster) -> None:
     result = cluster.run_command("status", "--json")
     assert result.returncode == 0, result.stderr

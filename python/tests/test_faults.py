@@ -161,6 +161,22 @@ def test_checkpoint_resumes_on_more_machines(expected_result: list[Any], tmp_pat
         assert wait_for_rounds(cluster, client, 4) == expected_result
 
 
+def test_send_with_an_unknown_outcome_is_accepted_once(tmp_path: Path) -> None:
+    address, path = Address(Fragile, 1), tmp_path / "input"
+    path.touch()
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        cluster.kill(0)
+        client.set_timeout(0.2)
+        with pytest.raises(seqmail.UnknownOutcomeError) as error:
+            client.send(address, path)
+        client.set_timeout(60)
+        cluster.restart(0)
+        error.value.pending.wait()
+        assert client.get_accepted_count(address) == 1
+        assert cluster.wait_until(lambda: client.read(address)).handled == ["input"]
+
+
 def test_failed_handler_is_shown_and_resumes_after_a_fix(tmp_path: Path) -> None:
     address, paths = Address(Fragile, 7), [tmp_path / name for name in ("a", "missing", "c")]
     paths[0].touch()

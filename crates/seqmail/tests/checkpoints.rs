@@ -1,6 +1,7 @@
 //! Checkpoints, restores and audits on in-process nodes.
 
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -280,6 +281,18 @@ fn checkpoints_are_numbered_and_a_partial_one_is_never_chosen() {
     let error = client.write_checkpoint_and_stop(first.get_path().join("below")).unwrap_err();
     assert!(error.to_string().starts_with("cannot create directory"), "{error}");
     assert_eq!(get_phase(&client), RunPhase::Running);
+}
+
+#[test]
+fn newest_checkpoint_is_private_and_is_chosen_even_if_damaged() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("source");
+    let [_, newest] = [(); 2].map(|()| client.write_checkpoint(directory.path()).unwrap());
+    assert_eq!(fs::metadata(newest.get_path()).unwrap().permissions().mode() & 0o777, 0o600);
+
+    fs::write(newest.get_path(), b"").unwrap();
+    let error = Checkpoint::open(directory.path()).unwrap_err().to_string();
+    assert!(error.contains("checkpoint-000002.seqmail"), "{error}");
 }
 
 #[test]

@@ -169,6 +169,7 @@ fn a_restarted_client_fences_the_old_one_and_resolves_its_sends() {
     let pending: Vec<_> = (accepted_count..VALUE_COUNT).map(send_value).collect();
     pending.iter().try_for_each(PendingSend::wait).unwrap();
     assert_log(&client, LOG, VALUE_COUNT);
+    assert_eq!(old_client.read(LOG).unwrap().unwrap().0, Vec::from_iter(0..VALUE_COUNT));
 }
 
 #[test]
@@ -432,6 +433,13 @@ fn a_node_drains_once_another_machine_has_joined() {
     cluster.stop_node(index);
     client.send(LOG, &Command::Append(1)).unwrap();
     assert_log(&client, LOG, 2);
+
+    cluster.start_node(index);
+    client.undrain(node_id).unwrap();
+    wait_until("the node has a replica again", || {
+        let assignments = get_table(&client).assignments;
+        assignments.iter().flat_map(|entry| entry.iter_replicas()).find(|&id| id == node_id)
+    });
 }
 
 #[test]
