@@ -74,7 +74,7 @@ All ran as root on five machines, on a shared 32-core host with a load average o
 400 preceded the `restore` fault, and 451 drew from five kinds only. No healthy node was evicted. The
 slowest recovery took 14.8 s.
 
-The checks were repeated at `aab31a8` with release builds, after the last change to the runtime.
+The checks were repeated at `aab31a8` with release builds.
 
 | Where | Faults | Violations |
 |-|-|-|
@@ -106,3 +106,28 @@ Each row is one short run (three machines, two kills) of an edited copy of `pyth
 Reading the checker had shown that it could miss the second and the last. A cell's fingerprint was the plain sum of
 its mostly zero words, and a requester accepted any number of timeouts. The sum is now weighted by index, and a
 requester must get a reply after the faults.
+
+## The final check
+
+A third reader repeated the checks at `f91523e`, with release builds and new seeds. None failed, and none was run twice.
+
+| Where | Load and faults | Violations |
+|-|-|-|
+| One host, Rust, seeds 701-704 | 216 faults, 10.7 million events | 0 |
+| One host, Python, seed 705 | 54 faults, 2.0 million events | 0 |
+| Five separate machines, Rust (seed 706) and Python (707) at once | 39 faults, 3.2 and 2.3 million events: power losses, kills, pauses, full and one-way partitions, packet loss, slow disks and a replaced machine. After the last power loss of all, one machine never returned | 0 |
+| Simulator, 100,000 seeds from 40,000,000 | 1.7 million faults, 193 million deliveries | 0 |
+| Simulator, from 41,000,000: 8,000 seeds with `--steps`, then 5,000 with `--checkpoints` and 4,000 with `--long-forms` | 0.28 million faults, 34 million deliveries | 0 |
+
+The runs on one host covered all 27 kinds and evicted no healthy node. Their slowest recovery took 14.7 s.
+
+All 32 planted bugs were caught, 28 within 100 seeds. `no-epoch-check` took the longest, until seed 1,624 of 5,000.
+
+Six documented behaviors had no check, and passed the tests that they now have: `undrain`, a fenced client's reads, a
+checkpoint's mode, a damaged newest checkpoint, Python's `UnknownOutcomeError`, and the rejection of a client with
+another version or seed. No test was found for these:
+
+- Dropping a client waits for its unresolved sends, and a client panics on a message that it cannot encode.
+- Replies pause behind 4 MiB of unacknowledged messages.
+- `checkpoint` gives up after five lost cuts. The fault harness only tolerates that error.
+- The documented delays as upper bounds, such as 200 ms until a turn is recorded and 16 ms between rounds of timers.
