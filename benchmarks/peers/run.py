@@ -25,6 +25,7 @@ CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Seqmail | SeqmailPeak] 
     "jetstream": JetStream(180, in_flight_limit=200_000, stream_mib=64, sync_interval="2m"),
     "seqmail-distinct-half": Seqmail("distinct", actors_per_node=750),
     "seqmail-distinct": Seqmail("distinct"),
+    "seqmail-skewed-half": Seqmail("skewed", actors_per_node=750),
     "seqmail-skewed": Seqmail("skewed"),
     "seqmail-random": Seqmail("random"),
     "seqmail-sheet": Seqmail("sheet"),
@@ -34,6 +35,9 @@ CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Seqmail | SeqmailPeak] 
     "jetstream-peak": JetStream(2000, in_flight_limit=400_000, stream_mib=128, sync_interval="2m"),
     "seqmail-distinct-peak": SeqmailPeak("distinct", "actors", load=0.8),
     "seqmail-sheet-peak": SeqmailPeak("sheet", "rate", load=6),
+    # The offered loads, 9 and 48 million votes/s, must exceed what the nodes can handle.
+    "seqmail-distinct-saturated": Seqmail("distinct", tick_rate=30),
+    "seqmail-sheet-saturated": Seqmail("sheet", tick_rate=160),
     "erlang": Erlang(180, scheduler_count=1),
     "erlang-peak": Erlang(180, scheduler_count=5),
     "restate": Restate(180, in_flight_limit=60_000, partition_count=24),
