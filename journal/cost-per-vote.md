@@ -298,3 +298,15 @@ Percent of the profile on the Zen 5, after these changes.
 The kernel, the cipher, the checksum and the handlers are 48% of `random`, or about 215 ns. Its target of 18
 times JetStream allows about 255 ns in all, which leaves 40 ns for every copy and all bookkeeping, or a sixth
 of what they take.
+
+## Total against the baseline
+
+`a89dfd8` and `9310fb9`, alternately, three runs on an otherwise idle Zen 3, in thousands of votes per CPU-second.
+
+| Profile | Baseline | Final | Ratio of each pair | p99 before | p99 after |
+|-|-|-|-|-|-|
+| `distinct`, 6,000 actors | 482, 438, 392 | 1,060, 978, 896 | 2.20, 2.23, 2.28 | 139-233 ms | 48-53 ms |
+| `random` | 1,190, 1,162, 962 | 2,766, 2,507, 2,218 | 2.33, 2.16, 2.31 | 50-55 ms | 35-43 ms |
+| `sheet` | 2,043, 1,829, 1,529 | 3,430, 3,124, 2,845 | 1.68, 1.71, 1.86 | 38-45 ms | 39-42 ms |
+
+About 2% of `distinct` in the fourth round, and 21 ns a vote in the third, came from the benchmark's handler.

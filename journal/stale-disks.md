@@ -45,6 +45,10 @@ had announced no floor, while the marks showed that the disk was seconds old. Bo
 a shard update causes a write. Counting truncation's checkpoints as updates kept 9 of 2,000 seeds, with tiny journals,
 writing forever.
 
+**The cost of waiting for an absent standby.** If a node is evicted before the others stop, a three-node cluster
+restarts without standbys, and every shard waits 4 s although all nodes are up. The restart in the `quiet_cluster`
+benchmark went from 1.45 to 5.3 s. That was left: a standby that is chosen anew may have no evidence.
+
 | Not built | Why |
 |-|-|
 | Each run's end in the journal, and each shard's last complete version in the table | The same result as withholding marks, with a history that grows in a crash loop |
