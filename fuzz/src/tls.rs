@@ -4,7 +4,7 @@ use std::mem;
 use std::sync::LazyLock;
 
 use arbitrary::{Arbitrary, Unstructured};
-use seqmail::fuzzing::{Session, TlsConfig, generate_credentials};
+use seqmail::fuzzing::{BufferedSession, TlsConfig, generate_credentials};
 
 use crate::edit::{Edit, apply_edits};
 
@@ -33,14 +33,14 @@ pub fn fuzz_tls_records(input: &[u8]) {
     let read_bytes = usize::from(input.read_bytes) + 1;
     let [mut sender, mut receiver] = [input.is_client_sending, !input.is_client_sending]
         .map(|is_client| if is_client { CONFIG.start_client() } else { CONFIG.start_server() })
-        .map(|session| End::new(session.unwrap()));
+        .map(|session| BufferedSession::new(session.unwrap()));
     let mut handshake_edit = input.handshake_edit.as_ref();
     for _ in 0..3 {
         if let Some(edit) = handshake_edit.take_if(|_| !sender.response.is_empty()) {
             edit.apply(&mut sender.response);
         }
-        receiver.receive_bytes(&mem::take(&mut sender.response), read_bytes);
-        sender.receive_bytes(&mem::take(&mut receiver.response), read_bytes);
+        receive_bytes(&mut receiver, &mem::take(&mut sender.response), read_bytes);
+        receive_bytes(&mut sender, &mem::take(&mut receiver.response), read_bytes);
     }
     let mut is_valid = input.handshake_edit.is_none();
     let Some(records) = sender.session.get_record_layer() else {
@@ -60,36 +60,16 @@ pub fn fuzz_tls_records(input: &[u8]) {
             is_valid = false;
         }
     }
-    receiver.receive_bytes(&apply_edits(&input.ciphertext_edits, ciphertext), read_bytes);
+    receive_bytes(&mut receiver, &apply_edits(&input.ciphertext_edits, ciphertext), read_bytes);
     assert!(expected.starts_with(&receiver.plaintext), "the receiver got data that was not sent");
     if is_valid && input.ciphertext_edits.is_empty() {
         assert_eq!(receiver.plaintext, expected);
     }
 }
 
-struct End {
-    session: Session,
-    remainder: Vec<u8>,
-    response: Vec<u8>,
-    plaintext: Vec<u8>,
-}
-
-impl End {
-    fn new(mut session: Session) -> Self {
-        let mut response = Vec::new();
-        session.decrypt(&mut [], &mut response, |_| Ok(())).unwrap();
-        Self { session, remainder: Vec::new(), response, plaintext: Vec::new() }
-    }
-
-    /// Continues after an error, when the session must release nothing more.
-    fn receive_bytes(&mut self, input: &[u8], read_bytes: usize) {
-        for bytes in input.chunks(read_bytes) {
-            self.remainder.extend_from_slice(bytes);
-            let result = self.session.decrypt(&mut self.remainder, &mut self.response, |data| {
-                self.plaintext.extend_from_slice(data);
-                Ok(())
-            });
-            self.remainder.drain(..result.unwrap_or(0));
-        }
+/// Continues after an error, when the session must release nothing more.
+fn receive_bytes(receiver: &mut BufferedSession, input: &[u8], read_bytes: usize) {
+    for bytes in input.chunks(read_bytes) {
+        let _ = receiver.handle_read(bytes);
     }
 }

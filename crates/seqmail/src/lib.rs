@@ -69,7 +69,7 @@ pub use topology::{EdgeListOptions, Topology, TopologyError};
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
+    pub use crate::transport::buffered_session::BufferedSession;
     pub use crate::transport::framing::FrameDecoder;
-    pub use crate::transport::session::Session;
     pub use crate::transport::tls::{TlsConfig, generate_credentials};
 }

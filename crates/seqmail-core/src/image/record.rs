@@ -348,11 +348,6 @@ impl ShardLog {
         Update::new(Some(base), end, [operations, chunk])
     }
 
-    /// Forgets what only the previous primary needed.
-    pub fn reset_primary_state(&mut self) {
-        self.commit_index = 0;
-    }
-
     /// Returns the update that brings a replica at `replica_position` to the last sealed record.
     pub fn build_transfer(&self, replica_position: Position) -> Update {
         self.start_transfer(replica_position).finish(&self.image)

@@ -125,10 +125,8 @@ impl Outbox {
         for hold in holds {
             self.holds.queues.entry((shard, *hold)).or_default();
         }
-        self.lanes[shard.to_index()].retain_deliveries(|delivery| {
-            let queue = self.holds.find_queue(shard, delivery, &self.chunks);
-            queue.map(|queue| queue.push(*delivery)).is_none()
-        });
+        self.lanes[shard.to_index()]
+            .retain_deliveries(|delivery| !self.holds.try_hold(shard, *delivery, &self.chunks));
         self.is_admission_changed = true;
         self.update_backlog(shard);
     }

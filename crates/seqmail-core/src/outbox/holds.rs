@@ -18,8 +18,13 @@ pub(super) struct Holds {
 }
 
 impl Holds {
-    /// Returns the queue that takes `delivery` in place of the lane to `shard`.
-    pub fn find_queue(
+    /// Queues `delivery` if a hold names it. Otherwise returns false, and it goes to `shard`'s lane.
+    #[cold]
+    pub fn try_hold(&mut self, shard: ShardId, delivery: Delivery, chunks: &ChunkSet) -> bool {
+        self.find_queue(shard, &delivery, chunks).map(|queue| queue.push(delivery)).is_some()
+    }
+
+    fn find_queue(
         &mut self,
         shard: ShardId,
         delivery: &Delivery,

@@ -33,7 +33,7 @@ impl Outbox {
             for _ in 0..entry.delivery_count {
                 delivery.tag = expect_valid(directory.read_tag());
                 let shard = shard_lookup.get_shard(delivery.tag.get_recipient());
-                if has_holds && self.hold_if_requested(shard, delivery) {
+                if has_holds && self.holds.try_hold(shard, delivery, &self.chunks) {
                     continue;
                 }
                 let lane = &mut self.lanes[shard.to_index()];
@@ -47,12 +47,6 @@ impl Outbox {
         }
         self.routed_count += delivery_count as u64;
         self.chunks.set_counts(chunk, delivery_count, multicast_count);
-    }
-
-    #[cold]
-    fn hold_if_requested(&mut self, shard: ShardId, delivery: Delivery) -> bool {
-        let queue = self.holds.find_queue(shard, &delivery, &self.chunks);
-        queue.map(|queue| queue.push(delivery)).is_some()
     }
 
     #[inline(never)]

@@ -46,7 +46,7 @@ struct UncommittedRecord {
 
 impl Primary {
     pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
-        copy.log.reset_primary_state();
+        copy.log.commit_index = 0;
         let mut primary = Self { is_new: true, ..Self::default() };
         primary.handle_assignment(copy, environment);
         primary

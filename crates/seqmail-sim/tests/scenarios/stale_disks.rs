@@ -1,5 +1,7 @@
 //! A disk has lost a commit that the standby lacks too, and the other replica stays away.
 
+use std::time::Duration;
+
 use seqmail_core::id::ShardId;
 use seqmail_core::placement::ShardHealth;
 use seqmail_sim::{DiskImage, Fault, Reaction, World, WorldConfig, assert_scenario};
@@ -43,9 +45,12 @@ fn start_old_backup_alone(world: &mut World) -> Outcome<Subject> {
     Ok(subject)
 }
 
-fn wait_for_readmission(world: &mut World, node: usize) -> Outcome {
+fn restart_after_readmission(world: &mut World, node: usize, delay: Duration) -> Outcome {
     let join_version = get_join_version(world, node);
-    world.run_until("the node is admitted", |world| get_join_version(world, node) > join_version)
+    world
+        .run_until("the node is admitted", |world| get_join_version(world, node) > join_version)?;
+    world.run_for(delay)?;
+    world.restart_machine(node)
 }
 
 fn build_random_config(seed: u64) -> WorldConfig {
@@ -80,6 +85,15 @@ fn assert_stopped(world: &mut World, subject: Subject) -> Outcome {
     Ok(())
 }
 
+/// After a total power loss, starts every machine except the primary's.
+fn assert_stopped_until_primary_returns(world: &mut World, subject: Subject) -> Outcome {
+    let mut returning = (0..5).filter(|machine| *machine != subject.primary);
+    returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+    world.run_for(seconds(10))?;
+    assert_stopped(world, subject)?;
+    world.check_convergence()
+}
+
 #[test]
 fn old_disk_that_other_nodes_have_seen_ahead_stops_until_its_partner_returns() {
     for is_primary_old in [true, false] {
@@ -110,9 +124,7 @@ fn old_disk_that_restarts_again_after_each_admission_stops() {
         assert_scenario(build_lagging_standbys, |world| {
             let subject = start_old_backup_alone(world)?;
             for _ in 0..3 {
-                wait_for_readmission(world, subject.backup)?;
-                world.run_for(delay)?;
-                world.restart_machine(subject.backup)?;
+                restart_after_readmission(world, subject.backup, delay)?;
             }
             assert_stopped(world, subject)?;
             world.check_convergence()
@@ -128,11 +140,7 @@ fn old_disk_stops_after_a_total_power_loss_from_which_its_partner_does_not_retur
         let [copy] = copy_disks_before_commit(world, subject, [subject.backup])?;
         world.inject_all((0..5).map(Fault::PowerLoss))?;
         world.restore_disk(subject.backup, copy);
-        let mut returning = (0..5).filter(|machine| *machine != subject.primary);
-        returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
-        world.run_for(seconds(10))?;
-        assert_stopped(world, subject)?;
-        world.check_convergence()
+        assert_stopped_until_primary_returns(world, subject)
     });
 }
 
@@ -190,9 +198,7 @@ fn old_disk_stops_a_shard_whose_only_lost_commit_was_never_announced() {
             world.inject_all(failing.clone().map(Fault::PowerLoss))?;
             world.restore_disk(subject.backup, copy);
             failing.into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
-            wait_for_readmission(world, subject.backup)?;
-            world.run_for(millis(40))?;
-            world.restart_machine(subject.backup)?;
+            restart_after_readmission(world, subject.backup, millis(40))?;
             assert_stopped(world, subject)?;
             world.check_convergence()
         });
@@ -231,11 +237,7 @@ fn bit_flip_in_the_last_commit_before_a_total_power_loss_is_not_taken_for_a_torn
         world.run_for(millis(200))?;
         world.inject_all((0..5).map(Fault::PowerLoss))?;
         assert_eq!(world.corrupt_pattern(subject.backup, &STATE_PATTERN), 1);
-        let mut returning = (0..5).filter(|machine| *machine != subject.primary);
-        returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
-        world.run_for(seconds(10))?;
-        assert_stopped(world, subject)?;
-        world.check_convergence()
+        assert_stopped_until_primary_returns(world, subject)
     });
 }
 

@@ -3,12 +3,14 @@
 //! Connections take turns: each gets one read or one write of bounded size, then goes to the back
 //! of its queue. `journal/transport.md` has the measurements behind the design.
 
+#[cfg(any(test, feature = "fuzzing"))]
+pub(crate) mod buffered_session;
 mod dialer;
 pub(crate) mod framing;
 mod listener;
 mod records;
 mod resolver;
-pub(crate) mod session;
+mod session;
 mod setup;
 mod stream;
 #[cfg(test)]

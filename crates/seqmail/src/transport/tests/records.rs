@@ -14,8 +14,8 @@ use rustls::{
 };
 
 use super::*;
+use crate::transport::buffered_session::BufferedSession;
 use crate::transport::records::{MAX_SEALED_BYTES, RECORD_BYTES, get_record_length};
-use crate::transport::session::Session;
 
 const DEFAULT_SUITE: SupportedCipherSuite = cipher_suite::TLS13_AES_128_GCM_SHA256;
 const RECORD_OVERHEAD_BYTES: usize = 22;
@@ -171,31 +171,10 @@ enum Role {
 
 const ROLES: [Role; 2] = [Role::Client, Role::Server];
 
-/// A session with the buffers that a stream keeps for it.
-struct End {
-    session: Session,
-    remainder: Vec<u8>,
-    response: Vec<u8>,
-    plaintext: Vec<u8>,
-}
-
-impl End {
-    fn new(mut session: Session) -> Self {
-        let mut response = Vec::new();
-        session.decrypt(&mut [], &mut response, |_| Ok(())).unwrap();
-        Self { session, remainder: Vec::new(), response, plaintext: Vec::new() }
-    }
-
+impl BufferedSession {
     /// Passes `input` in reads of `read_bytes`, and returns the plaintext.
     fn receive_bytes(&mut self, input: &[u8], read_bytes: usize) -> Result<Vec<u8>, CloseReason> {
-        for bytes in input.chunks(read_bytes) {
-            self.remainder.extend_from_slice(bytes);
-            let length = self.session.decrypt(&mut self.remainder, &mut self.response, |data| {
-                self.plaintext.extend_from_slice(data);
-                Ok(())
-            })?;
-            self.remainder.drain(..length);
-        }
+        input.chunks(read_bytes).try_for_each(|bytes| self.handle_read(bytes))?;
         Ok(std::mem::take(&mut self.plaintext))
     }
 
@@ -219,7 +198,7 @@ impl End {
 }
 
 struct Link {
-    end: End,
+    end: BufferedSession,
     peer: RustlsConnection,
 }
 
@@ -247,7 +226,7 @@ impl Link {
                 (config.start_server(), ClientConnection::new(client.into(), name).unwrap().into())
             }
         };
-        Self { end: End::new(session.unwrap()), peer }
+        Self { end: BufferedSession::new(session.unwrap()), peer }
     }
 
     fn connect(suite: SupportedCipherSuite, role: Role) -> Self {
@@ -303,10 +282,10 @@ impl Link {
 }
 
 /// Returns a client and a server. rustls cannot send padding or invalid content.
-fn connect_sessions() -> (End, End) {
+fn connect_sessions() -> (BufferedSession, BufferedSession) {
     let config = generate_cluster().get_tls_config().clone();
-    let [mut client, mut server] =
-        [config.start_client(), config.start_server()].map(|session| End::new(session.unwrap()));
+    let [mut client, mut server] = [config.start_client(), config.start_server()]
+        .map(|session| BufferedSession::new(session.unwrap()));
     while !server.session.is_established() {
         server.receive_bytes(&std::mem::take(&mut client.response), usize::MAX).unwrap();
         client.receive_bytes(&std::mem::take(&mut server.response), usize::MAX).unwrap();
