@@ -1,5 +1,6 @@
 //! Compares one encoding of each wire message with `golden_bytes.txt`. A difference needs a new
-//! `WIRE_VERSION`, and a new `FORMAT_VERSION` if the value is also stored.
+//! `WIRE_VERSION`, and a new `FORMAT_VERSION` if the value is also stored. `UPDATE_GOLDEN_BYTES=1`
+//! rewrites the file.
 
 use std::any::type_name;
 use std::time::Duration;
@@ -47,6 +48,10 @@ fn encodings_match_the_golden_bytes() {
     listing.add_responses();
     listing.add_reports();
     let actual = listing.0.join("\n");
+    if std::env::var_os("UPDATE_GOLDEN_BYTES").is_some() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/src/format/golden_bytes.txt");
+        std::fs::write(path, format!("{actual}\n")).unwrap();
+    }
     let expected: Vec<_> = include_str!("golden_bytes.txt").lines().collect();
     let difference = listing.0.iter().find(|line| !expected.contains(&line.as_str()));
     assert!(listing.0 == expected, "first new line: {difference:?}\nall lines:\n{actual}\n");

@@ -10,8 +10,8 @@ pub enum JournalError {
     Damaged(Damage),
     /// The files are intact; run the version of seqmail that wrote them.
     #[error(
-        "journal segment {segment} has format version {version}, but this program reads version \
-         {FORMAT_VERSION}"
+        "journal segment {segment} has format version {version}, but this program reads versions \
+         up to {FORMAT_VERSION}"
     )]
     UnsupportedVersion { segment: u32, version: u32 },
     #[error(

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use super::batch::{Fragment, Header, ReleaseMark};
 use super::segments::Segment;
 use super::{BLOCK_BYTES, Damage, JournalError, Lsn};
-use crate::format::FORMAT_VERSION;
+use crate::format::READABLE_FORMAT_VERSIONS;
 use crate::id::NodeId;
 
 /// The result of a read-only check of a journal that is not damaged.
@@ -104,7 +104,7 @@ struct Batch {
 fn check_versions(node_id: NodeId, files: &[Bytes]) -> Result<(), JournalError> {
     for (segment, file) in (0..).zip(files) {
         for header in file.chunks(BLOCK_BYTES).filter_map(Header::decode) {
-            if header.node_id == node_id && header.version != FORMAT_VERSION {
+            if header.node_id == node_id && !READABLE_FORMAT_VERSIONS.contains(&header.version) {
                 return Err(JournalError::UnsupportedVersion { segment, version: header.version });
             }
         }

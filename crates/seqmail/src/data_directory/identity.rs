@@ -6,7 +6,7 @@ use std::path::Path;
 
 use crc_fast::crc32_iscsi;
 use seqmail_core::format::codec::Reader;
-use seqmail_core::format::{FORMAT_VERSION, append_value, decode_value};
+use seqmail_core::format::{FORMAT_VERSION, READABLE_FORMAT_VERSIONS, append_value, decode_value};
 use seqmail_core::id::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -53,7 +53,7 @@ impl Identity {
             .ok_or_else(corruption)?;
         let mut reader = Reader::new(covered.strip_prefix(MAGIC).ok_or_else(corruption)?);
         let version = reader.read_value().map_err(|_| corruption())?;
-        if version != FORMAT_VERSION {
+        if !READABLE_FORMAT_VERSIONS.contains(&version) {
             return Err(DataDirectoryError::UnsupportedVersion { path: directory.into(), version });
         }
         decode_value(reader.get_remainder()).map(Some).map_err(|_| corruption())

@@ -60,8 +60,8 @@ pub enum DataDirectoryError {
     )]
     CorruptIdentity { path: PathBuf },
     #[error(
-        "data directory {path} has format version {version}, but this program reads version \
-         {FORMAT_VERSION}"
+        "data directory {path} has format version {version}, but this program reads versions \
+         up to {FORMAT_VERSION}"
     )]
     UnsupportedVersion { path: PathBuf, version: u32 },
     #[error("{path}: {error}")]
@@ -111,10 +111,8 @@ impl DataDirectory {
         if self.identity.segment_count > 0 {
             application = self.identity.application.merge(application, &self.path)?;
         }
-        if application != self.identity.application {
-            self.replace_identity(Identity { application, ..self.identity.clone() })?;
-        }
-        Ok(())
+        // This also raises the format version, so that an earlier release refuses the new batches.
+        Ok(self.replace_identity(Identity { application, ..self.identity.clone() })?)
     }
 
     pub fn get_node_id(&self) -> NodeId {
