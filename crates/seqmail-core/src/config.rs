@@ -107,6 +107,10 @@ pub struct Timeouts {
     /// How long a node must be overloaded before it gives a shard to a partner with spare time, and
     /// the least time between two such moves of one node. `Duration::MAX` turns them off.
     pub overload: Duration,
+    /// How late a timer, a message or a step must be for monitoring to call the run behind.
+    pub behind: Duration,
+    /// How long work must make no progress for monitoring to call the run stalled.
+    pub stall: Duration,
 }
 
 impl Default for Timeouts {
@@ -120,6 +124,8 @@ impl Default for Timeouts {
             cold_start: Duration::from_secs(4),
             rebalance_delay: Duration::from_secs(2),
             overload: Duration::from_secs(5),
+            behind: Duration::from_secs(1),
+            stall: Duration::from_secs(10),
         }
     }
 }

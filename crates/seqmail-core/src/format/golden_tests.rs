@@ -21,7 +21,7 @@ use crate::consensus::membership::{Membership, MembershipChange};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 use crate::journal::Lsn;
-use crate::metrics::{Counters, MissingVote, NodeMetrics, SlowTurn};
+use crate::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, SlowTurn};
 use crate::placement::*;
 use crate::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus};
 use crate::turn::{Pacing, SendError, Timer};
@@ -429,6 +429,12 @@ fn build_status() -> NodeStatus {
         counters,
         slow_turns: vec![SlowTurn { actor: ACTOR, duration: DURATION, is_running: true }],
         missing_votes: vec![missing_vote],
+        delays: vec![Delay {
+            cause: DelayCause::Timer { actor: ACTOR },
+            duration: DURATION,
+            severity: Severity::Behind,
+            node_id: Some(NODE),
+        }],
     };
     let shard = ShardStatus {
         shard: SHARD,

@@ -2,12 +2,14 @@
 //!
 //! Every duration is the difference of two readings of one node's clock.
 
+mod delay;
 mod histogram;
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::delay::{Delay, DelayCause, Severity, WorstDelays};
 pub use self::histogram::Histogram;
 use crate::id::ActorId;
 use crate::turn::SendError;
@@ -24,6 +26,8 @@ pub struct NodeMetrics {
     pub slow_turns: Vec<SlowTurn>,
     /// In the order of [`MissingVote::get_rank`].
     pub missing_votes: Vec<MissingVote>,
+    /// At most one for each cause, in the order of [`Delay::get_rank`], highest first.
+    pub delays: Vec<Delay>,
 }
 
 /// Totals since a node started. A turn that a rollback or a failover repeats is counted again.

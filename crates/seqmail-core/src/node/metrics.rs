@@ -97,7 +97,8 @@ impl Node {
             hosts().flat_map(|(host, local)| host.iter_missing_votes(now, &local.replica.copy.log))
         });
         let counters = meter.counters.clone();
-        NodeMetrics { uptime: now - meter.started_at, counters, slow_turns, missing_votes }
+        let (uptime, delays) = (now - meter.started_at, self.list_delays());
+        NodeMetrics { uptime, counters, slow_turns, missing_votes, delays }
     }
 
     /// Each sample stands for the messages up to the next one.

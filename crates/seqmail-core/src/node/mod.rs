@@ -5,6 +5,7 @@
 
 mod batching;
 mod clients;
+mod delays;
 mod dispatch;
 mod flush;
 mod frame_budget;

@@ -5,6 +5,7 @@
 
 mod chunks;
 mod data_message;
+mod delays;
 mod flow;
 mod holds;
 mod lane;

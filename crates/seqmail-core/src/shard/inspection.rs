@@ -120,7 +120,7 @@ impl ShardHost {
         })
     }
 
-    fn get_wait_time(&self, now: Instant, step: &StepState) -> Duration {
+    pub(super) fn get_wait_time(&self, now: Instant, step: &StepState) -> Duration {
         now - step.waiting_since.max(self.started_at)
     }
 }
@@ -138,7 +138,7 @@ fn get_activity(now: WallTime, cell: &Cell) -> Activity {
 }
 
 /// Iterates over the inbound pairs of the voters that have no vote in the mailbox.
-fn iter_missing_pairs(actor: &ActorImage) -> impl Iterator<Item = usize> {
+pub(super) fn iter_missing_pairs(actor: &ActorImage) -> impl Iterator<Item = usize> {
     let indexes = actor.voters.iter().map(|index| *index as usize);
     indexes.filter(|index| actor.inbound.get_pending_count(*index) == 0)
 }

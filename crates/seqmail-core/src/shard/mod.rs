@@ -4,6 +4,7 @@
 //! one place: [`ShardHost::release_committed`] is the only way out for a send, ack or response.
 
 mod cut;
+mod delays;
 mod delivery;
 mod flow;
 mod inbox;

@@ -3,6 +3,8 @@
 //! Early votes wait in the mailbox. A step's input therefore does not depend on placement, timing
 //! or faults.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -11,6 +13,9 @@ use super::mailbox::{Envelope, Mailbox};
 use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
 use crate::time::Instant;
+
+/// The share of `StepState::interval` that is forgotten in each step.
+const INTERVAL_DECAY_DIVISOR: u32 = 32;
 
 /// Which of a step actor's messages can run.
 pub(super) struct StepState {
@@ -25,6 +30,8 @@ pub(super) struct StepState {
     pub is_waiting_for_room: bool,
     /// When the actor last ran a step or set its voters.
     pub waiting_since: Instant,
+    /// The longest recent time between steps.
+    pub interval: Duration,
     /// The mailbox indexes of the running turn's messages, in the order of the turn.
     pub selection: Vec<u32>,
 }
@@ -38,6 +45,7 @@ impl StepState {
             awaited_pair: None,
             is_waiting_for_room: false,
             waiting_since: Instant::default(),
+            interval: Duration::ZERO,
             selection: Vec::new(),
         }
     }
@@ -93,6 +101,16 @@ impl StepState {
         self.selection.clear();
         self.selection
             .extend(actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]));
+    }
+
+    /// `host_started_at` is when the shard started on this node.
+    #[inline]
+    pub fn restart_wait(&mut self, now: Instant, host_started_at: Instant, is_step: bool) {
+        if is_step {
+            let decayed = self.interval - self.interval / INTERVAL_DECAY_DIVISOR;
+            self.interval = decayed.max(now - self.waiting_since.max(host_started_at));
+        }
+        self.waiting_since = now;
     }
 
     /// Marks the first `handled_count` selected messages as handled. They must be recorded next.
@@ -162,7 +180,7 @@ impl StepState {
         clippy::manual_contains,
         reason = "`contains` is a call that is tuned for long slices"
     )]
-    fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
+    pub fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
         let group = actor.inbound.get_peer(pair_index as usize).group;
         self.voter_groups.iter().any(|voter_group| *voter_group == group)
     }

@@ -138,7 +138,7 @@ impl ShardHost {
                 Some(step) => {
                     step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox);
                     if turn.is_step || turn.context.voters.is_some() {
-                        step.waiting_since = now.monotonic;
+                        step.restart_wait(now.monotonic, self.started_at, turn.is_step);
                     }
                 }
             }

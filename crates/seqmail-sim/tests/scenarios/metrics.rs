@@ -1,7 +1,7 @@
 //! The nodes' measurements, compared with what the simulator made happen.
 
 use seqmail_core::id::ShardId;
-use seqmail_core::metrics::{Counters, MissingVote, NodeMetrics};
+use seqmail_core::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity};
 use seqmail_sim::{Fault, Reaction, World, assert_scenario};
 
 use crate::steps::{build_graph, get_vertex};
@@ -69,6 +69,19 @@ fn the_origin_of_a_stall_ranks_before_the_voters_that_wait_for_it() {
         assert_eq!(votes.len(), 3);
         assert_eq!((votes[0].voter, votes[0].waiter, votes[0].sequence), (origin, successor, 1));
         assert!(sum_counters(world).failed_turn_count >= 3);
+
+        let cause = DelayCause::Vote { voter: origin, sequence: 1, waiter: successor };
+        let find_worst_delay = |world: &World| {
+            iter_metrics(world).flat_map(|node| node.delays).max_by_key(Delay::get_rank).unwrap()
+        };
+        assert_eq!(find_worst_delay(world).severity, Severity::Behind);
+        world.run_for(seconds(10))?;
+        let delay = find_worst_delay(world);
+        assert_eq!((delay.cause, delay.severity), (cause, Severity::Stalled));
+        assert_eq!(
+            delay.node_id,
+            Some(world.get_status(world.get_primary(origin)).unwrap().node_id)
+        );
         world.check_convergence()
     });
 }

@@ -84,6 +84,8 @@ pub(super) fn list_timeouts(
         cold_start: 0,
         rebalance_delay: 0,
         overload: 0,
+        behind: 1,
+        stall: 1,
     }
 }
 

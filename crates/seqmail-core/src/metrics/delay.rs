@@ -1,0 +1,111 @@
+//! Work that is late, and whether that makes a run behind or stalled.
+
+use std::cmp::Reverse;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ActorId, NodeId, ShardId};
+
+/// The worst case of one [`DelayCause`] on one node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    pub cause: DelayCause,
+    pub duration: Duration,
+    pub severity: Severity,
+    /// The primary of the shard, actor, recipient or voter that `cause` names, if it has one.
+    pub node_id: Option<NodeId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DelayCause {
+    /// A record has not reached two disks.
+    Commit { shard: ShardId },
+    /// A handler has not returned.
+    Turn { actor: ActorId },
+    /// A paced timer or a step waits for room for its sends.
+    Room { actor: ActorId },
+    /// A committed message has not been acknowledged.
+    Outbox { recipient: ActorId },
+    /// A step lacks a vote for much longer than the waiter's recent steps did.
+    Vote { voter: ActorId, sequence: u64, waiter: ActorId },
+    /// A received message could run, and waits for its turn.
+    Mailbox { actor: ActorId },
+    /// A timer is due and has not fired.
+    Timer { actor: ActorId },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    Normal,
+    /// Late by `Timeouts::behind`.
+    Behind,
+    /// Without progress for `Timeouts::stall`.
+    Stalled,
+}
+
+impl Delay {
+    /// The highest rank explains the others. Of stalls that is the likeliest origin, which among
+    /// voters owes the lowest sequence number. Of other delays it is the longest.
+    pub fn get_rank(&self) -> impl Ord + use<> {
+        let sequence = match self.cause {
+            DelayCause::Vote { sequence, .. } => sequence,
+            _ => 0,
+        };
+        let origin = Reverse((self.cause.get_index(), sequence));
+        (self.severity, (self.severity == Severity::Stalled).then_some(origin), self.duration)
+    }
+}
+
+impl DelayCause {
+    /// A stall with an earlier cause leads to stalls with later ones.
+    pub const NAMES: [&str; 7] = ["commit", "turn", "outbox", "room", "vote", "mailbox", "timer"];
+
+    /// Returns the index in `NAMES`.
+    pub fn get_index(self) -> usize {
+        match self {
+            Self::Commit { .. } => 0,
+            Self::Turn { .. } => 1,
+            Self::Outbox { .. } => 2,
+            Self::Room { .. } => 3,
+            Self::Vote { .. } => 4,
+            Self::Mailbox { .. } => 5,
+            Self::Timer { .. } => 6,
+        }
+    }
+
+    /// Returns the actor to inspect.
+    pub fn get_actor(self) -> Option<ActorId> {
+        match self {
+            Self::Commit { .. } => None,
+            Self::Turn { actor }
+            | Self::Room { actor }
+            | Self::Outbox { recipient: actor }
+            | Self::Vote { voter: actor, .. }
+            | Self::Mailbox { actor }
+            | Self::Timer { actor } => Some(actor),
+        }
+    }
+}
+
+/// Keeps the delay of the highest rank for each cause.
+#[derive(Default)]
+pub struct WorstDelays([Option<Delay>; DelayCause::NAMES.len()]);
+
+impl WorstDelays {
+    pub fn insert(&mut self, delay: Delay) {
+        let worst = &mut self.0[delay.cause.get_index()];
+        if worst.is_none_or(|worst| delay.get_rank() > worst.get_rank()) {
+            *worst = Some(delay);
+        }
+    }
+
+    /// Returns the highest rank first.
+    pub fn into_sorted(self) -> Vec<Delay> {
+        let mut delays: Vec<_> = self.0.into_iter().flatten().collect();
+        delays.sort_by_key(|delay| Reverse(delay.get_rank()));
+        delays
+    }
+}

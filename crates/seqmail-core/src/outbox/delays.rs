@@ -1,0 +1,33 @@
+//! The age of the oldest undelivered messages, for monitoring.
+
+use std::time::Duration;
+
+use super::Outbox;
+use crate::id::CLIENT_GROUP;
+use crate::metrics::DelayCause;
+use crate::time::Instant;
+
+impl Outbox {
+    /// Calls `visit` with the cause, the age and the time without progress of each queue's oldest
+    /// delivery. An early vote is unacknowledged for `park_delay`, so ages near it are skipped.
+    pub fn visit_delays(
+        &self,
+        now: Instant,
+        park_delay: Duration,
+        visit: &mut impl FnMut(DelayCause, Duration, Duration),
+    ) {
+        let queued = self.iter_used_lanes();
+        let queued = queued.filter_map(|lane| Some((lane.queue.front()?, now - lane.acked_at)));
+        // A client reads when it chooses to, and a held pair's votes are early.
+        let held = (self.holds.queues.iter())
+            .filter(|((_, hold), _)| hold.sender.is_none() && hold.recipient.group != CLIENT_GROUP)
+            .filter_map(|(_, queue)| Some((queue.first()?, Duration::ZERO)));
+        for (delivery, idle_time) in queued.chain(held) {
+            let age = now - self.chunks.get_written_at(delivery);
+            if age > park_delay + park_delay / 2 {
+                let cause = DelayCause::Outbox { recipient: delivery.tag.get_recipient() };
+                visit(cause, age, idle_time.min(age));
+            }
+        }
+    }
+}
