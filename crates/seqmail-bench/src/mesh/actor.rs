@@ -79,7 +79,7 @@ impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
             return self.forward_workload(context);
         }
         SCRATCH.with_borrow_mut(|Scratch { rng, vote_buffer, .. }| {
-            let is_typed = self.0.header.workload.is_typed != 0;
+            let is_typed = self.0.header.workload.is_typed();
             self.0.run_tick(
                 &mut ContextSink::<IS_GRAPH_PLACED> { context, is_typed },
                 rng,
@@ -143,9 +143,9 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
             let mut vote_count = 0;
             #[expect(clippy::while_let_on_iterator, reason = "`&mut I` does not inline `next`")]
             while let Some((sender, message)) = messages.next() {
-                let vote = match self.0.header.workload.is_typed {
-                    0 => self.0.receive_vote(sender.key, message),
-                    _ => None,
+                let vote = match self.0.header.workload.is_typed() {
+                    false => self.0.receive_vote(sender.key, message),
+                    true => None,
                 };
                 // A vote can overtake the start message, which names the encoding.
                 let Some(vote) = vote.or_else(|| self.receive_typed_vote(sender, message)) else {
@@ -179,7 +179,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     #[inline(never)]
     fn receive_typed_vote(&mut self, sender: ActorId, message: &[u8]) -> Option<VoteHeader> {
         let Header { workload, .. } = &self.0.header;
-        if workload.is_started() && workload.is_typed == 0 {
+        if workload.is_started() && !workload.is_typed() {
             return None;
         }
         let values = <Vec<f32>>::decode(message).ok()?;

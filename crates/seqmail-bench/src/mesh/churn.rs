@@ -98,7 +98,7 @@ impl Actor for ChurnActor {
         let mut vote = vec![0; self.workload.payload_bytes as usize];
         for _ in 0..self.workload.fan_out {
             let recipient = rng.u32(self.workload.get_keys());
-            let checksum = header.write_vote(&mut vote, &mut rng);
+            let checksum = header.write_vote(&mut vote, &mut rng, self.workload.is_exact());
             match context.send(Address::<Self>::new(recipient.into()), &vote) {
                 Ok(()) => self.sent.add_vote(recipient, checksum),
                 Err(_) => self.refused_count += 1,

@@ -169,7 +169,8 @@ impl Cell {
                 value_bytes.copy_from_slice(&value.to_le_bytes());
                 let sender = context.get_key() as u32;
                 let header = VoteHeader { sender, tick: step_count, witness_tag: 0 };
-                header.write_vote(rest, &mut Rng::with_seed(digest));
+                let (mut rng, is_exact) = (Rng::with_seed(digest), self.workload.is_exact());
+                header.write_prefixed_vote(value.to_bits(), rest, &mut rng, is_exact);
                 context.send_vote(recipients, buffer)
             }),
         };
@@ -184,7 +185,7 @@ fn to_address(key: &u32) -> Address<Cell> {
 #[inline]
 fn read_vote(vote: &[u8], voter: ActorId, step: u32) -> Option<f64> {
     let (value, rest) = vote.split_first_chunk()?;
-    let (header, _) = VoteHeader::read_vote(rest)?;
+    let (header, _) = VoteHeader::read_prefixed_vote(u64::from_le_bytes(*value), rest)?;
     (u64::from(header.sender) == voter.key && header.tick == step)
         .then(|| f64::from_le_bytes(*value))
 }

@@ -111,13 +111,13 @@ impl Voter {
         for _ in 0..workload.get_votes_per_neighbor(key, tick) {
             for first in (0..neighbor_count).step_by(group_size) {
                 let vote = resize_vote(buffer, workload.choose_payload_bytes(rng));
-                let checksum = vote_header.write_vote(vote, rng);
+                let checksum = vote_header.write_vote(vote, rng, workload.is_exact());
                 self.offer_vote(sink, first..first + group_size, vote, checksum);
             }
         }
         if workload.get_large_sender(tick) == Some(key) {
             let mut vote = vec![0; workload.large_bytes as usize];
-            let checksum = vote_header.write_vote(&mut vote, rng);
+            let checksum = vote_header.write_vote(&mut vote, rng, workload.is_exact());
             self.offer_vote(sink, 0..1, &vote, checksum);
         }
     }

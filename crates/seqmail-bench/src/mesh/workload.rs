@@ -82,9 +82,14 @@ pub struct Workload {
     pub is_cancelled: u32,
     /// Nonzero if each actor's ticks are offset by its own phase.
     pub is_unaligned: u32,
-    /// Nonzero if a vote is encoded as a `serde` sequence of `f32`.
-    pub is_typed: u32,
+    /// `TYPED_VOTES` and `EXACT_VOTES`.
+    pub vote_flags: u32,
 }
+
+/// A vote is encoded as a `serde` sequence of `f32`.
+pub const TYPED_VOTES: u32 = 1;
+/// The receiver compares every byte of a vote: see `vote.rs`.
+pub const EXACT_VOTES: u32 = 2;
 
 /// The largest `skewed` payload, as a multiple of `payload_bytes`.
 pub const MAX_PAYLOAD_FACTOR: u32 = 7;
@@ -95,6 +100,16 @@ pub const MAX_VOTES_PER_NEIGHBOR: u32 = BUSY_FACTOR * BURST_FACTOR;
 impl Workload {
     pub fn is_started(&self) -> bool {
         self.actor_count > 0
+    }
+
+    #[inline]
+    pub fn is_typed(&self) -> bool {
+        self.vote_flags & TYPED_VOTES != 0
+    }
+
+    #[inline]
+    pub fn is_exact(&self) -> bool {
+        self.vote_flags & EXACT_VOTES != 0
     }
 
     /// Whether `key` is one of the actors, and has enough others to send to.

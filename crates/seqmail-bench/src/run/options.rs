@@ -9,7 +9,9 @@ use clap::{Parser, value_parser};
 use super::faults::{Fault, validate_faults};
 use crate::mesh::lock_step::MIN_STEP_VOTE_BYTES;
 use crate::mesh::vote::MIN_VOTE_BYTES;
-use crate::mesh::workload::{MAX_PAYLOAD_FACTOR, MAX_VOTES_PER_NEIGHBOR, Profile, Workload};
+use crate::mesh::workload::{
+    EXACT_VOTES, MAX_PAYLOAD_FACTOR, MAX_VOTES_PER_NEIGHBOR, Profile, TYPED_VOTES, Workload,
+};
 
 #[derive(Clone, Debug, Parser)]
 pub struct BenchOptions {
@@ -47,6 +49,9 @@ pub struct BenchOptions {
     /// Send each vote as a `serde` sequence of `f32` instead of as raw bytes
     #[arg(long)]
     pub typed: bool,
+    /// Compare every byte of each vote instead of its checksum. Any --fault implies it
+    #[arg(long)]
+    pub exact: bool,
     /// Local nodes that share a machine label, and fail together
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub nodes_per_machine: u32,
@@ -193,7 +198,8 @@ impl BenchOptions {
             trace_mask: (actor_count / MAX_TRACED_COUNT).next_power_of_two().max(MIN_TRACE_STRIDE)
                 - 1,
             is_unaligned: self.unaligned.into(),
-            is_typed: self.typed.into(),
+            vote_flags: (if self.typed { TYPED_VOTES } else { 0 })
+                | (if self.exact || !self.faults.is_empty() { EXACT_VOTES } else { 0 }),
             ..Workload::default()
         })
     }

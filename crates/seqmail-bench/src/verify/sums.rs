@@ -53,7 +53,7 @@ mod tests {
         actors[1].refused_count = 2;
         let votes = [0, 1].map(|tick| {
             let (header, mut vote) = (VoteHeader { sender: 0, tick, witness_tag: 0 }, [0; 32]);
-            actors[0].sent.add_vote(1, header.write_vote(&mut vote, &mut Rng::with_seed(1)));
+            actors[0].sent.add_vote(1, header.write_vote(&mut vote, &mut Rng::with_seed(1), false));
             vote
         });
         for &(recipient, tick) in deliveries {

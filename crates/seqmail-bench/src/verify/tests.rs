@@ -2,14 +2,15 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use clap::ValueEnum;
+use clap::{Parser, ValueEnum};
 use fastrand::Rng;
 
 use super::*;
 use crate::mesh::model::Model;
 use crate::mesh::vote::VoteHeader;
 use crate::mesh::voter::{VoteSink, Voter};
-use crate::mesh::workload::{Profile, Workload};
+use crate::mesh::workload::{EXACT_VOTES, Profile, Workload};
+use crate::run::options::BenchOptions;
 
 const TICK_COUNT: u32 = 32;
 
@@ -121,6 +122,40 @@ fn flipped_byte_is_caught() {
         let expected = [corrupt, vote.build_count_violation(-1)];
         assert_eq!(mesh.finish(), expected);
     }
+}
+
+/// The first two changes leave both of the checksum's sums as they are.
+#[test]
+fn every_change_of_a_payload_is_caught_in_a_run_with_faults() {
+    let damages: [fn(&mut [[u8; 8]]); 3] = [
+        |words| [4, 6].into_iter().for_each(|index| words[index][7] ^= 0x80),
+        |words| {
+            for (word, change) in words[5..].iter_mut().zip([1, -2, 1]) {
+                *word = u64::from_le_bytes(*word).wrapping_add_signed(change).to_le_bytes();
+            }
+        },
+        |words| words[8..].fill([0; 8]),
+    ];
+    for arguments in ["bench --fault kill@1", "bench --exact"] {
+        let options = BenchOptions::parse_from(arguments.split(' '));
+        let vote_flags = options.build_workload(8).unwrap().vote_flags;
+        for (profile, damage) in Profile::value_variants()
+            .iter()
+            .flat_map(|profile| damages.map(|damage| (*profile, damage)))
+        {
+            let mut mesh = TestMesh::with_vote_flags(profile, 256, vote_flags);
+            let vote = &mut mesh.network.votes[0];
+            damage(vote.bytes.as_chunks_mut().0);
+            let corrupt = Violation::CorruptMessages { actor: vote.recipient, count: 1 };
+            let expected = [corrupt, vote.build_count_violation(-1)];
+            assert_eq!(mesh.finish(), expected);
+        }
+    }
+}
+
+#[test]
+fn run_without_faults_keeps_the_checksum() {
+    assert!(!BenchOptions::parse_from(["bench"]).build_workload(8).unwrap().is_exact());
 }
 
 #[test]
@@ -275,15 +310,22 @@ struct Vote {
     bytes: Vec<u8>,
 }
 
-/// Returns a mesh of each profile, with the votes of its third tick in flight. The first of them
+/// Returns two meshes of each profile, with the votes of its third tick in flight. The first of them
 /// are from the first actor.
 fn build_meshes() -> impl Iterator<Item = TestMesh> {
-    Profile::value_variants().iter().map(|profile| TestMesh::new(*profile, 256))
+    let build =
+        |profile| [0, EXACT_VOTES].map(|flags| TestMesh::with_vote_flags(profile, 256, flags));
+    Profile::value_variants().iter().copied().flat_map(build)
 }
 
 impl TestMesh {
     fn new(profile: Profile, state_bytes: u32) -> Self {
+        Self::with_vote_flags(profile, state_bytes, 0)
+    }
+
+    fn with_vote_flags(profile: Profile, state_bytes: u32, vote_flags: u32) -> Self {
         let workload = Workload {
+            vote_flags,
             profile,
             state_bytes,
             tick_period: 100_000,
