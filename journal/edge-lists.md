@@ -44,6 +44,19 @@ The second version needed two corrections: the header made trees regular, and cl
 a cycle. It still misread a ring with the edge `0,1` removed, which is an ordinary lesion experiment. Any rule
 that accepts a file misreads the pandas file with the same bytes, so no threshold can be right.
 
+## The direction
+
+At first, a header with unknown names was read by position, so `post_root_id,pre_root_id` gave the reversed graph.
+
+| Rule | Outcome |
+|-|-|
+| More known names | The next unknown header is reversed too |
+| A direction word anywhere in a name | Reverses a file under the comment `Converted to CSV, from MATLAB`, and takes `source_layer,target_layer` for the keys |
+| Known names, or two names that differ only in a direction word and have no other integer column beside them; position only for names that merely count; otherwise an error (chosen) | Refuses `child,parent`, and a comment of two words above two columns |
+
+Consecutive letters do not always merely count: `r,s` may be the receiver and the sender, and `i,j` is the target
+and the source of a weight matrix. So those names are a short list.
+
 ## Cost
 
 Ten times the edges took 15 to 19 times the CPU time (`docs/topologies.md`). Building the rows is linear, but

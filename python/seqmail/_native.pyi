@@ -182,7 +182,7 @@ class Run:
 
 @final
 class Topology:
-    def __new__(cls, edges: _Edges) -> Self: ...
+    def __new__(cls, edges: _Edges, *, columns: Sequence[int] | None = None) -> Self: ...
     @staticmethod
     def load(
         path: _Path,

@@ -165,7 +165,8 @@ impl Client {
         let info = &self.registry.get_type(extract_group(actor_type)?)?.info;
         let topology = match edges.cast::<Topology>() {
             Ok(topology) => topology.clone(),
-            Err(_) => Bound::new(py, Topology::new(edges)?)?,
+            // Placement ignores the direction.
+            Err(_) => Bound::new(py, Topology::new(edges, Some([0, 1]))?)?,
         };
         let edges = topology.get().0.iter_edges();
         self.call(py, |client| client.place_group_graph(info, edges))

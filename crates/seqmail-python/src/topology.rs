@@ -12,17 +12,22 @@ use crate::interpreter::import_cached;
 /// Who sends to whom. Repeated edges count once, and a key exists if an edge names it.
 ///
 /// `edges` holds `(source, target)` pairs: an array or a data frame of two columns, or an iterable.
+/// A data frame's column names give the direction, unless `columns` gives the indexes of the source
+/// and the target.
 #[pyclass(module = "seqmail", frozen)]
 pub struct Topology(pub seqmail::Topology);
 
 #[pymethods]
 impl Topology {
     #[new]
-    pub fn new(edges: &Bound<'_, PyAny>) -> PyResult<Self> {
+    #[pyo3(signature = (edges, *, columns = None))]
+    pub fn new(edges: &Bound<'_, PyAny>, columns: Option<[usize; 2]>) -> PyResult<Self> {
         let py = edges.py();
-        let edges = import_cached!(py, "seqmail._edges", "convert_edges")?.call1((edges,))?;
-        let keys = edges.extract::<PyReadonlyArray2<'_, u64>>()?.to_vec()?;
-        let pairs = keys.as_chunks().0.iter().map(|&[source, target]| (source, target));
+        let (keys, names): (PyReadonlyArray2<'_, u64>, Option<[String; 2]>) =
+            import_cached!(py, "seqmail._edges", "convert_edges")?.call1((edges,))?.extract()?;
+        let [source, target] = choose_columns(columns, names)?;
+        let keys = keys.to_vec()?;
+        let pairs = keys.as_chunks::<2>().0.iter().map(|row| (row[source], row[target]));
         convert_result(py.detach(|| seqmail::Topology::from_edges(pairs)))
     }
 
@@ -69,6 +74,22 @@ impl Topology {
     fn to_symmetric(&self, py: Python<'_>) -> PyResult<Self> {
         convert_result(py.detach(|| self.0.to_symmetric()))
     }
+}
+
+fn choose_columns(columns: Option<[usize; 2]>, names: Option<[String; 2]>) -> PyResult<[usize; 2]> {
+    let columns = match (columns, names) {
+        (None, None) => Ok([0, 1]),
+        (Some(columns @ ([0, 1] | [1, 0])), _) => Ok(columns),
+        (Some(columns), _) => Err(format!("columns must be (0, 1) or (1, 0), not {columns:?}")),
+        (None, Some([first, second])) => seqmail::Topology::find_direction([&first, &second])
+            .ok_or_else(|| {
+                format!(
+                    "cannot tell the source and the target among the columns {first:?} and \
+                 {second:?}; pass columns=(0, 1) if {first:?} is the source, or columns=(1, 0)"
+                )
+            }),
+    };
+    columns.map_err(PyValueError::new_err)
 }
 
 /// A graph's keys are small, and NumPy turns arithmetic on mixed signedness into floats.

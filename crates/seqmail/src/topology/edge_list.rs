@@ -10,6 +10,7 @@ use super::{Builder, EdgeListOptions, Topology, TopologyError};
 
 /// The lines from which the layout is detected.
 const SAMPLE_LINE_COUNT: usize = 1000;
+const MAX_COMMENT_COUNT: usize = 100;
 
 pub(super) fn read_edges(
     reader: impl Read,
@@ -22,8 +23,9 @@ pub(super) fn read_edges(
     let mut sample: Vec<Line> = Vec::new();
     while sample.len() < SAMPLE_LINE_COUNT && reader.read_row(&mut line)? {
         if line.number > options.skipped_line_count && !line.is_blank() {
-            // Of consecutive comments, only the last can be the header.
-            sample.pop_if(|last| last.get_comment().is_some() && line.get_comment().is_some());
+            // A long run of comments must leave room for rows.
+            let is_surplus = sample.len() > MAX_COMMENT_COUNT && line.get_comment().is_some();
+            sample.pop_if(|last| is_surplus && last.get_comment().is_some());
             sample.push(line.clone());
         }
     }

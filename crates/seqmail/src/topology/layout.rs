@@ -4,6 +4,7 @@
 
 use std::collections::HashSet;
 
+use super::direction::{find_directed_columns, find_direction, find_named_columns, normalize_name};
 use super::fields::{Splitter, WHITESPACE, parse_key, parse_number};
 use super::lines::{Line, quote_text};
 use super::{EdgeListOptions, TopologyError};
@@ -38,7 +39,7 @@ pub fn detect_layout(sample: &[Line], options: &EdgeListOptions) -> Result<Layou
     let mut names = Vec::new();
     if let Some(index) = header_index {
         let line = &sample[index];
-        names = splitter.split_to_strings(line.get_comment().unwrap_or(&line.text));
+        names = split_header(line, &mut splitter, rows[0].len());
         // Where an index has no name, R quotes its values and pandas indents the header.
         let is_marked = sample[first_index].text.starts_with(b"\"") || line.text.starts_with(b" ");
         if names.len() + 1 == rows[0].len() && is_marked && is_unique(&rows, 0) {
@@ -67,23 +68,6 @@ pub fn detect_layout(sample: &[Line], options: &EdgeListOptions) -> Result<Layou
 
 /// In order of precedence: a file with semicolons or tabs may have decimal commas.
 const DELIMITERS: [u8; 5] = [b'\t', b';', b',', b'|', WHITESPACE];
-/// The words that give a column's direction, as in `FromNodeId` or `sender_id`.
-const SOURCE_WORDS: [&str; 7] = ["source", "src", "from", "sender", "pre", "presynaptic", "origin"];
-const TARGET_WORDS: [&str; 11] = [
-    "target",
-    "tgt",
-    "dst",
-    "dest",
-    "destination",
-    "to",
-    "receiver",
-    "recipient",
-    "post",
-    "postsynaptic",
-    "sink",
-];
-const KEY_SUFFIXES: [&str; 9] =
-    ["", "id", "key", "index", "idx", "node", "nodeid", "actor", "module"];
 /// Columns that never hold keys. `unnamed0` is pandas' index after one more round trip.
 const OTHER_NAMES: [&str; 10] =
     ["", "unnamed0", "index", "idx", "id", "row", "edge", "edgeid", "weight", "delay"];
@@ -133,13 +117,15 @@ fn find_header(
     first_row: &[String],
     columns: Option<[usize; 2]>,
 ) -> Result<Option<usize>, TopologyError> {
-    let mut header_index = None;
+    let (mut header_index, mut commented_index) = (None, None);
     for (index, line) in preamble.iter().enumerate().rev() {
-        let fields = splitter.split_to_strings(line.get_comment().unwrap_or(&line.text));
+        let fields = split_header(line, splitter, first_row.len());
+        let is_last = index + 1 == preamble.len();
         // Prose such as "edges from layer 1 to layer 2" is not a header.
         let is_prose = splitter.delimiter == WHITESPACE && fields.len() > first_row.len();
-        let named_columns = find_named_columns(&fields);
-        if is_prose && named_columns.is_some_and(|[source, target]| target < source) {
+        let named_columns = find_directed_columns(&fields);
+        let is_reversed = named_columns.is_some_and(|[source, target]| target < source);
+        if is_prose && is_reversed && (is_last || line.get_comment().is_none()) {
             let reason =
                 "it names the target before the source, in more words than there are columns";
             return Err(
@@ -150,6 +136,12 @@ fn find_header(
             return Ok(header_index.filter(|_| line.get_comment().is_some()).or(Some(index)));
         } else if line.get_comment().is_none() && !is_prose && count_filled(&fields) > 1 {
             header_index = header_index.or(Some(index));
+        } else if is_last && line.text.starts_with(b"#") && fields.len() == first_row.len() {
+            // `numpy.savetxt` writes its header as a comment.
+            let is_name = |field: &String| {
+                field.starts_with(char::is_alphabetic) && !field.contains([' ', ':'])
+            };
+            commented_index = fields.iter().all(is_name).then_some(index);
         }
     }
     let start = first_row.iter().take_while(|field| field.is_empty()).count();
@@ -172,7 +164,17 @@ fn find_header(
             )));
         }
     }
-    Ok(header_index)
+    Ok(header_index.or(commented_index))
+}
+
+/// A header that names the direction may have another delimiter than its rows.
+fn split_header(line: &Line, splitter: &mut Splitter, field_count: usize) -> Vec<String> {
+    let text = line.get_comment().unwrap_or(&line.text);
+    let fields = splitter.split_to_strings(text);
+    let mut others = DELIMITERS.iter().map(|other| Splitter::new(*other).split_to_strings(text));
+    let is_header =
+        |names: &Vec<String>| names.len() == field_count && find_directed_columns(names).is_some();
+    if fields.len() == field_count { fields } else { others.find(is_header).unwrap_or(fields) }
 }
 
 fn choose_columns(names: &[String], rows: &[Vec<String>]) -> Result<[usize; 2], String> {
@@ -203,12 +205,6 @@ fn choose_columns(names: &[String], rows: &[Vec<String>]) -> Result<[usize; 2], 
     let &[source, target, ..] = &candidates[..] else {
         return Err("the header has no two columns that can hold keys".to_owned());
     };
-    let has_name =
-        |column: usize, words: &[&str]| names.get(column).is_some_and(|name| has_word(name, words));
-    let is_misplaced = |column: usize| {
-        (column != source && has_name(column, &SOURCE_WORDS))
-            || (column != target && has_name(column, &TARGET_WORDS))
-    };
     let number_count = rows[0].iter().filter(|field| is_number(field)).count();
     let is_matrix = rows.len() == number_count
         && rows.iter().all(|row| get_key(row, source) < Some(2) && get_key(row, target) < Some(2));
@@ -221,32 +217,17 @@ fn choose_columns(names: &[String], rows: &[Vec<String>]) -> Result<[usize; 2], 
     } else if may_have_index {
         Err("no value repeats in the first column, so it may be a row index or the source"
             .to_owned())
-    } else if (!names.is_empty() && has_third_key) || (0..names.len()).any(is_misplaced) {
-        Err(format!("cannot tell the source and the target among the columns {names:?}"))
-    } else {
+    } else if names.is_empty() {
         Ok([source, target])
+    } else {
+        let pair = [source, target];
+        find_direction(pair.map(|column| names.get(column).map_or("", String::as_str)))
+            .filter(|_| !candidates[2..].iter().any(has_keys))
+            .map(|indexes| indexes.map(|index| pair[index]))
+            .ok_or_else(|| {
+                format!("cannot tell the source and the target among the columns {names:?}")
+            })
     }
-}
-
-/// `None` unless exactly one name means the source and one the target.
-fn find_named_columns(names: &[String]) -> Option<[usize; 2]> {
-    let find = |words: &[&str]| {
-        let mut columns = (0..names.len()).filter(|column| has_word(&names[*column], words));
-        columns.next().filter(|_| columns.next().is_none())
-    };
-    Some([find(&SOURCE_WORDS)?, find(&TARGET_WORDS)?])
-}
-
-fn has_word(name: &str, words: &[&str]) -> bool {
-    let name = normalize_name(name);
-    words
-        .iter()
-        .filter_map(|word| name.strip_prefix(word))
-        .any(|suffix| KEY_SUFFIXES.contains(&suffix))
-}
-
-fn normalize_name(name: &str) -> String {
-    name.chars().filter(|character| character.is_alphanumeric()).collect::<String>().to_lowercase()
 }
 
 fn is_unique(rows: &[Vec<String>], column: usize) -> bool {

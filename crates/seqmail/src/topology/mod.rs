@@ -1,5 +1,6 @@
 //! A directed graph of actor keys, from code or from an edge list.
 
+mod direction;
 mod edge_list;
 mod fields;
 mod layout;
@@ -86,6 +87,12 @@ impl Topology {
     /// Like [`Topology::load_with_options`], for any stream, such as a decompressor.
     pub fn read(reader: impl Read, options: &EdgeListOptions) -> Result<Self, TopologyError> {
         edge_list::read_edges(reader, options)
+    }
+
+    /// Returns the indexes of the source and the target among the two columns of a table, by the
+    /// rule for an edge list's header. `None` if `names` leave the direction uncertain.
+    pub fn find_direction(names: [&str; 2]) -> Option<[usize; 2]> {
+        direction::find_direction(names)
     }
 
     /// Returns the graph with each edge in both directions.

@@ -58,6 +58,13 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         ("% asym unweighted\n% 4 3 3\n", "{s} {t} 1 1700000000"),
         ("# Directed graph\n# Nodes: 4 Edges: 4\n# FromNodeId\tToNodeId\n", "{s}\t{t}"),
         ("# target,source\n", "{t},{s}"),
+        ("# post,pre\n", "{t} {s}"),
+        ("# post pre\n# seed 3\n", "{t},{s}"),
+        ("# Converted to CSV from MATLAB\n# Nodes: 5\n", "{s} {t}"),
+        ("# Converted to CSV, from MATLAB\n", "{s},{t}"),
+        ("% asym unweighted\n", "{s} {t}"),
+        (&"# note\n".repeat(2000), "{s},{t}"),
+        ("source,neighbor\n", "{s},{t}"),
         // pandas
         (",source,target\n", "{i},{s},{t}"),
         (",a,b\n", "{i},{s},{t}"),
@@ -81,6 +88,50 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
             }
         }
     }
+}
+
+#[test]
+fn header_gives_the_direction_or_an_error_that_names_the_setting() {
+    let directed = [
+        ["pre_root_id", "post_root_id"],
+        ["sending_lm", "receiving_lm"],
+        ["bodyId_pre", "bodyId_post"],
+        ["SourceNeuron", "TargetNeuron"],
+        ["NODE_FROM", "NODE_TO"],
+        ["src", "target"],
+    ];
+    let uncertain = [
+        ["speaker", "listener"],
+        ["parent", "child"],
+        ["i", "j"],
+        ["node2", "node1"],
+        ["pre_cell", "post_root_id"],
+        ["target1", "target2"],
+    ];
+    let options = EdgeListOptions { columns: Some([1, 0]), ..Default::default() };
+    for (preamble, row) in [
+        ("{1},{0}\n", "{t},{s}"),
+        ("{1},{0},weight\n", "{t},{s},3"),
+        ("Run 7\n{1}\t{0}\n", "{t}\t{s}"),
+        ("# {1} {0}\n", "{t} {s}"),
+        ("# Run 7\n# {1},{0}\n", "{t},{s}"),
+    ] {
+        let format = |[source, target]: [&str; 2]| {
+            format_file(&preamble.replace("{0}", source).replace("{1}", target), row)
+        };
+        for text in directed.map(format) {
+            assert_eq!(parse(&text), Ok(EDGES.to_vec()), "{text:?}");
+        }
+        for text in uncertain.map(|[first, second]| format([second, first])) {
+            assert!(parse(&text).expect_err(&text).contains("set `columns`"), "{text:?}");
+            assert_eq!(parse_with_options(&text, &options), Ok(EDGES.to_vec()), "{text:?}");
+        }
+    }
+    for [source, target] in directed {
+        assert_eq!(Topology::find_direction([source, target]), Some([0, 1]));
+        assert_eq!(Topology::find_direction([target, source]), Some([1, 0]));
+    }
+    assert_eq!(uncertain.map(Topology::find_direction), [None; 6]);
 }
 
 #[test]
@@ -125,6 +176,8 @@ fn errors_name_the_line_and_the_cause() {
         ("2,5,6\n0,5,7\n1,6,7\n", "line 1: no value repeats"),
         ("layer,a,b\n1,5,6\n1,5,7\n", "cannot tell the source and the target"),
         ("target,node\n1,5\n", "cannot tell the source and the target"),
+        ("row,col,data\n1,5,2\n1,5,3\n", "cannot tell the source and the target"),
+        ("to_layer,from_layer,kind,a,b\n1,5,x,2,3\n1,5,x,2,4\n", "cannot tell the source"),
         ("0,1,1\n1,0,0\n1,1,0\n", "may be a matrix"),
         ("0 0 1 2 2\n1 2 2 0 1\n", "transposed edge list"),
         (&long_line, "line 1: it exceeds 65536 bytes"),

@@ -1,0 +1,102 @@
+//! What the names of columns say about the direction of edges, in files and data frames alike.
+
+use super::fields::parse_number;
+
+/// The words that give a column's direction, as in `FromNodeId` or `sender_id`.
+const SOURCE_WORDS: &[&str] =
+    &["source", "src", "from", "sender", "sending", "pre", "presynaptic", "origin"];
+const TARGET_WORDS: &[&str] = &[
+    "target",
+    "tgt",
+    "dst",
+    "dest",
+    "destination",
+    "to",
+    "receiver",
+    "receiving",
+    "recipient",
+    "post",
+    "postsynaptic",
+    "sink",
+];
+const KEY_SUFFIXES: [&str; 9] =
+    ["", "id", "key", "index", "idx", "node", "nodeid", "actor", "module"];
+/// Names that only count the columns. `i,j` is not among them: in a weight matrix, `j` is the source.
+const ORDINALS: [[&str; 2]; 4] = [["0", "1"], ["1", "2"], ["a", "b"], ["u", "v"]];
+
+/// Returns the indexes of the source and the target among the `names` of the two key columns, or
+/// `None` if the direction is not certain.
+pub fn find_direction(names: [&str; 2]) -> Option<[usize; 2]> {
+    let [first, second] = names;
+    let has_direction = |name| {
+        split_words(name)
+            .iter()
+            .any(|word| is_among(word, SOURCE_WORDS) || is_among(word, TARGET_WORDS))
+    };
+    let is_ordinal = names.iter().all(|name| name.is_empty() || parse_number(name).is_some())
+        || find_differing_words(first, second)
+            .is_some_and(|words| ORDINALS.iter().any(|ordinals| words == *ordinals));
+    let is_in_order = (is_ordinal && !has_direction(first))
+        || (is_key_name(first, SOURCE_WORDS) && !has_direction(second))
+        || (is_key_name(second, TARGET_WORDS) && !has_direction(first));
+    find_directed_columns(&names).or(is_in_order.then_some([0, 1]))
+}
+
+/// Like `find_named_columns`, but also for adjacent names that differ only in their direction, such
+/// as `pre_root_id,post_root_id`. Those need not hold the keys: `source_layer,target_layer`.
+pub fn find_directed_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
+    let mut pairs = (1..names.len()).flat_map(|index| [[index - 1, index], [index, index - 1]]);
+    find_named_columns(names).or_else(|| {
+        pairs.find(|&[source, target]| {
+            find_differing_words(names[source].as_ref(), names[target].as_ref()).is_some_and(
+                |[source, target]| {
+                    is_among(&source, SOURCE_WORDS) && is_among(&target, TARGET_WORDS)
+                },
+            )
+        })
+    })
+}
+
+/// `None` unless exactly one name means the source's key and one the target's.
+pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
+    let find = |words| {
+        let mut columns =
+            (0..names.len()).filter(|column| is_key_name(names[*column].as_ref(), words));
+        columns.next().filter(|_| columns.next().is_none())
+    };
+    Some([find(SOURCE_WORDS)?, find(TARGET_WORDS)?])
+}
+
+pub fn normalize_name(name: &str) -> String {
+    name.chars().filter(|character| character.is_alphanumeric()).collect::<String>().to_lowercase()
+}
+
+fn is_key_name(name: &str, words: &[&str]) -> bool {
+    let name = normalize_name(name);
+    let mut suffixes = words.iter().filter_map(|word| name.strip_prefix(word));
+    suffixes.any(|suffix| KEY_SUFFIXES.contains(&suffix))
+}
+
+fn is_among(word: &str, words: &[&str]) -> bool {
+    words.contains(&word)
+}
+
+/// `None` unless the names differ in exactly one word.
+fn find_differing_words(first: &str, second: &str) -> Option<[String; 2]> {
+    let (first, second) = (split_words(first), split_words(second));
+    let has_equal_length = first.len() == second.len();
+    let mut differences = first.into_iter().zip(second).filter(|(first, second)| first != second);
+    differences.next().filter(|_| has_equal_length && differences.next().is_none()).map(Into::into)
+}
+
+/// `preRootId2` and `pre_root_id_2` both give `pre`, `root`, `id` and `2`.
+fn split_words(name: &str) -> Vec<String> {
+    let characters: Vec<char> = name.chars().collect();
+    let words = characters.chunk_by(|previous, next| {
+        (previous.is_alphabetic() && next.is_lowercase())
+            || (previous.is_uppercase() && next.is_uppercase())
+            || (previous.is_numeric() && next.is_numeric())
+    });
+    let words = words.filter(|word| word[0].is_alphanumeric());
+    words.map(|word| String::from_iter(word).to_lowercase()).collect()
+}

@@ -1,0 +1,37 @@
+"""A table's column names give the direction of its edges, as a file's header does."""
+
+from pathlib import Path
+from typing import Any
+
+import pandas as pd
+import pytest
+
+from seqmail import Topology
+
+EDGES = [[0, 2], [2, 1], [5, 2]]
+
+
+def build_reversed_frame(source: str, target: str) -> pd.DataFrame:
+    return pd.DataFrame(EDGES, columns=[source, target])[[target, source]]
+
+
+@pytest.mark.parametrize(
+    ("source", "target"),
+    [("source", "target"), ("pre_root_id", "post_root_id"), ("sending_lm", "receiving_lm")],
+)
+def test_target_may_come_first(tmp_path: Path, source: str, target: str) -> None:
+    frame = build_reversed_frame(source, target)
+    frame.to_csv(path := tmp_path / "edges.csv", index=False)
+    arrow_table = pytest.importorskip("pyarrow").table(frame)
+    tables: list[Any] = [frame, arrow_table, frame.itertuples(index=False)]
+    for topology in [*map(Topology, tables), Topology.load(path)]:
+        assert topology.edges.tolist() == EDGES
+
+
+def test_uncertain_direction_needs_columns() -> None:
+    frame = build_reversed_frame("speaker", "listener")
+    with pytest.raises(ValueError, match=r'pass columns=\(0, 1\) if "listener" is the source'):
+        Topology(frame)
+    assert Topology(frame, columns=(1, 0)).edges.tolist() == EDGES
+    with pytest.raises(ValueError, match=r"columns must be \(0, 1\) or \(1, 0\), not \[1, 1\]"):
+        Topology(frame, columns=(1, 1))
