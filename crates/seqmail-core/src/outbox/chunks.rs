@@ -32,7 +32,8 @@ pub(super) struct Delivery {
 }
 
 impl Delivery {
-    /// The previous delivery of the lane has the same message, and is charged for its bytes.
+    /// The previous delivery of the lane has the same message, and is charged for its bytes. A
+    /// section carries its own copy of each message, so its first delivery never has this flag.
     const SHARED_FLAG: u32 = 1 << 31;
 
     /// Returns a delivery without a tag. `multicast_count` counts the chunk's multicasts so far.
@@ -47,7 +48,18 @@ impl Delivery {
 
     #[inline(always)]
     pub fn with_shared_flag(self, is_shared: bool) -> Self {
-        Self { length: self.length | if is_shared { Self::SHARED_FLAG } else { 0 }, ..self }
+        Self { length: self.get_length() | if is_shared { Self::SHARED_FLAG } else { 0 }, ..self }
+    }
+
+    /// Returns the delivery as it is queued behind `previous`.
+    pub fn with_predecessor(self, previous: Option<&Self>) -> Self {
+        let get_message = |delivery: &Self| (delivery.chunk, delivery.start);
+        self.with_shared_flag(previous.map(get_message) == Some(get_message(&self)))
+    }
+
+    #[inline(always)]
+    pub fn is_shared(&self) -> bool {
+        self.length & Self::SHARED_FLAG != 0
     }
 
     #[inline(always)]
@@ -58,8 +70,7 @@ impl Delivery {
     /// Returns what the delivery is charged against its lane's window and queue limit.
     #[inline(always)]
     pub fn get_cost(&self) -> usize {
-        let is_shared = self.length & Self::SHARED_FLAG != 0;
-        DELIVERY_OVERHEAD_BYTES + select_unpredictable(is_shared, 0, self.length as usize)
+        DELIVERY_OVERHEAD_BYTES + select_unpredictable(self.is_shared(), 0, self.length as usize)
     }
 }
 

@@ -10,6 +10,7 @@ use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use crate::format::data::{
     SectionStart, finish_section, finish_sections, start_section, start_sections, write_delivery,
 };
+use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::peer::LaneId;
 use crate::format::tag::TagCodec;
 use crate::frame::{BufferRange, FramePart, ScatteredBytes};
@@ -34,7 +35,10 @@ pub(super) struct DataMessageWriter {
     ranges: Vec<BufferRange>,
 }
 
-/// The last delivery may overshoot either limit, so that a message larger than both still moves.
+/// The last message may overshoot either limit, so that one larger than both still moves.
+///
+/// Each section carries its messages anew. A multicast is therefore split only after deliveries
+/// that cost as much as its message, which keeps the copies linear in the number of recipients.
 pub(super) struct SectionWriter<'a> {
     message: &'a mut DataMessageWriter,
     start: SectionStart,
@@ -142,6 +146,13 @@ impl SectionWriter<'_> {
             count += 1;
             let message_length = sections.len() + (end_position - start_position) as usize;
             if cost >= self.max_cost || message_length >= self.max_length {
+                let max_count = (length as usize).div_ceil(DELIVERY_OVERHEAD_BYTES);
+                let others = deliveries[count..].iter().take(max_count);
+                for other in others.take_while(|other| other.is_shared()) {
+                    write_delivery(sections, &mut tags, other.tag, offset);
+                    cost += other.get_cost();
+                    count += 1;
+                }
                 break;
             }
         }

@@ -135,7 +135,7 @@ impl Outbox {
         let Some(queue) = self.holds.queues.remove(&(shard, hold)) else { return };
         self.holds.revoke_exemption(&queue, &self.chunks);
         for delivery in queue {
-            self.lanes[shard.to_index()].push(delivery);
+            self.lanes[shard.to_index()].push_released(delivery);
         }
         self.is_admission_changed = true;
         self.schedule_lane(shard);
