@@ -8,6 +8,7 @@ use seqmail_core::client::{
 };
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
+use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::id::ActorId;
 use seqmail_core::time::Instant;
 
@@ -43,6 +44,8 @@ struct Run {
     operations: BTreeMap<OperationId, Operation>,
     /// The number of the last incoming message. `None` until the session is open.
     received_count: Option<u64>,
+    /// The cost of the messages that were received after the last acknowledged batch.
+    batch_bytes: usize,
     next_action_time: Instant,
 }
 
@@ -104,6 +107,7 @@ impl ClientProcess {
                 sends: BTreeMap::new(),
                 operations: BTreeMap::new(),
                 received_count: None,
+                batch_bytes: 0,
                 next_action_time: scheduler.get_time(),
             });
             scheduler.wake(self.host, scheduler.get_time());
@@ -246,13 +250,21 @@ impl ClientProcess {
     /// Consumes incoming messages, and starts a read or a burst of sends.
     fn act(&mut self, environment: &mut Environment) {
         let shared = environment.workload.clone();
-        let is_generating = shared.lock().is_generating;
+        let (actor, is_generating) = (self.get_actor(), shared.lock().is_generating);
         let Environment { config, scheduler, rng, .. } = environment;
         let run = self.run.as_mut().expect("the client is running");
         let max_interval = config.workload.max_client_interval;
         run.next_action_time =
             scheduler.get_time() + rng.draw_duration(millis(8).min(max_interval), max_interval);
-        if let Some(count) = run.received_count.filter(|count| *count > self.consumed_count) {
+        // Until then, a client that acknowledges in batches relies on the next batch to fill.
+        let is_stream_complete = || {
+            let history = &shared.lock().history;
+            !is_generating && history.iter_unhandled().all(|(.., recipient)| recipient != actor)
+        };
+        if let Some(count) = run.received_count.filter(|count| *count > self.consumed_count)
+            && (config.workload.acknowledgement_batch_bytes.is_none() || is_stream_complete())
+        {
+            run.batch_bytes = 0;
             let count = if is_generating { rng.u64(self.consumed_count..=count) } else { count };
             self.requested_consumed_count = self.requested_consumed_count.max(count);
             run.core.consume(count);
@@ -316,6 +328,14 @@ impl ClientProcess {
                 );
                 let history = &mut shared.lock().history;
                 history.record_stream_message(actor, number, message.sender, &message.payload)?;
+                let run = self.get_run();
+                run.batch_bytes += message.payload.len() + DELIVERY_OVERHEAD_BYTES;
+                let batch_bytes = environment.config.workload.acknowledgement_batch_bytes;
+                if batch_bytes.is_some_and(|batch_bytes| run.batch_bytes >= batch_bytes) {
+                    run.batch_bytes = 0;
+                    self.requested_consumed_count = self.requested_consumed_count.max(number);
+                    self.wake(environment).core.consume(number);
+                }
             }
             Event::Consumed { count } => self.record_consumed(count)?,
             Event::SessionOpened { accepted_count, consumed_count } => {

@@ -59,6 +59,11 @@ pub struct WorkloadConfig {
     pub slow_turn_probability: f64,
     /// The share of the clients' random sends that start a `Reaction::Amplify`.
     pub amplification_probability: f64,
+    /// The share of the clients' random sends that make an actor emit a burst of outputs.
+    pub burst_probability: f64,
+    /// Clients acknowledge only once this many bytes are unacknowledged, or at the end of their
+    /// stream. With `None`, they acknowledge a random prefix at random times.
+    pub acknowledgement_batch_bytes: Option<usize>,
     /// It runs from `World::start_steps`.
     pub step_graph: StepGraph,
 }
@@ -99,6 +104,8 @@ impl WorldConfig {
                 panic_probability: 0.0,
                 slow_turn_probability: 0.0,
                 amplification_probability: 0.0,
+                burst_probability: 0.0,
+                acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::default(),
             },
         }
@@ -110,7 +117,7 @@ impl WorldConfig {
         let machine_count = [2, 3, 3, 3, 3, 4, 4, 4, 5, 5, 6, 7, 8][rng.usize(..13)];
         let shared_probability = [0.0, 0.0, 0.2, 0.6][rng.usize(..4)];
         let min_delay = rng.draw_duration(micros(20), millis(2));
-        Self {
+        let mut config = Self {
             seed: rng.u64(..),
             node_counts: (0..machine_count)
                 .map(|_| 1 + usize::from(rng.draw_bool(shared_probability)))
@@ -145,9 +152,22 @@ impl WorldConfig {
                 panic_probability: [0.0, 0.002, 0.05][rng.usize(..3)],
                 slow_turn_probability: [0.0, 0.001, 0.01][rng.usize(..3)],
                 amplification_probability: [0.0, 0.0, 0.05][rng.usize(..3)],
+                burst_probability: 0.0,
+                acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::draw(rng),
             },
+        };
+        if rng.draw_bool(0.3) {
+            let max_bytes = config.get_max_acknowledgement_batch_bytes();
+            config.workload.acknowledgement_batch_bytes = Some(max_bytes >> rng.u32(..3));
+            config.workload.burst_probability = 0.05;
         }
+        config
+    }
+
+    /// Returns the largest batch that a client may wait for before it acknowledges.
+    pub fn get_max_acknowledgement_batch_bytes(&self) -> usize {
+        (self.limits.client_backlog_bytes / 2).clamp(1, 4 << 20)
     }
 }
 

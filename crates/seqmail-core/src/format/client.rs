@@ -131,6 +131,14 @@ pub struct SessionId {
     pub attempt: u64,
 }
 
+/// The fields of a `Request::OpenSession`.
+pub(crate) struct SessionRequest<'a> {
+    pub name: &'a str,
+    pub id: SessionId,
+    pub is_reconnect: bool,
+    pub predecessor: Option<SessionId>,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Administration {
     /// Sets a graph-placed group's map, indexed by key. Ignored if the group has one.

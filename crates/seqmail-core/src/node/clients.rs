@@ -3,7 +3,9 @@
 use bytes::Bytes;
 
 use super::{Node, Output};
-use crate::format::client::{Administration, Request, RequestId, Response, SessionId};
+use crate::format::client::{
+    Administration, Request, RequestId, Response, SessionId, SessionRequest,
+};
 use crate::format::peer::PeerMessage;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{ActorId, ConnectionId, GroupId, ShardId};
@@ -83,14 +85,10 @@ impl Node {
                 let shard = shard.filter(|_| self.run.is_running());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
                     Some((shard, (host, log))) => {
-                        let slot = host.open_session(
-                            connection,
-                            &name,
-                            SessionId { instance, attempt },
-                            is_reconnect,
-                            predecessor,
-                            log,
-                        );
+                        let id = SessionId { instance, attempt };
+                        let request = SessionRequest { name: &name, id, is_reconnect, predecessor };
+                        let limits = &self.environment.config.limits;
+                        let slot = host.open_session(connection, request, limits, log);
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
                     }
                     None => self.respond(connection, &Response::SessionMoved { attempt }),

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::ShardHost;
 use super::inbox::Origin;
+use super::requests::MAX_UNACKNOWLEDGED_BYTES;
 use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
@@ -66,6 +67,17 @@ pub(super) fn get_backlog_limit(actor: ActorId, limits: &Limits) -> usize {
 }
 
 impl ShardHost {
+    /// Returns the parked bytes below which a client is never held, whatever the inbox contains.
+    ///
+    /// An actor drains what is parked without further input. A connected client may instead wait
+    /// for a batch of messages before it acknowledges any. Its paused senders also resume there.
+    pub(super) fn get_client_allowance(&self, slot: Slot, limits: &Limits) -> usize {
+        match self.sessions.contains_key(&slot) {
+            true => (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES),
+            false => 1,
+        }
+    }
+
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         self.close_lane(peer);
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
@@ -117,6 +129,10 @@ impl ShardHost {
         let (actor, mailbox) =
             (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
         let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
+        let has_parked_work = match recipient.group {
+            CLIENT_GROUP => mailbox.parked_bytes >= self.get_client_allowance(slot, limits),
+            _ => mailbox.parked_count > 0,
+        };
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
             let is_backlogged = mailbox.parked_bytes > get_backlog_limit(recipient, limits) / 2;
@@ -141,7 +157,7 @@ impl ShardHost {
             holds.retain(|&(hold, peer)| {
                 let is_held = match step.zip(hold.sender) {
                     Some((step, sender)) => step.is_backlogged(sender, actor),
-                    None => mailbox.parked_count > 0,
+                    None => has_parked_work,
                 };
                 if !is_held {
                     messages.push((peer, LaneMessage::Release { shard, hold }));

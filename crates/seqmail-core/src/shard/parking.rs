@@ -84,7 +84,8 @@ impl ShardHost {
     ) {
         let cell = &self.cells[slot as usize];
         // A client drains only what is parked.
-        let is_exempt = cell.schedule.id.group == CLIENT_GROUP && cell.mailbox.parked_count == 0;
+        let is_exempt = cell.schedule.id.group == CLIENT_GROUP
+            && cell.mailbox.parked_bytes < self.get_client_allowance(slot, &config.limits);
         let parkable_count = self.count_parkable(slot, &config.limits, log);
         if is_exempt || parkable_count == cell.mailbox.get_length() {
             let end = self.gather_overdue_pairs(now, slot, min_age);

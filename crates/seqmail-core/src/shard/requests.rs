@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Effect, ShardHost};
 use crate::config::Limits;
-use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId};
+use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId, SessionRequest};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
 use crate::format::{DecodeError, decode_value, encode_value};
@@ -17,8 +17,10 @@ use crate::image::{ShardLog, Slot};
 use crate::time::Now;
 use crate::turn::TurnContext;
 
-/// Bounds one read response, and the incoming messages that a client has not consumed.
+/// Bounds one read response.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
+/// Bounds the incoming messages that a client has been sent and has not consumed.
+pub(super) const MAX_UNACKNOWLEDGED_BYTES: usize = 4 << 20;
 
 pub(super) struct Session {
     pub connection: ConnectionId,
@@ -81,12 +83,12 @@ impl ShardHost {
     pub fn open_session(
         &mut self,
         connection: ConnectionId,
-        name: &str,
-        SessionId { instance, attempt }: SessionId,
-        is_reconnect: bool,
-        predecessor: Option<SessionId>,
+        request: SessionRequest<'_>,
+        limits: &Limits,
         log: &mut ShardLog,
     ) -> Option<Slot> {
+        let SessionRequest { name, id: SessionId { instance, attempt }, is_reconnect, predecessor } =
+            request;
         let slot = self.find_or_create_actor(ActorId::for_client(name), log);
         log.request_commit();
         let actor = &mut log.image.actors[slot as usize];
@@ -126,6 +128,7 @@ impl ShardHost {
             streamed_bytes: 0,
         };
         self.sessions.insert(slot, session);
+        self.resume_senders(slot, limits, log);
         self.respond(
             log,
             connection,
@@ -211,7 +214,7 @@ impl ShardHost {
         for envelope in
             mailbox.envelopes.range(session.streamed_count..mailbox.parked_count as usize)
         {
-            if session.streamed_bytes >= MAX_RESPONSE_BYTES {
+            if session.streamed_bytes >= MAX_UNACKNOWLEDGED_BYTES {
                 break;
             }
             let message = Message::read_validated(

@@ -37,9 +37,11 @@ impl Bounds<'_> {
         let turn_bytes = limits.shard_outbox_bytes + MAX_MULTICAST_RECIPIENTS * message_bytes;
         // A mailbox is parked whole, and it can hold the window of each node's lane.
         let mailbox_bytes = self.node_count * (limits.receive_window_bytes / 16 + message_bytes);
-        // A client with no parked messages may park beyond the limit.
+        // A client that has less than a batch parked may park a mailbox beyond the limit. The oldest
+        // message of that batch can keep another.
+        let client_bytes = self.config.get_max_acknowledgement_batch_bytes() + 2 * mailbox_bytes;
         let max_parked_bytes =
-            limits.shard_inbox_bytes + (1 + self.config.client_count) * mailbox_bytes;
+            limits.shard_inbox_bytes + mailbox_bytes + self.config.client_count * client_bytes;
         for shard in &status.shards {
             // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
             // input. Each can keep a whole parked mailbox, as can the turn that is running.

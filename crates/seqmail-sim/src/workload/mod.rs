@@ -31,6 +31,7 @@ pub(crate) const HASH_GROUP: GroupId = 1;
 pub(crate) const GRAPH_GROUP: GroupId = 2;
 pub(crate) const MAX_MULTICAST_RECIPIENTS: usize = 6;
 const MAX_HOP_COUNT: u8 = 5;
+const MAX_BURST_LENGTH: usize = 64;
 
 /// What an actor does when it handles a message.
 #[derive(Clone, Debug)]
@@ -228,6 +229,11 @@ impl Workload {
     }
 
     pub fn draw_reaction(&mut self) -> Reaction {
+        if self.config.burst_probability > 0.0 && self.rng.draw_bool(self.config.burst_probability)
+        {
+            let client = self.clients[self.rng.usize(..self.clients.len())];
+            return Reaction::Multicast(vec![vec![client]; self.rng.usize(1..=MAX_BURST_LENGTH)]);
+        }
         let hop_count = self.rng.u8(..=MAX_HOP_COUNT);
         if !self.rng.draw_bool(self.config.amplification_probability) {
             return Reaction::Random { hop_count };

@@ -171,3 +171,40 @@ fn light_sender_to_a_hot_actor_is_not_refused() {
         });
     }
 }
+
+#[test]
+fn client_that_acknowledges_in_batches_receives_a_burst_past_its_parking_quota() {
+    const BURST_LENGTH: usize = 200;
+    // In the second case, a stalled actor has taken the inbox of the client's shard.
+    for shard_inbox_bytes in [64 << 10, 1] {
+        let build_config = |seed| {
+            let mut config = build_small_inbox(seed);
+            config.limits.shard_inbox_bytes = shard_inbox_bytes;
+            config.limits.client_backlog_bytes = 8 << 10;
+            config.workload.acknowledgement_batch_bytes = Some(4 << 10);
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            let client = world.get_client_actor(0);
+            let stalled = world.add_actor(world.get_table().shard_map.get_shard(client));
+            let senders = [0, 1, 2].map(|node| world.add_subject(|nodes| nodes[0] == node).actor);
+            let faults = [Fault::FailingActor(stalled), Fault::KillClient(0)];
+            world.inject_all(faults.clone())?;
+            flood_actor(world, senders[0], stalled, 10);
+            world.run_for(seconds(3))?;
+            world.start_capture();
+            for sender in senders {
+                flood_actor(world, sender, client, BURST_LENGTH);
+            }
+            world.run_for(seconds(1))?;
+            assert!(world.count_lane_messages(is_hold) > 0);
+            world.lift(&faults[1])?;
+            world.run_until("the client has received every output", |world| {
+                let get_count = |sender| world.get_pair_totals(sender, client).handled_count;
+                senders.map(get_count) == [BURST_LENGTH; 3]
+            })?;
+            world.check_convergence()
+        });
+    }
+}

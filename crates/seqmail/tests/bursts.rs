@@ -1,0 +1,106 @@
+//! Bursts that are far larger than the default buffers, on in-process nodes.
+
+use seqmail::testing::{TestCluster, wait_until};
+use seqmail::{Actor, ActorId, Address, App, Client, Context};
+use serde::{Deserialize, Serialize};
+
+const READER_NAME: &str = "reader";
+
+#[derive(Serialize, Deserialize)]
+enum Command {
+    Emit { count: u32, padding_bytes: usize },
+    Multicast { count: u64, length: usize },
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Source;
+
+impl Actor for Source {
+    const GROUP: u16 = 1;
+    type Message = Command;
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
+        match *command {
+            Command::Emit { count, padding_bytes } => (0..count).for_each(|index| {
+                let payload = [&index.to_le_bytes()[..], &vec![0; padding_bytes]].concat();
+                context.emit(READER_NAME, &payload[..]).unwrap()
+            }),
+            Command::Multicast { count, length } => context
+                .multicast((0..count).map(Address::<Sink>::new), &vec![7; length][..])
+                .unwrap(),
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Sink {
+    lengths: Vec<usize>,
+}
+
+impl Actor for Sink {
+    const GROUP: u16 = 2;
+    type Message = [u8];
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, message: &[u8]) {
+        self.lengths.push(message.len());
+    }
+}
+
+fn start_cluster() -> (TestCluster, Client) {
+    let cluster = TestCluster::start(App::new("bursts", 1).register::<Source>().register::<Sink>());
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+fn get_link_bytes(client: &Client) -> u64 {
+    let nodes = client.get_status().unwrap().nodes;
+    nodes.iter().filter_map(|node| Some(node.status.as_ref()?.link_traffic.total_bytes)).sum()
+}
+
+#[test]
+fn client_that_acknowledges_in_batches_receives_a_burst_past_its_parking_quota() {
+    const COUNT: u32 = 30_000;
+    const BATCH_LENGTH: u64 = 1999;
+    let (cluster, client) = start_cluster();
+    let reader = cluster.connect(READER_NAME);
+    client
+        .send(Address::<Source>::new(0), &Command::Emit { count: COUNT, padding_bytes: 2000 })
+        .unwrap();
+    wait_until("the parking quota is reached", || {
+        let statuses =
+            client.get_status().unwrap().nodes.into_iter().filter_map(|node| node.status);
+        statuses.flat_map(|status| status.shards).find(|shard| shard.parked_bytes > 30 << 20)
+    });
+    for index in 0..COUNT {
+        let output = reader.receive().unwrap();
+        assert_eq!(output.payload[..4], index.to_le_bytes());
+        if output.number.is_multiple_of(BATCH_LENGTH) {
+            reader.start_acknowledge(output.number).unwrap();
+        }
+    }
+}
+
+#[test]
+fn large_multicast_is_not_transmitted_once_for_each_recipient() {
+    const COUNT: u64 = 1000;
+    const LENGTH: usize = 1_100_000;
+    let (_cluster, client) = start_cluster();
+    client
+        .send(Address::<Source>::new(0), &Command::Multicast { count: COUNT, length: LENGTH })
+        .unwrap();
+    let sinks: Vec<_> = (0..COUNT).map(Address::<Sink>::new).collect();
+    let states = wait_until("every sink has a state", || {
+        client.read_many(&sinks).unwrap().into_iter().collect::<Option<Vec<_>>>()
+    });
+    assert_eq!(states, vec![Sink { lengths: vec![LENGTH] }; COUNT as usize]);
+    let copy_count = get_link_bytes(&client) / LENGTH as u64;
+    assert!(copy_count < 50, "{copy_count} copies were transmitted");
+}
