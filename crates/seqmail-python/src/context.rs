@@ -23,9 +23,8 @@ use crate::message::ReplyTo;
 pub struct Context {
     registry: Arc<Registry>,
     actor: ActorId,
-    /// The number of steps that the actor has completed, which is the index of a running step.
-    #[pyo3(get)]
-    step: u64,
+    /// For an actor whose steps the node does not number.
+    completed_step_count: u64,
     /// `None` after the turn. No Python code runs while it is locked.
     turn: Mutex<Option<Turn>>,
 }
@@ -50,6 +49,12 @@ impl Context {
     #[getter]
     fn key(&self) -> u64 {
         self.actor.key
+    }
+
+    /// The number of the running step, or else of the next one.
+    #[getter]
+    fn step(&self) -> PyResult<u64> {
+        Ok(self.use_context(|context| context.get_step())?.unwrap_or(self.completed_step_count))
     }
 
     /// The actor's own `numpy.random.Generator`. It is saved with the state, so its stream depends
@@ -86,12 +91,15 @@ impl Context {
         check_multicast(message.py(), result)
     }
 
-    /// Sends the running actor's next vote to the step actors `keys` of `actor_type`.
+    /// Sends one vote to each distinct step actor among `keys` of `actor_type`. It is for their step
+    /// `step`, by default the one after that of the running actor's previous vote.
+    #[pyo3(signature = (actor_type, keys, vote, *, step = None))]
     fn send_vote(
         &self,
         actor_type: &Bound<'_, PyAny>,
         keys: &Bound<'_, PyAny>,
         vote: &Bound<'_, PyAny>,
+        step: Option<u64>,
     ) -> PyResult<()> {
         if vote.is_none() {
             return Err(PyTypeError::new_err("vote is None; call send_empty_vote to abstain"));
@@ -99,19 +107,24 @@ impl Context {
         let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
         let encoded = self.registry.get_type(group)?.vote_format.encode(vote)?;
         let result = self.use_context(|context| {
-            encoded.read(|vote| context.send_vote_to(group, keys.iter().copied(), Some(vote)))
+            encoded.read(|vote| {
+                context.send_vote_for_step_to(step, group, keys.iter().copied(), Some(vote))
+            })
         })?;
         check_multicast(vote.py(), result)
     }
 
     /// Like `send_vote`, for a step in which the running actor has nothing to say.
+    #[pyo3(signature = (actor_type, keys, *, step = None))]
     fn send_empty_vote(
         &self,
         actor_type: &Bound<'_, PyAny>,
         keys: &Bound<'_, PyAny>,
+        step: Option<u64>,
     ) -> PyResult<()> {
         let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
-        let result = self.use_context(|context| context.send_vote_to(group, keys, None))?;
+        let result =
+            self.use_context(|context| context.send_vote_for_step_to(step, group, keys, None))?;
         check_multicast(actor_type.py(), result)
     }
 
@@ -123,6 +136,11 @@ impl Context {
             actors.extend(extract_keys(&keys)?.into_iter().map(|key| ActorId { group, key }));
         }
         self.use_context(|context| context.set_voters(actors))
+    }
+
+    /// Makes `step` the actor's next step, so that it can join a model that is already running.
+    fn skip_to_step(&self, step: u64) -> PyResult<()> {
+        self.use_context(|context| context.skip_to_step(step))
     }
 
     /// Appends `output` to the durable inbox of the client `client_name`, exactly once.
@@ -173,7 +191,12 @@ impl Context {
         run: impl FnOnce(&Bound<'py, Self>) -> R,
     ) -> PyResult<R> {
         let turn = Turn { context: NonNull::from(context).cast(), generator: generator.take() };
-        let object = Self { registry: registry.clone(), actor, step, turn: Mutex::new(Some(turn)) };
+        let object = Self {
+            registry: registry.clone(),
+            actor,
+            completed_step_count: step,
+            turn: Mutex::new(Some(turn)),
+        };
         let loan = Loan { object: Bound::new(py, object)?, generator };
         Ok(run(&loan.object))
     }

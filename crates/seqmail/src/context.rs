@@ -7,7 +7,6 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::time::WallTime;
 use seqmail_core::turn::{Pacing, SendError, TimerId, TurnContext};
 
-use crate::step::VOTE_PREFIX;
 use crate::{Actor, Address, CodecError, Payload, StepActor};
 
 /// Collects a turn's sends and timer changes. They commit together with the actor's state and the
@@ -60,8 +59,11 @@ impl Context<'_> {
         expect_encoded(message.encode_with(|payload| self.multicast_to(A::GROUP, keys, payload)))
     }
 
-    /// Sends the running actor's next vote to each of the step actors `recipients`. A refused vote
-    /// must be sent again, or that recipient takes the following vote in its place.
+    /// Sends one vote to each distinct step actor among `recipients`.
+    ///
+    /// A step actor's votes follow its steps: with one vote before its first step, the vote that it
+    /// sends in step `n` is for step `n + 1`, and with none for step `n`. Any other actor's votes to
+    /// one recipient are for steps 0, 1, 2 and so on, so it must send a refused vote again.
     #[inline]
     pub fn send_vote<A: StepActor>(
         &mut self,
@@ -82,8 +84,46 @@ impl Context<'_> {
         self.send_vote_to(A::GROUP, recipients.into_iter().map(Address::get_key), None)
     }
 
-    /// Replaces the actors whose votes make the running step actor's next steps. Votes of other
-    /// actors wait until they are named. A voter outside `VOTER_GROUPS` fails the turn.
+    /// Like [`Context::send_vote`], for the recipients' step `step`. Each recipient's votes must be
+    /// sent in ascending order of steps.
+    #[inline]
+    pub fn send_vote_for_step<A: StepActor>(
+        &mut self,
+        step: u64,
+        recipients: impl IntoIterator<Item = Address<A>>,
+        vote: &A::Vote,
+    ) -> Result<(), Refusals> {
+        let keys = recipients.into_iter().map(Address::get_key);
+        expect_encoded(vote.encode_with(|payload| {
+            self.send_vote_for_step_to(Some(step), A::GROUP, keys, Some(payload))
+        }))
+    }
+
+    /// Like [`Context::send_empty_vote`], for the recipients' step `step`.
+    #[inline]
+    pub fn send_empty_vote_for_step<A: StepActor>(
+        &mut self,
+        step: u64,
+        recipients: impl IntoIterator<Item = Address<A>>,
+    ) -> Result<(), Refusals> {
+        let keys = recipients.into_iter().map(Address::get_key);
+        self.send_vote_for_step_to(Some(step), A::GROUP, keys, None)
+    }
+
+    /// Returns the number of the running step, or else of the next one. It is `None` unless the
+    /// running actor is a step actor with step numbers, which format version 1 did not store.
+    pub fn get_step(&self) -> Option<u64> {
+        self.turn.get_step()
+    }
+
+    /// Makes `step` the running step actor's next step, so that it can join a model that is already
+    /// running. Its next vote is then for `step`. A step that has passed fails the turn.
+    pub fn skip_to_step(&mut self, step: u64) {
+        self.turn.skip_to_step(step);
+    }
+
+    /// Replaces the actors whose votes make the running step actor's next steps. Each step discards
+    /// the votes that other actors have sent for it. A voter outside `VOTER_GROUPS` fails the turn.
     pub fn set_voters(&mut self, voters: impl IntoIterator<Item = impl Into<ActorId>>) {
         self.turn.set_voters(voters.into_iter().map(Into::into));
     }
@@ -109,7 +149,10 @@ impl Context<'_> {
         keys: impl IntoIterator<Item = u64>,
         message: &[u8],
     ) -> Result<(), Refusals> {
-        self.multicast_bytes(group, keys, false, &[], message)
+        self.collect_refusals(group, keys, false, |turn, keys, refusals| {
+            let recipients = keys.into_iter().map(|key| ActorId { group, key });
+            turn.multicast(recipients, message, |actor, error| refusals.push((actor, error)));
+        })
     }
 
     /// Like [`Context::send_vote`], with an encoded or empty vote for the actors `keys` of `group`.
@@ -120,8 +163,21 @@ impl Context<'_> {
         keys: impl IntoIterator<Item = u64>,
         vote: Option<&[u8]>,
     ) -> Result<(), Refusals> {
-        let prefix = if vote.is_some() { VOTE_PREFIX } else { &[] };
-        self.multicast_bytes(group, keys, true, prefix, vote.unwrap_or_default())
+        self.send_vote_for_step_to(None, group, keys, vote)
+    }
+
+    /// Like [`Context::send_vote_to`], for the recipients' step `step` unless that is `None`.
+    #[inline]
+    pub fn send_vote_for_step_to(
+        &mut self,
+        step: Option<u64>,
+        group: GroupId,
+        keys: impl IntoIterator<Item = u64>,
+        vote: Option<&[u8]>,
+    ) -> Result<(), Refusals> {
+        self.collect_refusals(group, keys, true, |turn, keys, refusals| {
+            turn.send_vote(group, keys, step, vote, |actor, error| refusals.push((actor, error)));
+        })
     }
 
     /// Appends `output` to the durable inbox of the client `client_name`. Unlike a side effect in
@@ -171,25 +227,20 @@ impl Context<'_> {
         self.turn.cancel_timer(id);
     }
 
+    /// Calls `send`, unless `group` does not take this kind of message.
     #[inline]
-    fn multicast_bytes(
+    fn collect_refusals<K: IntoIterator<Item = u64>>(
         &mut self,
         group: GroupId,
-        keys: impl IntoIterator<Item = u64>,
+        keys: K,
         is_vote: bool,
-        prefix: &[u8],
-        payload: &[u8],
+        send: impl FnOnce(&mut TurnContext, K, &mut Vec<(ActorId, SendError)>),
     ) -> Result<(), Refusals> {
-        let recipients = keys.into_iter().map(|key| ActorId { group, key });
         let mut refusals = Vec::new();
         match self.check_kind(group, is_vote) {
-            Ok(()) => {
-                self.turn.multicast_with_prefix(recipients, prefix, payload, |actor, error| {
-                    refusals.push((actor, error));
-                })
-            }
+            Ok(()) => send(self.turn, keys, &mut refusals),
             Err(error) => {
-                refusals.extend(recipients.map(|actor| (actor, error)));
+                refusals.extend(keys.into_iter().map(|key| (ActorId { group, key }, error)));
                 self.turn.count_refusals(error, refusals.len());
             }
         }

@@ -3,14 +3,14 @@
 use std::marker::PhantomData;
 
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::turn::{Messages, TurnContext};
+use seqmail_core::turn::{Messages, TurnContext, Vote};
 
 use crate::{Actor, CodecError, Context, Payload};
 
 /// An actor that runs in lock-step with its voters. Register it with
 /// [`App::register_step_actor`](crate::App::register_step_actor).
 ///
-/// Step `n` runs once the `n`th vote of each actor named in [`Context::set_voters`] has arrived.
+/// Step `n` runs once each actor named in [`Context::set_voters`] has sent its vote for step `n`.
 /// Its input therefore does not depend on placement, timing or faults.
 pub trait StepActor: Actor {
     type Vote: Payload + ?Sized;
@@ -42,7 +42,9 @@ impl<'a, V: Payload + ?Sized> Iterator for Votes<'a, V> {
             return None;
         }
         let message = self.messages.next()?;
-        match message.payload.get(VOTE_PREFIX.len()..).map(V::decode).transpose() {
+        let vote =
+            Vote::decode(message.payload).map_err(|error| CodecError::new(error.to_string()));
+        match vote.and_then(|vote| vote.value.map(V::decode).transpose()) {
             Ok(vote) => Some((message.actor, vote)),
             Err(error) => {
                 self.error = Some(describe_bad_vote(message.actor, &error));
@@ -62,9 +64,6 @@ impl<'a, V: ?Sized> Votes<'a, V> {
         Self { messages, error: None, vote_type: PhantomData }
     }
 }
-
-/// Precedes a vote's encoding. An empty vote has no bytes, unlike a vote of `()` or `&[]`.
-pub(crate) const VOTE_PREFIX: &[u8] = &[1];
 
 pub(crate) type StepFunction<A> =
     fn(&mut A, &mut TurnContext, &[GroupId], Messages<'_>) -> Result<(), String>;

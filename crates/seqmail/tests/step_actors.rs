@@ -84,6 +84,7 @@ struct Sensor<const GROUP: u16>;
 #[derive(Serialize, Deserialize)]
 enum Instruction {
     Vote(Vec<u8>),
+    VoteForStep(u64, Vec<u8>),
     EmptyVote,
     Send,
     Multicast,
@@ -100,6 +101,9 @@ impl<const GROUP: u16> Actor for Sensor<GROUP> {
     fn handle(&mut self, context: &mut Context, sender: ActorId, instruction: &Instruction) {
         let result = match instruction {
             Instruction::Vote(bytes) => context.send_vote([RECORDER], &bytes[..]),
+            Instruction::VoteForStep(step, bytes) => {
+                context.send_vote_for_step(*step, [RECORDER], &bytes[..])
+            }
             Instruction::EmptyVote => context.send_empty_vote([RECORDER]),
             Instruction::Multicast => context.multicast([RECORDER], &Vec::new()),
             Instruction::Send => {
@@ -204,7 +208,7 @@ fn result_is_bit_identical_to_a_serial_run_through_failures() {
 fn early_votes_wait_and_come_sorted_by_voter() {
     let (_cluster, client) = start_cluster();
     let votes = [(9, Some(vec![1])), (9, None), (9, Some(vec![3])), (2, Some(vec![])), (2, None)];
-    for (key, vote) in votes.into_iter().chain([(5, Some(vec![7]))]) {
+    for (key, vote) in votes {
         let instruction = vote.map_or(Instruction::EmptyVote, Instruction::Vote);
         assert_eq!(instruct::<2>(&client, key, instruction), None);
     }
@@ -212,6 +216,7 @@ fn early_votes_wait_and_come_sorted_by_voter() {
     let expected = [vec![(2, Some(vec![])), (9, Some(vec![1]))], vec![(2, None), (9, None)]];
     assert_eq!(wait_for_steps(&client, 2), expected);
 
+    assert_eq!(instruct::<2>(&client, 5, Instruction::VoteForStep(2, vec![7])), None);
     set_voters(&client, &[5, 9]);
     assert_eq!(wait_for_steps(&client, 3)[2..], [[(5, Some(vec![7])), (9, Some(vec![3]))]]);
 }

@@ -162,7 +162,7 @@ impl Cell {
         self.vote_count += 1;
         let recipients = self.recipients.iter().map(to_address);
         let result = match self.computation.get_vote() {
-            None => context.send_empty_vote(recipients),
+            None => context.send_empty_vote_for_step(step_count.into(), recipients),
             Some(value) => BUFFER.with_borrow_mut(|buffer| {
                 buffer.resize(self.workload.payload_bytes as usize, 0);
                 let (value_bytes, rest) = buffer.split_at_mut(size_of::<f64>());
@@ -171,7 +171,7 @@ impl Cell {
                 let header = VoteHeader { sender, tick: step_count, witness_tag: 0 };
                 let (mut rng, is_exact) = (Rng::with_seed(digest), self.workload.is_exact());
                 header.write_prefixed_vote(value.to_bits(), rest, &mut rng, is_exact);
-                context.send_vote(recipients, buffer)
+                context.send_vote_for_step(step_count.into(), recipients, buffer)
             }),
         };
         self.error_count += result.err().map_or(0, |refusals| refusals.0.len() as u32);

@@ -14,7 +14,7 @@ use crate::time::WallTime;
 
 const MAGIC: [u8; 8] = *b"SEQMAILC";
 /// The version of the blocks, the manifest and the records.
-const FILE_VERSION: u32 = 1;
+const FILE_VERSION: u32 = 2;
 
 const MANIFEST_BLOCK: u8 = 1;
 const RECORDS_BLOCK: u8 = 2;
@@ -45,7 +45,7 @@ pub enum FileError {
     Io(#[from] io::Error),
     #[error("it is not a checkpoint file")]
     NotCheckpoint,
-    #[error("it has format version {0}, and this program reads version {FILE_VERSION}")]
+    #[error("it has format version {0}, and this program reads versions 1 to {FILE_VERSION}")]
     Version(u32),
     #[error("it is truncated in the block at byte {offset}")]
     Truncated { offset: u64 },
@@ -122,7 +122,7 @@ impl<R: Read> CheckpointReader<R> {
         }
         let version = reader.read_array()?;
         reader.digest.update(&version);
-        if u32::from_le_bytes(version) != FILE_VERSION {
+        if !(1..=FILE_VERSION).contains(&u32::from_le_bytes(version)) {
             return Err(FileError::Version(u32::from_le_bytes(version)));
         }
         if reader.read_block()? != MANIFEST_BLOCK {

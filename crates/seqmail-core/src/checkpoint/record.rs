@@ -9,7 +9,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::shard::NameOwner;
-use crate::turn::Timer;
+use crate::turn::{StepProgress, Timer};
 
 /// Pair tables and delivery tags store 46 bits.
 const MAX_SEQUENCE: u64 = (1 << 46) - 1;
@@ -17,6 +17,7 @@ const MAX_SEQUENCE: u64 = (1 << 46) - 1;
 /// One actor's messages are in the order in which they were stored. As after a failover, some may
 /// be duplicates of handled messages, which the pair counters reveal.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "StoredRecord", into = "StoredRecord")]
 pub enum Record {
     Actor(ActorRecord),
     /// A message in its sender's outbox.
@@ -51,6 +52,18 @@ pub struct ActorRecord {
     pub timers: Vec<Timer>,
     /// `None` until the actor's first recorded turn.
     pub state: Option<Bytes>,
+    /// Present on a step actor with a recorded turn, unless version 1 has stored it.
+    #[serde(skip)]
+    pub step_progress: Option<StepProgress>,
+}
+
+/// The encoding of a `Record`. Version 1 has only the first three variants.
+#[derive(Serialize, Deserialize)]
+enum StoredRecord {
+    Actor(ActorRecord),
+    Sent(ActorId, Bytes, Vec<Delivery>),
+    Parked(ActorId, Bytes, Delivery),
+    StepActor(ActorRecord, StepProgress),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +166,36 @@ impl ActorRecord {
             Err(DecodeError("a state exceeds the state size limit"))
         } else {
             Ok(())
+        }
+    }
+}
+
+impl From<StoredRecord> for Record {
+    fn from(record: StoredRecord) -> Self {
+        match record {
+            StoredRecord::Actor(actor) => Self::Actor(actor),
+            StoredRecord::Sent(sender, payload, deliveries) => {
+                Self::Sent { sender, payload, deliveries }
+            }
+            StoredRecord::Parked(sender, payload, delivery) => {
+                Self::Parked { sender, payload, delivery }
+            }
+            StoredRecord::StepActor(actor, progress) => {
+                Self::Actor(ActorRecord { step_progress: Some(progress), ..actor })
+            }
+        }
+    }
+}
+
+impl From<Record> for StoredRecord {
+    fn from(record: Record) -> Self {
+        match record {
+            Record::Actor(mut actor) => match actor.step_progress.take() {
+                Some(progress) => Self::StepActor(actor, progress),
+                None => Self::Actor(actor),
+            },
+            Record::Sent { sender, payload, deliveries } => Self::Sent(sender, payload, deliveries),
+            Record::Parked { sender, payload, delivery } => Self::Parked(sender, payload, delivery),
         }
     }
 }

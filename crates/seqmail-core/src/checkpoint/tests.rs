@@ -218,10 +218,16 @@ fn encoding_is_stable() {
     cut.recipient.timers.push(crate::turn::Timer { id: 1, due: 2, pacing });
     (cut.recipient.voters, cut.recipient.state) =
         (vec![SENDER], Some(Bytes::from_static(b"state")));
+    cut.recipient.step_progress = Some(crate::turn::StepProgress {
+        next_step: 5,
+        first_step: 3,
+        voters_step: 4,
+        vote_leads: vec![(1, 2)],
+    });
     let file = write_file(&[&cut.list_records()]);
     assert_eq!(
         (file.len(), u64::from_le_bytes(*file.last_chunk().unwrap())),
-        (357, 16720795670347375683)
+        (363, 12901081018110994535)
     );
 }
 

@@ -8,6 +8,7 @@ mod pending;
 mod record;
 mod snapshot;
 mod state;
+mod steps;
 mod transfer;
 mod update;
 
@@ -27,7 +28,7 @@ use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
 use crate::prefetch::prefetch;
-use crate::turn::Timer;
+use crate::turn::{StepProgress, Timer};
 
 /// An actor's index in its shard. The same on every replica.
 pub(crate) type Slot = u32;
@@ -57,6 +58,8 @@ pub(crate) struct ActorImage {
     sequence_floor: u64,
     /// The inbound pairs whose votes make a step, sorted by sender.
     pub voters: Vec<u32>,
+    /// `None` until a turn of a step actor is recorded.
+    step_progress: Option<Box<StepProgress>>,
     pub timers: Vec<Timer>,
     /// `None` until a turn is recorded.
     pub state: Option<SavedState>,

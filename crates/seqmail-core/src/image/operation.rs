@@ -18,7 +18,7 @@ use crate::prefetch::prefetch;
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
-// Each tag up to `STATE` is followed by the actor's slot.
+// Each tag up to `STATE`, and `STEP_PROGRESS`, is followed by the actor's slot.
 /// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
 /// empties an existing actor's pair tables.
 pub(super) const RESET_ACTOR: u8 = 0;
@@ -47,6 +47,8 @@ const RETAIN_CHUNKS: u8 = 13;
 /// as it arrives.
 pub(super) const GROUP: u8 = 14;
 pub(super) const GROUP_HEADER_BYTES: usize = 5;
+/// A `StepProgress`, as `postcard`.
+pub(super) const STEP_PROGRESS: u8 = 15;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -119,14 +121,14 @@ impl<'a> IncrementWriter<'a> {
     }
 }
 
-pub(super) fn write_list(
+pub(super) fn write_value(
     buffer: &mut Vec<u8>,
     tag: u8,
     slot: Slot,
-    list: &[impl serde::Serialize],
+    value: &impl serde::Serialize,
 ) {
     write_tag(buffer, tag, slot);
-    append_value(buffer, &list);
+    append_value(buffer, value);
 }
 
 /// The chunk's bytes must follow.
@@ -202,7 +204,7 @@ impl ShardImage {
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
-                tag @ ..=STATE => {
+                tag @ (..=STATE | STEP_PROGRESS) => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
                         if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
@@ -280,6 +282,7 @@ impl ActorImage {
                 .set_count(read_pair_index(&self.inbound, reader)?, reader.read_varint()?),
             RECEIPTS => apply_increments(&mut self.inbound, &mut self.handled_total, reader)?,
             SENDS => apply_increments(&mut self.outbound, &mut self.accepted_total, reader)?,
+            STEP_PROGRESS => **self.step_progress.get_or_insert_default() = reader.read_value()?,
             TIMERS => {
                 self.timers.clear();
                 for _ in 0..reader.read_varint()? {

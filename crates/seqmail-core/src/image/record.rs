@@ -10,8 +10,8 @@ use bytes::Bytes;
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
-    SET_INBOUND, STATE, TIMERS, VOTERS, write_list, write_pairs, write_put_chunk,
-    write_remove_chunk, write_reset_actor, write_tag,
+    SET_INBOUND, STATE, STEP_PROGRESS, TIMERS, VOTERS, write_pairs, write_put_chunk,
+    write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
 use super::state::IndexRange;
 use super::{ActorImage, ChunkId, PendingTransfer, ShardImage, Slot, Update};
@@ -21,8 +21,9 @@ use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position};
+use crate::pair::OutboundPairs;
 use crate::prefetch::prefetch_range;
-use crate::turn::{Timer, TurnContext};
+use crate::turn::{StepProgress, Timer, TurnContext};
 
 const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 
@@ -296,7 +297,7 @@ impl ShardLog {
         self.request_commit();
         let timers = &mut self.image.modify_actor(slot).timers;
         change(timers);
-        write_list(&mut self.operations, TIMERS, slot, timers);
+        write_value(&mut self.operations, TIMERS, slot, timers);
     }
 
     /// `voters` are sorted and distinct.
@@ -307,8 +308,20 @@ impl ShardLog {
             index.unwrap_or_else(|| self.add_sender(slot, *voter, 0)) as u32
         };
         let indexes: Vec<_> = voters.iter().map(find_or_add).collect();
-        write_list(&mut self.operations, VOTERS, slot, &indexes);
+        write_value(&mut self.operations, VOTERS, slot, &indexes);
         self.image.modify_actor(slot).voters = indexes;
+    }
+
+    pub(super) fn record_step_progress(
+        &mut self,
+        slot: Slot,
+        change: impl FnOnce(&mut StepProgress, &OutboundPairs),
+    ) {
+        self.request_commit();
+        let actor = self.image.modify_actor(slot);
+        let progress = actor.step_progress.get_or_insert_default();
+        change(progress, &actor.outbound);
+        write_value(&mut self.operations, STEP_PROGRESS, slot, progress);
     }
 
     pub fn add_inbox_chunk(&mut self, bytes: Bytes) -> ChunkId {

@@ -89,6 +89,7 @@ impl ActorImage {
                 .collect(),
             timers: self.timers.clone(),
             state: state.map(SavedState::share_bytes),
+            step_progress: self.step_progress.as_deref().cloned(),
         }
     }
 }
@@ -161,6 +162,9 @@ impl ShardLog {
         let slot = self.insert_actor(actor);
         if !record.voters.is_empty() {
             self.record_voters(slot, &record.voters);
+        }
+        if let Some(source) = &record.step_progress {
+            self.record_step_progress(slot, |progress, _| progress.copy_from(source));
         }
         if !record.timers.is_empty() {
             self.record_timers(slot, |timers| timers.clone_from(&record.timers));

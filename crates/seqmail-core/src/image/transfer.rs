@@ -8,8 +8,8 @@ use std::mem;
 use bytes::{Bytes, BytesMut};
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, TIMERS, VOTERS, write_list,
-    write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag,
+    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS, TIMERS, VOTERS,
+    write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag, write_value,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{ActorImage, Chunk, ChunkId, PendingTransfer, SavedState, ShardImage, Slot, Update};
@@ -78,9 +78,12 @@ impl TransferWriter {
             write_reset_actor(buffer, slot, actor);
             write_pairs(buffer, ADD_INBOUND, slot, &actor.inbound, 0);
             write_pairs(buffer, ADD_OUTBOUND, slot, &actor.outbound, 0);
-            write_list(buffer, TIMERS, slot, &actor.timers);
+            write_value(buffer, TIMERS, slot, &actor.timers);
             if !actor.voters.is_empty() {
-                write_list(buffer, VOTERS, slot, &actor.voters);
+                write_value(buffer, VOTERS, slot, &actor.voters);
+            }
+            if let Some(progress) = &actor.step_progress {
+                write_value(buffer, STEP_PROGRESS, slot, progress);
             }
         });
         let Some(state) = &actor.state else { return };

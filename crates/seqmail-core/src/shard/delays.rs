@@ -72,8 +72,8 @@ impl ShardHost {
             && let Some(index) =
                 iter_missing_pairs(actor).min_by_key(|index| actor.inbound.get_count(*index))
         {
-            let (voter, count) = (actor.inbound.get_peer(index), actor.inbound.get_count(index));
-            let cause = DelayCause::Vote { voter, sequence: count + 1, waiter: actor.id };
+            let (voter, sequence) = (actor.inbound.get_peer(index), actor.get_awaited_vote(index));
+            let cause = DelayCause::Vote { voter, sequence, waiter: actor.id };
             visit(cause, wait_time, wait_time);
         }
     }

@@ -163,7 +163,8 @@ impl ShardHost {
             }
             read_senders(deliveries, messages, &log.image.actors)?;
             loop {
-                let accepted_count = self.accept_deliveries(deliveries, section.key, log);
+                let accepted_count =
+                    self.accept_deliveries(deliveries, (section.key, messages), log);
                 self.inbox.sections[section.key as usize].reference_count += accepted_count as u32;
                 let Some((delivery, others)) = deliveries[accepted_count..].split_first_mut()
                 else {
@@ -227,7 +228,7 @@ impl ShardHost {
     fn accept_deliveries(
         &mut self,
         deliveries: &[DecodedDelivery],
-        section: SectionKey,
+        (section, messages): (SectionKey, &[u8]),
         log: &mut ShardLog,
     ) -> usize {
         let (cells, actors) = (&mut self.cells[..], &mut log.image.actors[..]);
@@ -240,7 +241,11 @@ impl ShardHost {
                 }
                 let pair_index =
                     actor.inbound.accept_if_next(pair_hint, sender, tag.get_sequence())?;
-                if cell.push_envelope(Envelope { section, offset, pair_index }, actor) {
+                if cell.push_envelope(
+                    Envelope { section, offset, pair_index },
+                    Some(messages),
+                    actor,
+                ) {
                     self.scheduler.wake_actor(slot, &mut cell.schedule);
                 }
                 Some(())
@@ -253,11 +258,12 @@ impl ShardHost {
 
     #[inline(always)]
     pub(super) fn push_envelope(&mut self, slot: Slot, envelope: Envelope, log: &ShardLog) {
-        let cell = &mut self.cells[slot as usize];
+        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
+        let section = self.inbox.sections.get(envelope.section as usize);
         if cell.schedule.id.group == CLIENT_GROUP {
             cell.mailbox.envelopes.push_back(envelope);
             self.unparked_clients.insert(slot);
-        } else if cell.push_envelope(envelope, &log.image.actors[slot as usize]) {
+        } else if cell.push_envelope(envelope, section.map(|section| &section.bytes[..]), actor) {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
     }
@@ -355,15 +361,22 @@ impl Cell {
         if let Some(step) = self.step.as_deref() {
             prefetch(step);
             prefetch(actor.voters.as_slice());
+            actor.get_step_progress().into_iter().for_each(prefetch);
         }
     }
 
-    /// Returns whether the actor has a runnable message.
+    /// Returns whether the actor has a runnable message. `messages` is the content of the envelope's
+    /// section, or `None` while that is being loaded.
     #[inline(always)]
-    fn push_envelope(&mut self, envelope: Envelope, actor: &ActorImage) -> bool {
+    fn push_envelope(
+        &mut self,
+        envelope: Envelope,
+        messages: Option<&[u8]>,
+        actor: &ActorImage,
+    ) -> bool {
         self.mailbox.envelopes.push_back(envelope);
         let Some(step) = &mut self.step else { return true };
-        step.count_arrival(envelope.pair_index, actor) && self.has_runnable_message(actor)
+        step.count_arrival(envelope, messages, actor) && self.has_runnable_message(actor)
     }
 }
 

@@ -112,7 +112,7 @@ impl ShardHost {
         waiters.flat_map(|(actor, wait_time)| {
             iter_missing_pairs(actor).map(move |index| MissingVote {
                 voter: actor.inbound.get_peer(index),
-                sequence: actor.inbound.get_count(index) + 1,
+                sequence: actor.get_awaited_vote(index),
                 waiter_count: 1,
                 waiter: actor.id,
                 wait_time,

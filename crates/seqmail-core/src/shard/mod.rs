@@ -16,6 +16,7 @@ mod parking;
 mod reclamation;
 mod requests;
 mod scheduler;
+mod stale_votes;
 mod steps;
 mod timer_queue;
 mod turns;
@@ -100,6 +101,7 @@ impl Cell {
             None => self.mailbox.has_unhandled(),
             Some(step) => {
                 step.has_ordinary_message()
+                    || step.scan.is_due
                     || (!step.is_waiting_for_room && step.has_all_votes(actor))
             }
         }

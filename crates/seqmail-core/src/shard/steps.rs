@@ -1,4 +1,4 @@
-//! Step actors: one turn for each step, with the next vote of every voter, sorted by sender.
+//! Step actors: one turn for each step, with every voter's vote for it, sorted by sender.
 //!
 //! Early votes wait in the mailbox. A step's input therefore does not depend on placement, timing
 //! or faults.
@@ -10,6 +10,8 @@ use smallvec::SmallVec;
 
 use super::flow::PAIR_ALLOWANCE;
 use super::mailbox::{Envelope, Mailbox};
+use super::stale_votes::{VoteScan, is_regular_vote};
+use crate::format::message::Message;
 use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
 use crate::time::Instant;
@@ -26,6 +28,7 @@ pub(super) struct StepState {
     present_count: usize,
     /// The pair of a voter that is known to have no vote in the mailbox.
     awaited_pair: Option<u32>,
+    pub scan: VoteScan,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
     /// When the actor last ran a step or set its voters.
@@ -43,6 +46,7 @@ impl StepState {
             ordinary_count: 0,
             present_count: 0,
             awaited_pair: None,
+            scan: VoteScan::default(),
             is_waiting_for_room: false,
             waiting_since: Instant::default(),
             interval: Duration::ZERO,
@@ -52,11 +56,31 @@ impl StepState {
 
     /// Returns false if the message cannot make the actor runnable.
     #[inline(always)]
-    pub fn count_arrival(&mut self, pair_index: u32, actor: &ActorImage) -> bool {
+    pub fn count_arrival(
+        &mut self,
+        envelope: Envelope,
+        messages: Option<&[u8]>,
+        actor: &ActorImage,
+    ) -> bool {
+        let Envelope { pair_index, offset, .. } = envelope;
         let is_vote = self.is_vote(pair_index, actor);
+        self.scan.is_due |= is_vote
+            && !messages.is_some_and(|messages| {
+                let payload = Message::read_validated(messages, offset).payload;
+                is_regular_vote(payload, pair_index as usize, actor)
+            });
         self.ordinary_count += usize::from(!is_vote);
         self.awaited_pair.take_if(|awaited| *awaited == pair_index);
-        !is_vote || self.awaited_pair.is_none()
+        !is_vote || self.awaited_pair.is_none() || self.scan.is_due
+    }
+
+    pub fn get_ordinary_count(&self) -> usize {
+        self.ordinary_count
+    }
+
+    /// Makes `has_all_votes` look at every voter again.
+    pub fn forget_present_votes(&mut self) {
+        (self.present_count, self.awaited_pair) = (0, None);
     }
 
     pub fn has_ordinary_message(&self) -> bool {
@@ -119,7 +143,7 @@ impl StepState {
             self.ordinary_count -= handled_count;
         }
         // The turn may also have changed the voters.
-        (self.present_count, self.awaited_pair) = (0, None);
+        self.forget_present_votes();
         self.selection.truncate(handled_count);
         self.selection.sort_unstable();
         mailbox.mark_handled(&self.selection);

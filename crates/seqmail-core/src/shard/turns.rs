@@ -91,7 +91,7 @@ impl ShardHost {
                 log.image.actors[slot as usize].state.as_mut().map(SavedState::share_bytes);
         }
         turn.inputs.clear();
-        turn.is_step = false;
+        (turn.is_step, turn.error) = (false, None);
         // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
         cell.step.iter_mut().for_each(|step| step.selection.clear());
         let is_isolating =
@@ -112,13 +112,17 @@ impl ShardHost {
                     turn.context.reserve_room();
                 }
             }
-            None => self.take_messages(
-                slot,
-                if is_isolating { 1 } else { MAX_BATCH_LENGTH },
-                room,
-                log,
-                turn,
-            ),
+            None => match self.discard_stale_votes(slot, limits, log) {
+                Ok(()) => {
+                    let max_count = if is_isolating { 1 } else { MAX_BATCH_LENGTH };
+                    self.take_messages(slot, max_count, room, log, turn);
+                }
+                Err(error) => turn.error = Some(error),
+            },
+        }
+        if self.cells[slot as usize].step.is_some() {
+            let progress = log.image.actors[slot as usize].get_step_progress();
+            turn.context.numbering.start_turn(progress, turn.is_step);
         }
         true
     }
@@ -317,11 +321,9 @@ impl ShardHost {
                 log.record_patches(slot, |buffer, _| buffer.extend_from_slice(&turn.state))
             }
         }
-        if let Some(voters) = &turn.context.voters {
-            log.record_voters(slot, voters);
-        }
         log.record_sends(slot, &turn.context);
         self.record_receipts(slot, limits, log);
+        self.record_step_changes(slot, &turn.context, turn.is_step, log);
         let schedule = &mut self.cells[slot as usize].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));

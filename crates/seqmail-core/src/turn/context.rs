@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::vote_numbering::VoteNumbering;
 use super::{Admission, SendError};
 use crate::config::{MAX_MESSAGE_BYTES, MAX_TURN_SEND_BYTES};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
@@ -50,6 +51,7 @@ pub struct TurnContext {
     /// `None` cancels the timer.
     pub(crate) timer_changes: Vec<(TimerId, Option<Timer>)>,
     pub(crate) voters: Option<Vec<ActorId>>,
+    pub(crate) numbering: VoteNumbering,
     /// The refusals that the node has not counted yet.
     pub(crate) refusal_counts: Option<RefusalCounts>,
 }
@@ -149,6 +151,7 @@ impl TurnContext {
         self.send_ends.clear();
         self.timer_changes.clear();
         self.voters = None;
+        self.numbering.reset();
         self.is_paced = false;
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }

@@ -8,6 +8,8 @@ mod application;
 mod context;
 mod input_buffers;
 mod unwinding;
+mod vote;
+mod vote_numbering;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +20,9 @@ pub use admission::SendError;
 pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, Behavior, Group, Placement, SaveFormat};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
+pub use vote::{MAX_STEP, Vote};
+pub use vote_numbering::StepProgress;
+pub(crate) use vote_numbering::VoterKind;
 
 use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;
@@ -47,6 +52,7 @@ pub struct Turn {
     pub(crate) handled_count: usize,
     pub(crate) state: Vec<u8>,
     pub(crate) save_format: SaveFormat,
+    /// Before the run: why the turn must fail. After it: why it has failed.
     pub(crate) error: Option<String>,
 }
 
@@ -115,6 +121,7 @@ impl Turn {
         application: &Application,
         should_yield: &AtomicBool,
     ) -> Result<(), String> {
+        self.error.take().map_or(Ok(()), Err)?;
         let actor = self.context.get_actor();
         // Owned by this frame, so that a failure drops the half-updated actor inside the unwind guard.
         let mut behavior = match self.behavior.take() {
@@ -153,6 +160,7 @@ impl Turn {
                 return Err(format!("voter {voter} is not in the voter groups {voter_groups:?}"));
             }
         }
+        self.context.numbering.check_turn(&self.context.recipients)?;
         self.should_save |= self.context.has_outputs();
         if self.should_save {
             self.state.clear();

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::turn::{Messages, Pacing, TimerId};
+use seqmail_core::turn::{Messages, Pacing, TimerId, Vote};
 use serde::{Deserialize, Serialize};
 
 use super::{Handler, Reaction};
@@ -21,6 +21,17 @@ pub(super) const VOTE_TIMER: TimerId = 100;
 pub struct StepGraph {
     pub vertices: Vec<Vertex>,
     pub step_count: usize,
+    /// Every this many steps, each edge but a vertex's first changes its `EdgeState` at random.
+    pub rewiring_period: Option<usize>,
+}
+
+/// What the two ends of an edge do in one step.
+#[derive(Clone, Copy, PartialEq)]
+enum EdgeState {
+    Active,
+    /// The voter votes, and the recipient does not name it.
+    Ignored,
+    Absent,
 }
 
 #[derive(Clone, Debug)]
@@ -62,7 +73,9 @@ impl StepGraph {
                 step_time: if rng.bool() { max_step_time / rng.u32(1..4) } else { Duration::ZERO },
             }
         };
-        Self { vertices: (0..vertex_count).map(draw_vertex).collect(), step_count }
+        let vertices = (0..vertex_count).map(draw_vertex).collect();
+        let rewiring_period = [None, None, Some(1), Some(5)][step_count % 4];
+        Self { vertices, step_count, rewiring_period }
     }
 
     /// Returns the value of each vertex after each step.
@@ -71,7 +84,7 @@ impl StepGraph {
         for step in 0..self.step_count {
             let get_value = |actor: ActorId| rows[step][actor.key as usize];
             let compute_value = |actor| {
-                let votes = self.list_voters(actor).into_iter().map(get_value);
+                let votes = self.list_voters(actor, step).into_iter().map(get_value);
                 compute_step(get_value(actor), &votes.collect::<Vec<_>>())
             };
             rows.push(self.iter_actors().map(compute_value).collect());
@@ -79,11 +92,26 @@ impl StepGraph {
         rows
     }
 
-    fn list_voters(&self, actor: ActorId) -> Vec<ActorId> {
-        let indexes = self.vertices[actor.key as usize].voters.iter();
-        let mut voters: Vec<_> = indexes.map(|index| self.get_actor(*index)).collect();
+    fn list_voters(&self, actor: ActorId, step: usize) -> Vec<ActorId> {
+        let is_active =
+            |voter: &ActorId| self.get_edge_state(*voter, actor, step) == EdgeState::Active;
+        let mut voters: Vec<_> = self.iter_actors().filter(is_active).collect();
         voters.sort();
         voters
+    }
+
+    fn get_edge_state(&self, voter: ActorId, recipient: ActorId, step: usize) -> EdgeState {
+        let voters = &self.vertices[recipient.key as usize].voters;
+        match (voters.iter().position(|index| *index as u64 == voter.key), self.rewiring_period) {
+            (None, _) => EdgeState::Absent,
+            (Some(1..), Some(period)) => {
+                let seed =
+                    FxBuildHasher.hash_one((voter, recipient, step / period, self.step_count));
+                [EdgeState::Active, EdgeState::Ignored, EdgeState::Absent]
+                    [Rng::with_seed(seed).usize(..3)]
+            }
+            (Some(_), _) => EdgeState::Active,
+        }
     }
 }
 
@@ -107,14 +135,15 @@ impl Handler<'_> {
         }
         let actor = self.context.get_actor();
         self.state.vertex = Some(VertexState { step: 0, value: actor.key, has_voted: false });
-        if actor.group == STEP_GROUP {
-            let voters = self.workload.config.step_graph.list_voters(actor);
-            self.context.set_voters(voters.into_iter().rev());
+        // Step 0 can then precede the timer. Its two votes are counted, which rules out rewiring.
+        if self.workload.config.step_graph.rewiring_period.is_none() {
+            self.set_voters(0);
         }
         self.set_timer(VOTE_TIMER, self.workload.turn.wall, Pacing::AllRecipients);
     }
 
     pub(super) fn handle_vote_timer(&mut self) {
+        self.set_voters(0);
         self.send_vote();
         if self.context.get_actor().group == SOURCE_GROUP && self.advance_vertex(&[]) {
             let due = self.workload.turn.wall + self.get_step_time().as_micros() as u64;
@@ -128,13 +157,16 @@ impl Handler<'_> {
             self.state.vertex.ok_or_else(|| violation!(Step, "{actor} steps without voters"))?;
         let (mut senders, mut values) = (Vec::new(), Vec::new());
         for vote in votes {
-            match self.take_message(vote.actor, vote.payload)? {
+            let value = Vote::decode(vote.payload).ok().and_then(|vote| vote.value);
+            match self.take_message(vote.actor, value.unwrap_or_default())? {
                 Reaction::Vote { step, value } if step == vertex.step => values.push(value),
                 other => return Err(violation!(Step, "{actor} got {other:?} in {vertex:?}")),
             }
             senders.push(vote.actor);
         }
-        let voters = self.workload.config.step_graph.list_voters(actor);
+        let voters = self.workload.config.step_graph.list_voters(actor, vertex.step);
+        let step = self.context.get_step();
+        ensure!(step == Some(vertex.step as u64), Step, "{actor} runs step {step:?} in {vertex:?}");
         ensure!(senders == voters, Step, "{actor} got votes from {senders:?}, not {voters:?}");
         self.pacing = Pacing::AllRecipients;
         if !vertex.has_voted {
@@ -142,6 +174,7 @@ impl Handler<'_> {
             self.send_vote();
         }
         if self.advance_vertex(&values) {
+            self.set_voters(vertex.step + 1);
             self.send_vote();
         }
         self.workload.turn.duration = Some(self.get_step_time()).filter(|time| !time.is_zero());
@@ -155,14 +188,37 @@ impl Handler<'_> {
         vertex.step < self.workload.config.step_graph.step_count
     }
 
+    fn set_voters(&mut self, step: usize) {
+        let actor = self.context.get_actor();
+        if actor.group == STEP_GROUP {
+            let voters = self.workload.config.step_graph.list_voters(actor, step);
+            self.context.set_voters(voters.into_iter().rev());
+        }
+    }
+
+    /// An ignored vote is no message of the history, so the checker rejects a handler that gets it.
     fn send_vote(&mut self) {
         let vertex = self.state.vertex.as_mut().expect("the vertex has started");
         vertex.has_voted = true;
-        let vote = Reaction::Vote { step: vertex.step, value: vertex.value };
-        let (graph, index) = (&self.workload.config.step_graph, self.context.get_actor().key);
-        let has_voter =
-            |other: &ActorId| graph.vertices[other.key as usize].voters.contains(&(index as usize));
-        self.send(graph.iter_actors().filter(has_voter).collect(), vote);
+        let (step, value) = (vertex.step, vertex.value);
+        let (graph, actor) = (&self.workload.config.step_graph, self.context.get_actor());
+        let [active, ignored] = [EdgeState::Active, EdgeState::Ignored].map(|state| {
+            let has_state = |other: &ActorId| graph.get_edge_state(actor, *other, step) == state;
+            graph.iter_actors().filter(has_state).collect::<Vec<_>>()
+        });
+        let has_step = actor.group == SOURCE_GROUP && graph.rewiring_period.is_some();
+        // The first recipient is listed twice.
+        let recipients = active.iter().chain(&ignored).chain(active.first());
+        let keys: Vec<_> = recipients.map(|recipient| recipient.key).collect();
+        let vote = Reaction::Vote { step, value };
+        let (id, payload) = self.workload.create_message(actor, Some(self.turn), active, vote);
+        self.workload.history.record_ignored_votes(self.turn, ignored, payload.len());
+        tracing::debug!("sends vote {id:?} to {keys:?}");
+        let step = has_step.then_some(step as u64);
+        self.context.send_vote(STEP_GROUP, keys, step, Some(&payload), |recipient, error| {
+            self.workload.turn.violation =
+                Some(violation!(Pacing, "a vote of {actor} for {recipient} is refused: {error}"));
+        });
     }
 
     fn get_step_time(&self) -> Duration {

@@ -12,7 +12,11 @@ use crate::support::*;
 pub fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
     let build_vertex =
         |voters: &&[usize]| Vertex { voters: voters.to_vec(), step_time: Duration::ZERO };
-    StepGraph { vertices: voters.iter().map(build_vertex).collect(), step_count }
+    StepGraph {
+        vertices: voters.iter().map(build_vertex).collect(),
+        step_count,
+        rewiring_period: None,
+    }
 }
 
 /// Actor 0 has `source_count` voters, which have none.
@@ -110,6 +114,29 @@ fn cyclic_graph_with_the_smallest_buffers_matches_its_reference_through_faults()
                 world.get_confirmed_turn_count(actor) > 5 * (index + 1)
             })?;
             assert!(world.get_confirmed_turn_count(actor) < 40);
+            world.restart_machine(world.get_primary(actor))?;
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn rewired_graph_with_the_smallest_buffers_matches_its_reference_through_faults() {
+    let build_config = |seed| {
+        let mut config = shrink_buffers(build_five_machines(seed));
+        let voters: &[&[usize]] = &[&[0, 1, 3, 4], &[0, 2, 3], &[1, 0, 4], &[0, 1, 2, 4], &[]];
+        let rewiring_period = Some(1 + seed as usize % 7);
+        config.workload.step_graph = StepGraph { rewiring_period, ..build_graph(voters, 60) };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        for index in 0..3 {
+            let actor = get_vertex(world, index);
+            world.run_until("it steps", |world| {
+                world.get_confirmed_turn_count(actor) > 8 * (index + 1)
+            })?;
             world.restart_machine(world.get_primary(actor))?;
         }
         world.check_convergence()

@@ -57,6 +57,8 @@ struct TurnRecord {
     time: Instant,
     inputs: Vec<MessageId>,
     outputs: Vec<MessageId>,
+    /// The recipients of the votes that must be discarded.
+    ignored_votes: Vec<ActorId>,
     /// `None` while the turn runs, and after it failed.
     state_digest: Option<u64>,
     /// The turn's index in its actor's chain.
@@ -91,6 +93,8 @@ struct Pair {
     /// A handler's sends and their refusals, in any turn.
     send_count: usize,
     refused_count: usize,
+    /// The ignored votes of confirmed turns.
+    ignored_count: usize,
 }
 
 impl History {
@@ -108,6 +112,7 @@ impl History {
             time,
             inputs: Vec::new(),
             outputs: Vec::new(),
+            ignored_votes: Vec::new(),
             state_digest: None,
             confirmed_index: None,
         });
@@ -149,6 +154,16 @@ impl History {
             table_version: self.complete_machines.keys().next_back().copied().unwrap_or(0),
         });
         (id, encode_payload(id, length))
+    }
+
+    /// Records that `turn` has sent a vote of `length` bytes to `recipients`, which do not name it.
+    pub fn record_ignored_votes(&mut self, turn: TurnId, recipients: Vec<ActorId>, length: usize) {
+        self.sent_bytes += recipients.len() * (length + DELIVERY_OVERHEAD_BYTES);
+        let record = &mut self.turns[turn.0 as usize];
+        for recipient in recipients {
+            self.pairs.entry((record.actor, recipient)).or_default();
+            record.ignored_votes.push(recipient);
+        }
     }
 
     /// Records that a handler's send of `id` was refused for `recipient`.
@@ -304,12 +319,12 @@ impl History {
         let mut counts = PairCounts::default();
         for (&(sender, recipient), pair) in &self.pairs {
             if sender == actor {
-                counts.accepted.push((recipient, pair.sent.len() as u64));
+                counts.accepted.push((recipient, (pair.sent.len() + pair.ignored_count) as u64));
             }
             if recipient == actor {
                 let count =
                     pair.sent.iter().take(pair.next_index).filter(|id| self.is_handled(**id));
-                counts.handled.push((sender, count.count() as u64));
+                counts.handled.push((sender, (count.count() + pair.ignored_count) as u64));
             }
         }
         counts.accepted_total = counts.accepted.iter().map(|(_, count)| count).sum();
@@ -423,6 +438,9 @@ impl History {
         let (inputs, outputs) = (record.inputs.clone(), record.outputs.clone());
         for id in outputs {
             self.add_to_pairs(id, actor, &self.messages[id.0 as usize].recipients.clone());
+        }
+        for recipient in &self.turns[turn.0 as usize].ignored_votes {
+            self.pairs.entry((actor, *recipient)).or_default().ignored_count += 1;
         }
         inputs.into_iter().try_for_each(|id| self.confirm_receipt(id, actor))
     }

@@ -1,0 +1,135 @@
+//! Deterministic steps: step `n` takes only votes for step `n`.
+//!
+//! A vote is *regular* if it is for the step that its rank in its pair implies, which one comparison
+//! at its arrival shows. Only an irregular vote, or one that a step has left out, causes a scan of
+//! the mailbox. That discards the votes which no step can take, and finds skipped and repeated ones.
+
+use super::ShardHost;
+use crate::config::Limits;
+use crate::format::message::Message;
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::turn::{TurnContext, Vote};
+
+#[derive(Default)]
+pub(super) struct VoteScan {
+    /// No step may run before the next scan.
+    pub is_due: bool,
+    /// The last scan has left an irregular vote, which a later step must not take unchecked.
+    has_irregular_vote: bool,
+}
+
+/// What a scan has seen of one pair.
+#[derive(Clone, Copy, Default)]
+struct PairScan {
+    is_voter: bool,
+    stale_count: u32,
+    kept_count: u32,
+}
+
+/// Whether `payload`, the last pending message of its pair, is a regular vote.
+#[inline(always)]
+pub(super) fn is_regular_vote(payload: &[u8], pair_index: usize, actor: &ActorImage) -> bool {
+    let Some(progress) = actor.get_step_progress() else { return true };
+    let pending_count = u64::from(actor.inbound.get_pending_count(pair_index));
+    let sequence = actor.inbound.get_count(pair_index) + pending_count;
+    Vote::decode(payload).is_ok_and(|vote| {
+        let expected = progress.next_step.wrapping_add(pending_count).wrapping_sub(1);
+        vote.get_step(sequence).is_none_or(|step| step == expected)
+    })
+}
+
+impl ShardHost {
+    /// Records the receipts of the votes for past steps, if a scan is due. An error says why the
+    /// next step can never run.
+    pub(super) fn discard_stale_votes(
+        &mut self,
+        slot: Slot,
+        limits: &Limits,
+        log: &mut ShardLog,
+    ) -> Result<(), String> {
+        let cell = &mut self.cells[slot as usize];
+        // An ordinary message runs first, and may change the voters.
+        let Some(state) =
+            cell.step.as_mut().filter(|step| step.scan.is_due && !step.has_ordinary_message())
+        else {
+            return Ok(());
+        };
+        let actor = &log.image.actors[slot as usize];
+        let Some(progress) = actor.get_step_progress() else {
+            state.scan.is_due = false;
+            return Ok(());
+        };
+        let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
+        actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
+        let (next_step, mut stale_indexes, mut has_irregular_vote) =
+            (progress.next_step, Vec::new(), false);
+        for (index, envelope) in (0..).zip(&cell.mailbox.envelopes) {
+            let section = &self.inbox.sections[envelope.section as usize];
+            let Message { actor: voter, payload } =
+                Message::read_validated(&section.bytes, envelope.offset);
+            let vote = Vote::decode(payload)
+                .map_err(|error| format!("invalid vote from {voter}: {error}"))?;
+            let pair = &mut pairs[envelope.pair_index as usize];
+            let sequence = actor.inbound.get_count(envelope.pair_index as usize)
+                + u64::from(pair.stale_count + pair.kept_count + 1);
+            let expected = next_step.saturating_add(pair.kept_count.into());
+            let step = vote.get_step(sequence).unwrap_or(expected);
+            if pair.kept_count == 0 && step < next_step {
+                if !vote.has_certain_step(sequence) {
+                    return Err(format!(
+                        "vote {sequence} of voter {voter} has no step number, so it counts for \
+                         step {step}, but the next step is {next_step}. A voter that is not \
+                         in set_voters for every step must pass the step of each vote"
+                    ));
+                } else if pair.is_voter && step >= progress.voters_step {
+                    return Err(format!(
+                        "voter {voter} has sent two votes for step {step}. Send each recipient one \
+                         vote for each step"
+                    ));
+                }
+                pair.stale_count += 1;
+                stale_indexes.push(index);
+            } else if pair.kept_count == 0 && step > next_step && pair.is_voter {
+                return Err(format!(
+                    "voter {voter} has sent no vote for step {next_step}, and one for step {step}. \
+                     A voter abstains with send_empty_vote, and passes the step of each vote if it \
+                     steps at another rate. An actor that starts late calls skip_to_step"
+                ));
+            } else {
+                pair.kept_count += 1;
+                has_irregular_vote |= step != expected;
+            }
+        }
+        state.scan = VoteScan { is_due: false, has_irregular_vote };
+        if !stale_indexes.is_empty() {
+            state.forget_present_votes();
+            cell.mailbox.mark_handled(&stale_indexes);
+            self.record_receipts(slot, limits, log);
+        }
+        Ok(())
+    }
+
+    /// Records a step actor's voters and step numbers, after the turn's sends and receipts.
+    pub(super) fn record_step_changes(
+        &mut self,
+        slot: Slot,
+        context: &TurnContext,
+        is_step: bool,
+        log: &mut ShardLog,
+    ) {
+        let cell = &mut self.cells[slot as usize];
+        let Some(state) = &mut cell.step else { return };
+        let is_rewired = log.record_step_changes(slot, context);
+        let actor = &log.image.actors[slot as usize];
+        let has_other_votes = || {
+            let counts = actor
+                .voters
+                .iter()
+                .map(|index| actor.inbound.get_pending_count(*index as usize) as usize);
+            counts.sum::<usize>() + state.get_ordinary_count() < cell.mailbox.get_length()
+        };
+        let is_due =
+            is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
+        state.scan.is_due |= is_due;
+    }
+}

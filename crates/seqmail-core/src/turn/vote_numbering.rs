@@ -1,0 +1,204 @@
+//! Decides which step each of a turn's votes is for.
+//!
+//! A step actor's votes follow its own step number, so they stay right when its recipients change,
+//! and a recipient notices one that is skipped or repeated.
+
+use std::mem;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::vote::{MAX_STEP, Vote, VoteStep};
+use super::{SendError, TurnContext};
+use crate::id::{ActorId, GroupId};
+
+/// The durable step numbers of a step actor.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StepProgress {
+    pub next_step: u64,
+    /// 0, or the step that the actor has last skipped to.
+    pub first_step: u64,
+    /// The current voters apply from this step on.
+    pub voters_step: u64,
+    /// For each group, the `lead` with which a vote that is sent in step `n` is for step `n + lead`.
+    /// It is the number of votes for the group before the first step.
+    pub vote_leads: Vec<(GroupId, u64)>,
+}
+
+#[derive(Default)]
+pub(crate) struct VoteNumbering {
+    pub voter_kind: VoterKind,
+    /// Only for `VoterKind::Numbered`. It includes the running turn.
+    pub progress: StepProgress,
+    running_step: Option<u64>,
+    /// The groups whose lead follows from this turn's pair counts, each with the number of those
+    /// votes that belong to step 0 itself.
+    pub counted_groups: Vec<(GroupId, u64)>,
+    /// The step of each `VoteStep::Exact` vote, and its range in the turn's recipients.
+    exact_votes: Vec<(u64, Range<usize>)>,
+    error: Option<String>,
+    keys: Vec<u64>,
+    header: Vec<u8>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum VoterKind {
+    /// An actor without steps.
+    #[default]
+    Ordinary,
+    Numbered,
+    /// A step actor that format version 1 has stored, without its step number.
+    Unnumbered,
+}
+
+impl StepProgress {
+    /// Like `clone_from`, which a derived `Clone` implements with an allocation.
+    pub(crate) fn copy_from(&mut self, source: &Self) {
+        let mut vote_leads = mem::take(&mut self.vote_leads);
+        vote_leads.clone_from(&source.vote_leads);
+        *self = Self { vote_leads, ..*source };
+    }
+
+    /// Sets the lead of `group` to at least `min_lead`, and returns it.
+    pub(crate) fn raise_lead(&mut self, group: GroupId, min_lead: u64) -> u64 {
+        let lead = self.find_lead(group).unwrap_or(0).max(min_lead);
+        self.vote_leads.retain(|(other, _)| *other != group);
+        self.vote_leads.push((group, lead));
+        lead
+    }
+
+    fn find_lead(&self, group: GroupId) -> Option<u64> {
+        self.vote_leads.iter().find(|(other, _)| *other == group).map(|(_, lead)| *lead)
+    }
+}
+
+impl VoteNumbering {
+    #[inline]
+    pub fn reset(&mut self) {
+        self.voter_kind = VoterKind::Ordinary;
+        self.exact_votes.clear();
+        self.error = None;
+    }
+
+    /// Prepares a turn of a step actor, whose `progress` is `None` if it is unnumbered.
+    pub fn start_turn(&mut self, progress: Option<&StepProgress>, is_step: bool) {
+        let Some(progress) = progress else { return self.voter_kind = VoterKind::Unnumbered };
+        self.voter_kind = VoterKind::Numbered;
+        self.progress.copy_from(progress);
+        self.running_step = is_step.then_some(progress.next_step);
+        self.progress.next_step = progress.next_step.saturating_add(is_step.into());
+        self.counted_groups.clear();
+    }
+
+    /// Fails if the handler has misused a step number.
+    #[inline]
+    pub fn check_turn(&mut self, recipients: &[ActorId]) -> Result<(), String> {
+        match self.error.take() {
+            Some(error) => Err(error),
+            None if self.exact_votes.len() > 1 => self.check_repeated_votes(recipients),
+            None => Ok(()),
+        }
+    }
+
+    fn check_repeated_votes(&self, recipients: &[ActorId]) -> Result<(), String> {
+        let votes = self.exact_votes.iter().flat_map(|(step, range)| {
+            recipients[range.clone()].iter().map(move |recipient| (*recipient, *step))
+        });
+        let mut votes: Vec<_> = votes.collect();
+        votes.sort();
+        match votes.windows(2).find(|pair| pair[0] == pair[1]) {
+            Some([(recipient, step), _]) => Err(format!(
+                "the turn sent actor {recipient} two votes for step {step}. Send each recipient \
+                 one vote for each step, or pass the step of each vote"
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    fn choose_step(&mut self, sender_group: GroupId, group: GroupId) -> VoteStep {
+        match self.voter_kind {
+            VoterKind::Ordinary => return VoteStep::Counted,
+            VoterKind::Unnumbered => return VoteStep::Unknown,
+            VoterKind::Numbered => {}
+        }
+        let StepProgress { next_step, first_step, .. } = self.progress;
+        let (step, lead) = match (self.running_step, self.progress.find_lead(group)) {
+            (Some(step), Some(lead)) => (step, lead),
+            (Some(0), None) => return self.count_vote(group, 1, VoteStep::Counted),
+            (Some(step), None) if step == first_step => (step, self.progress.raise_lead(group, 0)),
+            (Some(step), None) if group == sender_group => (step, 1),
+            // Another type may step at another rate.
+            (Some(_), None) => return VoteStep::Counted,
+            // The number of steps before a timer or a message depends on timing.
+            (None, _) if next_step != first_step => return VoteStep::Counted,
+            (None, _) if first_step == 0 => return self.count_vote(group, 0, VoteStep::Initial),
+            (None, _) => (first_step - 1, self.progress.raise_lead(group, 1)),
+        };
+        VoteStep::Exact(step.saturating_add(lead))
+    }
+
+    fn count_vote(&mut self, group: GroupId, own_count: u64, step: VoteStep) -> VoteStep {
+        if !self.counted_groups.contains(&(group, own_count)) {
+            self.counted_groups.push((group, own_count));
+        }
+        step
+    }
+}
+
+impl TurnContext {
+    /// Sends one vote to each distinct actor among `keys` of `group`, and calls `on_refusal` for each
+    /// that is refused. A `step` of `None` is inferred, and a `value` of `None` is an empty vote.
+    #[inline]
+    pub fn send_vote(
+        &mut self,
+        group: GroupId,
+        keys: impl IntoIterator<Item = u64>,
+        step: Option<u64>,
+        value: Option<&[u8]>,
+        on_refusal: impl FnMut(ActorId, SendError),
+    ) {
+        let sender_group = self.get_actor().group;
+        let step =
+            step.map_or_else(|| self.numbering.choose_step(sender_group, group), VoteStep::Exact);
+        if let VoteStep::Exact(step) = step
+            && step > MAX_STEP
+        {
+            let error = format!("a vote is for step {step}; the limit is {MAX_STEP}");
+            return self.numbering.error = Some(error);
+        }
+        let mut distinct_keys = mem::take(&mut self.numbering.keys);
+        distinct_keys.extend(keys);
+        distinct_keys.sort_unstable();
+        distinct_keys.dedup();
+        let mut header = mem::take(&mut self.numbering.header);
+        header.clear();
+        Vote { step, value }.write_header(&mut header);
+        let first_index = self.recipients.len();
+        let recipients = distinct_keys.drain(..).map(|key| ActorId { group, key });
+        self.multicast_with_prefix(recipients, &header, value.unwrap_or_default(), on_refusal);
+        if let VoteStep::Exact(step) = step {
+            self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
+        }
+        (self.numbering.keys, self.numbering.header) = (distinct_keys, header);
+    }
+
+    /// Returns the number of the running step, or else of the next one, if the actor has any.
+    pub fn get_step(&self) -> Option<u64> {
+        let VoteNumbering { voter_kind, progress, running_step, .. } = &self.numbering;
+        (*voter_kind == VoterKind::Numbered).then(|| running_step.unwrap_or(progress.next_step))
+    }
+
+    /// Makes `step` the actor's next step. Later votes are numbered as before a first step.
+    pub fn skip_to_step(&mut self, step: u64) {
+        let VoteNumbering { voter_kind, progress, running_step, error, .. } = &mut self.numbering;
+        let next_step = progress.next_step;
+        if *voter_kind != VoterKind::Numbered {
+            *error = Some("skip_to_step needs a step actor with step numbers".into());
+        } else if !(next_step..=MAX_STEP).contains(&step) {
+            *error = Some(format!("skip_to_step got {step}, outside {next_step}..={MAX_STEP}"));
+        } else {
+            (progress.next_step, progress.first_step, progress.voters_step) = (step, step, step);
+            *running_step = None;
+        }
+    }
+}
