@@ -292,7 +292,8 @@ impl Cluster {
         let is_malformed = match traffic {
             Traffic::Hello => {
                 let application = Some(APPLICATION_VERSION.to_owned());
-                let own_hello = Hello { cluster_id: CLUSTER_ID, application, node: None };
+                let own_hello =
+                    Hello { cluster_id: CLUSTER_ID, application, node: None, code: None };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {
                     _ if socket.0 == CLIENT => Traffic::Response,

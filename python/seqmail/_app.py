@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Literal, NoReturn, TypeVar
 
 from seqmail import _native
+from seqmail._code import build_saved_code_command, freeze_code
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
 from seqmail._main_module import publish_main_module, rename_main_definitions
@@ -29,15 +30,19 @@ _HANDLER_PARAMETERS = {
 class App:
     """A name, a version, a seed for `Context.random`, and actor types.
 
-    Nodes and named clients connect only if their name, version and seed are equal. A data directory
-    belongs to one name, and any version can start on it.
+    Nodes and named clients connect only if their name, version and seed are equal. Nodes also
+    compare their code: the script and the user's modules, or else `code_version`, such as a commit
+    id. The application then answers for giving different code a different `code_version`.
     """
 
-    def __init__(self, name: str, version: str | int = 1, *, seed: int = 0) -> None:
+    def __init__(
+        self, name: str, version: str | int = 1, *, seed: int = 0, code_version: str | None = None
+    ) -> None:
         _check_integer("seed", seed, 0, 2**64 - 1)
         self._name = name
         self._version = f"{version} with seed {seed}" if seed else str(version)
         self._seed = seed
+        self._code_version = code_version
         self._types: list[ActorType] = []
         self._hooks = Hooks()
         self._application: _native.Application | None = None
@@ -102,8 +107,17 @@ class App:
         fix_hash_seed(sys.argv[1:])
         application = self._freeze()
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
+        code, commands = self._find_code(), (get_own_command(), build_saved_code_command())
         tune_for_handlers()
-        run_command(lambda: application.run(self._hooks, get_own_command(), arguments))
+        run_command(lambda: application.run(self._hooks, code, *commands, arguments))
+
+    def _find_code(self) -> str | dict[str, bytes]:
+        if self._code_version is not None:
+            return str(self._code_version)
+        if sys.argv[1:2] not in (["launch"], ["drive"], ["node"]):
+            return {}
+        class_modules = [actor_type.actor_class.__module__ for actor_type in self._types]
+        return freeze_code([*self._creator_names[:1], *class_modules])
 
     def _add_type(self, new_type: "ActorType") -> None:
         actor_class, group = new_type.actor_class, new_type.group

@@ -202,7 +202,14 @@ class Topology:
 @final
 class Application:
     def __new__(cls, name: str, version: str, seed: int, types: Sequence[ActorType]) -> Self: ...
-    def run(self, hooks: Hooks, command: _Command, arguments: Sequence[str]) -> int: ...
+    def run(
+        self,
+        hooks: Hooks,
+        code: str | dict[str, bytes],
+        command: _Command,
+        saved_code_command: _Command | None,
+        arguments: Sequence[str],
+    ) -> int: ...
 
 @final
 class LocalCluster:

@@ -7,6 +7,7 @@ mod verify;
 use std::ffi::OsString;
 
 use clap::{Parser, Subcommand};
+use seqmail::Code;
 use seqmail_cli::{CommandLine, Program};
 
 use run::options::{BenchOptions, DemoOptions};
@@ -18,8 +19,12 @@ pub fn run_with_arguments(command_line: CommandLine, arguments: Vec<OsString>) -
         Command::Demo(options) => run::run_benchmark(options.into_bench_options(), command_line),
         Command::Bench(options) => run::run_benchmark(*options, command_line),
         Command::Standard(command) => {
-            let program = Program::new(mesh::actor::build_app()).set_command_line(command_line);
-            command.run(program)
+            let mut app = mesh::actor::build_app();
+            // The executable is then an interpreter, which says nothing about the mesh's code.
+            if !command_line.arguments.is_empty() {
+                app = app.set_code(Code::Declared(env!("CARGO_PKG_VERSION").to_owned()));
+            }
+            command.run(Program::new(app).set_command_line(command_line))
         }
     })
 }
@@ -39,5 +44,5 @@ enum Command {
     /// Run, measure and verify the vote mesh
     Bench(Box<BenchOptions>),
     #[command(flatten)]
-    Standard(seqmail_cli::Command),
+    Standard(Box<seqmail_cli::Command>),
 }

@@ -5,11 +5,12 @@ use std::path::PathBuf;
 use std::{io, process, thread};
 
 use anyhow::Result;
-use seqmail::{App, Node, NodeOptions};
+use seqmail::{App, CodeUpgrade, Node, NodeOptions};
 
 use crate::address_list::add_default_port;
 use crate::arguments::{ClusterPath, ConfigPath};
 use crate::config::parse_size;
+use crate::launch::check_own_code;
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArguments {
@@ -34,6 +35,18 @@ pub struct NodeArguments {
     /// Change a buffer limit, as in actor_backlog_bytes=1MiB. Can be repeated
     #[arg(long = "limit", value_name = "NAME=SIZE", value_parser = parse_limit)]
     limits: Vec<(String, usize)>,
+    /// Replace the code with that id, and run beside the nodes that still have it
+    #[arg(long = "upgrade-from", value_name = "CODE")]
+    replaced_code_id: Option<String>,
+    /// Accept a --data-dir on NFS, Lustre or the like, where two journals are not two copies
+    #[arg(long = "allow-shared-file-system")]
+    allows_shared_file_system: bool,
+    /// The parent process decides on upgrades, and has chosen the file system
+    #[arg(long = "supervised", hide = true)]
+    is_supervised: bool,
+    /// A launch's record of the code that this process must have
+    #[arg(long = "code-record", hide = true)]
+    code_record_path: Option<PathBuf>,
     /// Exit when standard input closes, so that a launcher that dies leaves no process
     #[arg(long, hide = true)]
     exit_with_stdin: bool,
@@ -49,7 +62,16 @@ impl NodeArguments {
                 process::exit(0)
             })?;
         }
+        if let Some(path) = &self.code_record_path {
+            check_own_code(app, path)?;
+        }
         let mut options = NodeOptions {
+            code_upgrade: match self.replaced_code_id {
+                Some(id) => CodeUpgrade::From(id),
+                None if self.is_supervised => CodeUpgrade::Supervised,
+                None => CodeUpgrade::Refused,
+            },
+            allows_shared_file_system: self.allows_shared_file_system || self.is_supervised,
             address: self.address.as_deref().map(add_default_port),
             listen: self.listen,
             machine: self.machine,

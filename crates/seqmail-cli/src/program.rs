@@ -18,6 +18,7 @@ use crate::{Command, CommandLine, Run};
 pub struct Program {
     pub(crate) app: App,
     command_line: Option<CommandLine>,
+    pub(crate) saved_code_command_line: Option<CommandLine>,
     pub(crate) seed: Option<u64>,
     pub(crate) input_hook: Option<Hook<()>>,
     pub(crate) finish_condition: Option<Hook<bool>>,
@@ -29,6 +30,7 @@ impl Program {
         Self {
             app,
             command_line: None,
+            saved_code_command_line: None,
             seed: None,
             input_hook: None,
             finish_condition: None,
@@ -74,6 +76,14 @@ impl Program {
     #[must_use]
     pub fn set_command_line(mut self, command_line: CommandLine) -> Self {
         self.command_line = Some(command_line);
+        self
+    }
+
+    /// Sets the command that starts this program from a copy of its [`seqmail::Code::Files`].
+    /// `launch` appends the copy's directory, and then the subcommand.
+    #[must_use]
+    pub fn set_saved_code_command_line(mut self, command_line: CommandLine) -> Self {
+        self.saved_code_command_line = Some(command_line);
         self
     }
 

@@ -1,13 +1,15 @@
 //! An application whose actor types are Python classes, and its command line.
 
+use std::collections::BTreeMap;
 use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyType;
-use seqmail::{App, GroupInfo, Placement};
+use seqmail::{App, Code, GroupInfo, Placement};
 use seqmail_cli::{CommandLine, Program};
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 
@@ -53,8 +55,20 @@ impl Application {
     }
 
     /// Runs the subcommand in `arguments`, and returns the exit status.
-    fn run(&self, py: Python<'_>, hooks: Hooks, command: Command, arguments: Vec<OsString>) -> u8 {
-        let program = Program::new(self.app.clone()).set_command_line(command.into());
+    fn run(
+        &self,
+        py: Python<'_>,
+        hooks: Hooks,
+        code: ProgramCode,
+        command: Command,
+        saved_code_command: Option<Command>,
+        arguments: Vec<OsString>,
+    ) -> u8 {
+        let app = self.app.clone().set_code(code.into());
+        let mut program = Program::new(app).set_command_line(command.into());
+        if let Some(command) = saved_code_command {
+            program = program.set_saved_code_command_line(command.into());
+        }
         let program = hooks.add_to_program(program.set_seed(self.registry.seed), &self.registry);
         py.detach(|| program.run_with_arguments(arguments))
     }
@@ -83,6 +97,25 @@ pub struct Command(PathBuf, Vec<OsString>);
 impl From<Command> for CommandLine {
     fn from(Command(executable, arguments): Command) -> Self {
         Self { executable, arguments }
+    }
+}
+
+/// A declared code version, or the content of each file.
+#[derive(FromPyObject)]
+pub enum ProgramCode {
+    Declared(String),
+    Files(BTreeMap<String, PyBackedBytes>),
+}
+
+impl From<ProgramCode> for Code {
+    fn from(code: ProgramCode) -> Self {
+        match code {
+            ProgramCode::Declared(name) => Self::Declared(name),
+            ProgramCode::Files(files) => {
+                let files = files.into_iter().map(|(name, bytes)| (name, bytes.to_vec()));
+                Self::Files(Arc::new(files.collect()))
+            }
+        }
     }
 }
 

@@ -12,13 +12,14 @@ use crate::export::OutputTypes;
 use crate::render::convert_to_plain_json;
 use crate::state::load_state;
 use crate::step::{StepFunction, run_step};
-use crate::{Actor, ActorId, ActorLoader, CodecError, GroupInfo, StepActor};
+use crate::{Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, StepActor};
 
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
 pub struct App {
     pub(crate) name: String,
     identity: String,
+    code: Code,
     groups: BTreeMap<GroupId, Registration>,
     pub(crate) query_handler: Option<QueryHandler>,
     pub(crate) output_types: OutputTypes,
@@ -35,12 +36,13 @@ pub enum RegistrationError {
 }
 
 impl App {
-    /// Nodes and named clients connect only if their `name` and `version` are equal. A data
-    /// directory belongs to one `name`, and any `version` can start on it.
+    /// Nodes and named clients connect only if their `name` and `version` are equal, and nodes
+    /// only if their [`Code`] is too. A data directory belongs to one `name`.
     pub fn new(name: &str, version: impl std::fmt::Display) -> Self {
         Self {
             name: name.to_owned(),
             identity: format!("{name} {version}"),
+            code: Code::default(),
             groups: BTreeMap::new(),
             query_handler: None,
             output_types: OutputTypes::default(),
@@ -113,6 +115,17 @@ impl App {
     pub fn on_query(mut self, handler: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) -> Self {
         self.query_handler = Some(Arc::new(handler));
         self
+    }
+
+    /// Sets what nodes compare as the application's code, instead of the running executable.
+    #[must_use]
+    pub fn set_code(mut self, code: Code) -> Self {
+        self.code = code;
+        self
+    }
+
+    pub fn get_code(&self) -> &Code {
+        &self.code
     }
 
     /// Returns the name and version, as the handshake compares them.

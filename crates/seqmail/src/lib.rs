@@ -9,6 +9,7 @@ mod app;
 mod checkpoint;
 mod client;
 mod cluster_file;
+mod code;
 mod codec;
 mod context;
 mod data_directory;
@@ -33,6 +34,7 @@ pub use seqmail_core::checkpoint::{
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};
 pub use seqmail_core::format::client::PairCounts;
+pub use seqmail_core::format::code::CodeVersion;
 pub use seqmail_core::id::{ActorId, NodeId, ShardId};
 pub use seqmail_core::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
@@ -51,9 +53,12 @@ pub use client::{
     Received, RequestError, SendFailure, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
+pub use code::{Code, CodeUpgrade};
 pub use codec::{CodecError, Payload, State};
 pub use context::{Context, Refusals, Timer};
-pub use data_directory::{DataDirectoryError, verify_journal};
+pub use data_directory::{
+    DataDirectoryError, check_file_system, find_shared_file_system, verify_journal,
+};
 pub use dynamic::{ActorLoader, DynamicActor};
 pub use export::{ExportedTable, TableKind};
 pub use group::{AddressError, GroupInfo};

@@ -82,6 +82,7 @@ impl TestCluster {
             address: Some(self.file.get_addresses()[index].clone()),
             machine: Some(format!("machine-{index}")),
             limits: self.limits.clone(),
+            allows_shared_file_system: true,
             ..NodeOptions::new(self.get_data_directory(index))
         }
     }

@@ -96,6 +96,8 @@ pub(crate) struct LaunchSettings {
     pub interface: Option<String>,
     ports: Option<PortRange>,
     pub disk_bytes_per_node: Option<Size>,
+    #[serde(rename = "allow_shared_file_system")]
+    pub allows_shared_file_system: bool,
     pub start_timeout: Interval,
     pub client_timeout: Interval,
     pub driver_timeout: Interval,
@@ -121,6 +123,7 @@ impl Default for LaunchSettings {
             interface: None,
             ports: None,
             disk_bytes_per_node: None,
+            allows_shared_file_system: false,
             start_timeout: Interval(Duration::from_secs(300)),
             client_timeout: Interval(Duration::from_secs(60)),
             driver_timeout: Interval(Duration::from_secs(10)),

@@ -3,18 +3,18 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use nix::sys::statfs::{NFS_SUPER_MAGIC, statfs};
 use nix::sys::statvfs::statvfs;
 
 use super::shared_file::create_directory;
 use crate::Config;
-use crate::local_cluster::directory::is_in_memory;
+use crate::local_cluster::directory::{is_in_memory, is_on_local_disk};
 
-/// Returns the first of `$TMPDIR` and `/var/tmp` that is on a disk.
+/// Returns the first of `$TMPDIR` and `/var/tmp` that is on a local disk.
 pub fn choose_default_directory() -> Result<PathBuf> {
     let candidates = [std::env::temp_dir(), "/var/tmp".into()];
-    let path = candidates.iter().find(|path| path.is_dir() && !is_in_memory(path));
-    path.cloned().with_context(|| format!("none of {candidates:?} is on a disk: pass --data-dir"))
+    let path = candidates.iter().find(|path| is_on_local_disk(path));
+    path.cloned()
+        .with_context(|| format!("none of {candidates:?} is on a local disk: pass --data-dir"))
 }
 
 pub fn check_disk(path: &Path, node_count: usize, config: &Config) -> Result<()> {
@@ -34,8 +34,6 @@ pub fn check_disk(path: &Path, node_count: usize, config: &Config) -> Result<()>
     );
     if is_in_memory(path) {
         tracing::warn!(path = %path.display(), "the data directory is in memory, not on a disk");
-    } else if statfs(path).is_ok_and(|status| status.filesystem_type() == NFS_SUPER_MAGIC) {
-        tracing::warn!(path = %path.display(), "the data directory is on NFS, not on a local disk");
     }
     Ok(())
 }

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow};
 use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
 
 use super::Launch;
+use super::code::{check_own_code, get_code_record_path};
 use super::lease::Terms;
 use super::monitor::{Monitor, describe_faults, spawn_final_task};
 use super::output_log::store_outputs;
@@ -100,6 +101,7 @@ impl Driver {
 
     fn drive(self: &Arc<Self>, program: &Program) -> Result<()> {
         let Launch { directory, plan, config } = &self.launch;
+        check_own_code(&program.app, &get_code_record_path(directory))?;
         if !directory.is_cluster_created(plan)? {
             if let Err(error) = self.create_cluster() {
                 let message = format!("cannot create the cluster: {error:#}");

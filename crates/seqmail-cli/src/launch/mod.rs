@@ -4,6 +4,7 @@
 //! files in the run directory. One of them at a time also runs the driver, a process that creates
 //! the cluster and calls the application's hooks. `journal/launcher.md` explains the design.
 
+mod code;
 mod disk;
 mod driver;
 mod history;
@@ -18,6 +19,7 @@ mod parameters;
 mod records;
 mod rendezvous;
 mod run;
+mod saved_code;
 mod saved_run;
 mod shared_file;
 mod signals;
@@ -25,13 +27,15 @@ mod stalls;
 mod supervisor;
 
 use std::num::NonZeroU16;
-use std::path::{self, PathBuf};
+use std::path::{self, Path, PathBuf};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use seqmail::ClusterFile;
 
+pub(crate) use self::code::check_own_code;
+use self::code::{CodeArguments, get_code_record_path};
 pub use self::driver::DriveArguments;
 use self::hosts::{HostArguments, Hosts};
 use self::nodes::Nodes;
@@ -43,6 +47,7 @@ pub(crate) use self::saved_run::SavedRun;
 use self::signals::StopSignals;
 use self::supervisor::Supervisor;
 use crate::arguments::ConfigPath;
+use crate::local_cluster::directory::is_shared;
 use crate::process::ports::PortReservation;
 use crate::{Config, Program};
 
@@ -55,10 +60,15 @@ pub struct LaunchArguments {
     config: ConfigPath,
     #[command(flatten)]
     hosts: HostArguments,
+    #[command(flatten)]
+    code: CodeArguments,
     /// The parent of the nodes' journals, on a local disk [default: $TMPDIR or /var/tmp; the run
     /// directory for a local cluster]
     #[arg(long = "data-dir", value_name = "DIRECTORY")]
     data_directory: Option<PathBuf>,
+    /// Accept a --data-dir on NFS, Lustre or the like, where two journals are not two copies
+    #[arg(long = "allow-shared-file-system")]
+    allows_shared_file_system: bool,
     /// The number of node processes on each machine [default: 1]
     #[arg(long, value_name = "COUNT")]
     nodes_per_machine: Option<NonZeroU16>,
@@ -75,26 +85,45 @@ impl LaunchArguments {
     pub(crate) fn run(self, program: &Program) -> Result<u8> {
         let mut signals = StopSignals::install().context("cannot install signal handlers")?;
         let (config, hosts) = (self.config.load()?, self.hosts.resolve()?);
-        let command_line = program.get_command_line()?;
-        parameters::check_seed(&self.run_directory, program.seed)?;
+        let own_code = program.app.get_code().compute_version()?;
+        // The seed of an edited program does not matter if the run has its own copy.
+        if !self.code.keeps_other_code(&self.run_directory, &own_code)? {
+            parameters::check_seed(&self.run_directory, program.seed)?;
+        }
+        self.code.end_replaced_launch(&self.run_directory, &own_code)?;
         let (directory, plan) = history::choose_launch(&history::Request {
             run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,
             hosts: &hosts.names,
             abandoned_launch: self.abandoned_launch,
         })?;
+        let config = self.code.choose_config(&directory, &plan, config)?;
         let launch = Launch::join(directory, plan, &config)?;
         tracing::info!(host = hosts.own_name, "joining {}", launch.directory.get_path().display());
 
         // A launcher that was started twice fails here, and must leave the launch alone.
         let registered = self.resume_registration(&launch, &hosts)?;
-        let outcome = match registered.map_or_else(|| self.register(program, &launch, &hosts), Ok) {
-            Ok((registration, _ports)) => match launch.wait_for_cluster_file(&mut signals)? {
-                Ok(cluster) => {
-                    let nodes = Nodes::new(&launch, &command_line, &registration, &cluster)?;
-                    Supervisor::new(&launch, command_line, hosts.own_name, nodes)?.run(&mut signals)
+        let code = self.code.choose_code(program, &own_code, &launch, &hosts.own_name);
+        let prepared = match (code, registered) {
+            (Ok(code), Some(registered)) => Ok((code, registered)),
+            // The other hosts may be running.
+            (Err(error), Some(_)) if get_code_record_path(&launch.directory).exists() => {
+                return Err(error);
+            }
+            (Ok(code), None) => {
+                self.register(program, &launch, &hosts).map(|registered| (code, registered))
+            }
+            (Err(error), _) => Err(error),
+        };
+        let outcome = match prepared {
+            Ok((code, (registration, _ports))) => {
+                match launch.wait_for_cluster_file(&mut signals)? {
+                    Ok(cluster) => {
+                        let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
+                        Supervisor::new(&launch, code, hosts.own_name, nodes)?.run(&mut signals)
+                    }
+                    Err(outcome) => outcome,
                 }
-                Err(outcome) => outcome,
-            },
+            }
             Err(error) => launch.fail_registration(&hosts.own_name, &error, &mut signals)?,
         };
         Ok(outcome::report_outcome(&launch.directory, &outcome))
@@ -106,6 +135,7 @@ impl LaunchArguments {
         if let Some(path) = self.get_data_directory(launch)? {
             registration.data_directory = path;
         }
+        self.check_file_system(launch, &registration.data_directory)?;
         let ports = registration.reserve_ports()?;
         Ok(Some((registration, ports)))
     }
@@ -114,12 +144,15 @@ impl LaunchArguments {
         let settings = launch.config.get_launch_settings();
         let data_directory = match self.get_data_directory(launch)? {
             Some(path) => path,
-            None if hosts.local_machine_count.is_some() => launch.directory.get_path(),
+            None if hosts.local_machine_count.is_some() && !is_shared(&self.run_directory) => {
+                launch.directory.get_path()
+            }
             None => disk::choose_default_directory()?,
         };
         let node_count = self.nodes_per_machine.unwrap_or(settings.nodes_per_machine).get().into();
         let machines = hosts.list_own_machines().into_iter();
         let machines: Vec<_> = machines.flat_map(|machine| vec![machine; node_count]).collect();
+        self.check_file_system(launch, &data_directory)?;
         disk::check_disk(&data_directory, machines.len(), &launch.config)?;
         let interface = self.interface.as_deref().or(settings.interface.as_deref());
         let mut registration = Registration {
@@ -131,6 +164,11 @@ impl LaunchArguments {
         let ports = registration.add_nodes(machines, settings.get_ports())?;
         registration.publish(&launch.get_cluster_launch(), &hosts.own_name)?;
         Ok((registration, ports))
+    }
+
+    fn check_file_system(&self, launch: &Launch, path: &Path) -> Result<()> {
+        let is_configured = launch.config.get_launch_settings().allows_shared_file_system;
+        Ok(seqmail::check_file_system(path, self.allows_shared_file_system || is_configured)?)
     }
 
     fn get_data_directory(&self, launch: &Launch) -> Result<Option<PathBuf>> {

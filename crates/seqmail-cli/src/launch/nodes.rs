@@ -10,15 +10,18 @@ use anyhow::{Context, Result};
 use seqmail::ClusterFile;
 
 use super::Launch;
+use super::code::get_code_record_path;
 use super::rendezvous::Registration;
+use super::saved_code::RunCode;
 use super::shared_file::create_directory;
 use super::signals::ignore_stop_signals;
-use crate::process::{CRASH_LOG_LINES, ChildProcess, CommandLine, read_log_tail};
+use crate::process::{CRASH_LOG_LINES, ChildProcess, read_log_tail};
 
 /// Dropping it kills the nodes.
 pub struct Nodes {
     nodes: Vec<SupervisedNode>,
-    command_line: CommandLine,
+    code: RunCode,
+    code_record_path: PathBuf,
     cluster_path: PathBuf,
     config_path: PathBuf,
 }
@@ -27,7 +30,7 @@ impl Nodes {
     /// The data directories are named after the cluster, so no run finds the data of another.
     pub fn new(
         launch: &Launch,
-        command_line: &CommandLine,
+        code: &RunCode,
         registration: &Registration,
         cluster: &ClusterFile,
     ) -> Result<Self> {
@@ -50,7 +53,8 @@ impl Nodes {
         });
         Ok(Self {
             nodes: nodes.collect(),
-            command_line: command_line.clone(),
+            code: code.clone(),
+            code_record_path: get_code_record_path(&launch.directory),
             cluster_path: launch.get_cluster_launch().get_cluster_path(),
             config_path: launch.directory.get_config_path(),
         })
@@ -99,13 +103,14 @@ impl Nodes {
         // The journal holds the actors' states, and its parent may be open to every user.
         (DirBuilder::new().recursive(true).mode(0o700).create(&node.data_directory))
             .with_context(|| format!("cannot create {}", node.data_directory.display()))?;
-        let mut command = self.command_line.build_node_command(
+        let mut command = self.code.get_command_line().build_node_command(
             &self.cluster_path,
             &node.data_directory,
             &node.address,
             &node.machine,
         );
         command.arg("--config").arg(&self.config_path);
+        command.arg("--code-record").arg(&self.code_record_path);
         ignore_stop_signals(&mut command);
         node.process = Some(ChildProcess::spawn_with_log(command, &node.log_path)?);
         Ok(())

@@ -10,13 +10,13 @@ use super::Launch;
 use super::lease::{Lease, Terms};
 use super::nodes::Nodes;
 use super::records::{Outcome, Status, StopRequest};
+use super::saved_code::RunCode;
 use super::signals::{StopSignals, ignore_stop_signals};
-use crate::CommandLine;
 use crate::process::ChildProcess;
 
 pub struct Supervisor<'a> {
     launch: &'a Launch,
-    command_line: CommandLine,
+    code: RunCode,
     nodes: Nodes,
     lease: Lease,
     /// The term and the process.
@@ -25,15 +25,10 @@ pub struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(
-        launch: &'a Launch,
-        command_line: CommandLine,
-        host: String,
-        nodes: Nodes,
-    ) -> Result<Self> {
+    pub fn new(launch: &'a Launch, code: RunCode, host: String, nodes: Nodes) -> Result<Self> {
         let timeout = launch.config.get_launch_settings().driver_timeout.0;
         let lease = Lease::new(Terms::open(&launch.directory)?, host, timeout);
-        Ok(Self { launch, command_line, nodes, lease, driver: None, has_requested_stop: false })
+        Ok(Self { launch, code, nodes, lease, driver: None, has_requested_stop: false })
     }
 
     pub fn run(mut self, signals: &mut StopSignals) -> Outcome {
@@ -126,12 +121,13 @@ impl<'a> Supervisor<'a> {
     fn start_driver(&self, term: u32) -> Result<ChildProcess> {
         tracing::info!(term, "starting the driver on this host");
         let directory = &self.launch.directory;
-        let mut command = self.command_line.build_command("drive");
+        let command_line = self.code.get_command_line();
+        let mut command = command_line.build_command("drive");
         command.arg("--run-dir").arg(&directory.run_directory);
         command.args([format!("--launch={}", directory.number), format!("--term={term}")]);
         ignore_stop_signals(&mut command);
         ChildProcess::spawn_with_own_output(command)
-            .with_context(|| format!("cannot start {}", self.command_line.executable.display()))
+            .with_context(|| format!("cannot start {}", command_line.executable.display()))
     }
 
     /// Lets an interpreter flush what the hooks have printed.

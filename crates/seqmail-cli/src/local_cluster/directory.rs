@@ -18,10 +18,12 @@ impl RunDirectory {
     pub fn create(parent: Option<&Path>) -> Result<Self> {
         let Some(parent) = parent else {
             let candidates = [std::env::temp_dir(), "/var/tmp".into(), ".".into()];
-            return (candidates.iter().filter(|path| path.is_dir() && !is_in_memory(path)))
+            return (candidates.iter().filter(|path| is_on_local_disk(path)))
                 .find_map(|path| Self::create(Some(path)).ok())
                 .with_context(|| {
-                    format!("none of {candidates:?} is writable and on a disk: pass --data-dir")
+                    format!(
+                        "none of {candidates:?} is writable and on a local disk: pass --data-dir"
+                    )
                 });
         };
         let describe_failure = || format!("cannot create a directory in {}", parent.display());
@@ -37,6 +39,15 @@ impl RunDirectory {
     pub fn get_path(&self) -> &Path {
         self.directory.path()
     }
+}
+
+pub fn is_on_local_disk(path: &Path) -> bool {
+    path.is_dir() && !is_in_memory(path) && !is_shared(path)
+}
+
+/// A node reports an error in finding out.
+pub fn is_shared(path: &Path) -> bool {
+    matches!(seqmail::find_shared_file_system(path), Ok(Some(_)))
 }
 
 pub fn is_in_memory(path: &Path) -> bool {

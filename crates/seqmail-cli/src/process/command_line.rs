@@ -37,7 +37,14 @@ impl CommandLine {
     ) -> Command {
         let mut command = self.build_command("node");
         command.arg("--cluster").arg(cluster_path).arg("--data-dir").arg(data_directory);
-        command.args(["--exit-with-stdin", "--address", address, "--machine", machine]);
+        command.args([
+            "--exit-with-stdin",
+            "--supervised",
+            "--address",
+            address,
+            "--machine",
+            machine,
+        ]);
         command
     }
 }

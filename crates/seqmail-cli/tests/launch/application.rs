@@ -29,6 +29,9 @@ pub const EARLY_FINISH_FILE: &str = "early-finish";
 /// In the results directory: what each actor has received.
 pub const RESULT_FILE: &str = "received.json";
 
+/// A test changes the last byte in a copy of the executable, which changes what the actors record.
+pub static BUILD_MARKER: [u8; 25] = *b"seqmail recorder, build 0";
+
 pub fn build_program() -> Program {
     Program::new(App::new("recorder", 1).register::<Recorder>())
         .set_seed(Path::new(CHANGED_SEED_FILE).exists().into())
@@ -38,7 +41,8 @@ pub fn build_program() -> Program {
                 let inspection = run.get_client().inspect(Address::<Recorder>::new(7))?;
                 return Ok(inspection.is_some_and(|inspection| !inspection.faults.is_empty()));
             }
-            Ok(read_values(run)?.iter().all(|values| values.last() == Some(&(MESSAGE_COUNT - 1))))
+            let is_last = |value: &u64| value % MESSAGE_COUNT == MESSAGE_COUNT - 1;
+            Ok(read_values(run)?.iter().all(|values| values.last().is_some_and(is_last)))
         })
         .on_finish(|run| {
             let text = serde_json::to_string(&read_values(run)?)?;
@@ -60,7 +64,8 @@ impl Actor for Recorder {
     fn handle(&mut self, context: &mut Context, _: ActorId, &value: &u64) {
         let is_affected = (context.get_key(), value) == (7, 30);
         assert!(!(is_affected && Path::new(HANDLER_BUG_FILE).exists()), "planted handler bug");
-        self.0.push(value);
+        let build_number = std::hint::black_box(&BUILD_MARKER)[BUILD_MARKER.len() - 1] - b'0';
+        self.0.push(value + u64::from(build_number) * MESSAGE_COUNT);
     }
 }
 

@@ -15,6 +15,8 @@ use crate::application::{ACTOR_COUNT, HALFWAY_FILE, HOLD_FILE, MESSAGE_COUNT, RE
 
 /// Makes this program act as the application that it names.
 pub const APPLICATION_VARIABLE: &str = "SEQMAIL_TEST_APPLICATION";
+/// If a workspace has this file, its commands run that instead of this program.
+const PROGRAM_FILE: &str = "model";
 pub const HOSTS: [&str; 3] = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
 pub const OTHER_HOSTS: [&str; 4] = ["127.0.0.5", "127.0.0.6", "127.0.0.7", "127.0.0.8"];
 
@@ -60,12 +62,24 @@ impl Workspace {
         fs::remove_file(self.get_path(name)).unwrap();
     }
 
+    /// Replaces the file that the workspace's commands run, as a linker does.
+    pub fn install_program(&self, bytes: &[u8]) {
+        let source = self.get_path("linked");
+        fs::write(&source, bytes).unwrap();
+        // A file that this process has written may still be open in a child of another test.
+        let status = Command::new("install").arg(&source).arg(self.get_path(PROGRAM_FILE)).status();
+        assert!(status.unwrap().success());
+        fs::remove_file(source).unwrap();
+    }
+
     /// Leading `NAME=VALUE` words set environment variables, as in a shell.
     pub fn start_command(&self, arguments: &str) -> Launcher {
-        let mut command = Command::new(std::env::current_exe().unwrap());
+        let program = Some(self.get_path(PROGRAM_FILE)).filter(|path| path.exists());
+        let mut command = Command::new(program.unwrap_or(std::env::current_exe().unwrap()));
         command
             .env(APPLICATION_VARIABLE, "recorder")
             .env_remove("SLURM_JOB_ID")
+            .env_remove("SLURM_RESTART_COUNT")
             .env_remove("SEQMAIL_LOG");
         let words = arguments.split_whitespace();
         command.envs(words.clone().map_while(|word| word.split_once('=')));

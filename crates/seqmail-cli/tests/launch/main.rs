@@ -1,9 +1,11 @@
 //! `launch` on real processes. This program is also the application, so it has its own `main`.
 
 mod application;
+mod code_versions;
 #[path = "../../examples/diffusion.rs"]
 mod diffusion;
 mod failures;
+mod file_systems;
 mod harness;
 mod refusals;
 mod slurm;
@@ -29,6 +31,11 @@ fn main() -> ExitCode {
         Err(_) => {}
     }
     let tests = list_tests![
+        code_versions::rebuilt_executable_reaches_no_node_driver_or_host_of_a_running_launch,
+        code_versions::interrupted_run_refuses_other_code_and_keeps_its_own_when_requeued,
+        code_versions::killed_run_is_upgraded_on_its_own_disks,
+        code_versions::fix_after_a_failed_handler_is_recorded,
+        code_versions::hosts_with_different_executables_are_named,
         failures::input_is_exactly_once_when_the_driver_host_dies,
         failures::paused_driver_is_replaced_and_does_no_harm,
         failures::killed_node_and_killed_launcher_return,
@@ -38,6 +45,8 @@ fn main() -> ExitCode {
         failures::failing_handler_ends_the_launch_and_resumes_after_a_fix,
         failures::run_with_a_suspended_actor_does_not_finish,
         failures::failing_hook_ends_every_launcher_with_its_message,
+        file_systems::launch_refuses_a_shared_file_system_unless_it_is_allowed,
+        file_systems::node_refuses_a_shared_file_system_unless_it_is_allowed,
         refusals::local_run_finishes_and_is_never_repeated,
         refusals::error_of_one_host_reaches_hosts_that_start_later,
         refusals::missing_host_is_named,

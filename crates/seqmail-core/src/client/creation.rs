@@ -7,6 +7,7 @@ use super::links::Links;
 use super::routing::Routing;
 use super::{CreationError, OperationError, OperationId};
 use crate::format::client::Request;
+use crate::format::code::check_code;
 use crate::format::handshake::NodeHello;
 use crate::id::{ConnectionId, NodeId};
 use crate::placement::{RunPhase, ShardMap, Table, build_genesis_table};
@@ -78,6 +79,9 @@ impl Creation {
             }
         }
         if self.genesis.is_none() {
+            if let Err(error) = check_seed_code(&seeds, links) {
+                return Some(Err(error.into()));
+            }
             match choose_genesis(&seeds, self.restore.as_ref(), links, routing) {
                 Ok(genesis) => self.genesis = Some(genesis?),
                 Err(error) => return Some(Err(error.into())),
@@ -139,6 +143,16 @@ impl Creation {
             links.send(seed.connection, &Request::GetStatus { request_id });
         }
     }
+}
+
+/// Nodes that reject each other could not start the controller.
+fn check_seed_code(seeds: &[Seed], links: &Links) -> Result<(), CreationError> {
+    let [first, others @ ..] = seeds else { return Ok(()) };
+    others.iter().try_for_each(|seed| {
+        let result = check_code(links.get_code(first.connection), links.get_code(seed.connection));
+        let addresses = || Box::new([first, seed].map(|seed| seed.address.to_owned()));
+        result.map_err(|error| CreationError::OtherCode { addresses: addresses(), error })
+    })
 }
 
 /// Returns the table to send, or `None` while more answers are needed.

@@ -1,6 +1,7 @@
 //! Why a node, an operation or a session fails.
 
 use crate::format::DecodeError;
+use crate::format::code::CodeMismatch;
 use crate::format::handshake::HandshakeError;
 use crate::placement::GenesisError;
 
@@ -40,6 +41,8 @@ pub enum OperationError {
 pub enum CreationError {
     #[error("the cluster already exists: node {address} has table version {table_version}")]
     AlreadyExists { address: String, table_version: u64 },
+    #[error("node {} rejects node {}: {error}", addresses[0], addresses[1])]
+    OtherCode { addresses: Box<[String; 2]>, error: Box<CodeMismatch> },
     #[error(transparent)]
     Genesis(#[from] GenesisError),
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use super::{NodeFailure, SLOW_THRESHOLD};
 use crate::format::client::{Request, RequestId, Response};
+use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::{DecodeError, encode_value};
 use crate::id::ConnectionId;
@@ -40,6 +41,7 @@ struct Link {
     address: String,
     /// `table_version` is raised as later responses show more.
     node: Option<NodeHello>,
+    code: Option<NodeCode>,
     progress_time: Instant,
     /// When the unanswered `GetTable` was sent.
     probe_time: Option<Instant>,
@@ -163,6 +165,10 @@ impl Links {
         self.links.get(&connection)?.node.as_ref()
     }
 
+    pub fn get_code(&self, connection: ConnectionId) -> Option<&NodeCode> {
+        self.links.get(&connection)?.code.as_ref()
+    }
+
     pub fn get_failure(&self, address: &str) -> Option<NodeFailure> {
         let peer = self.peers.get(address)?;
         let is_dialing = peer.shared.is_some_and(|shared| self.get_node(shared).is_none());
@@ -195,7 +201,8 @@ impl Links {
         if link.node.is_some() {
             return Ok(true);
         }
-        let node = self.hello.accept_peer(frame)?.node;
+        let Hello { node, code, .. } = self.hello.accept_peer(frame)?;
+        link.code = code;
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         self.peers.get_mut(&link.address).expect("each link has a peer").failure = None;
         self.mismatch = None;
@@ -285,6 +292,7 @@ impl Links {
         let link = Link {
             address: address.clone(),
             node: None,
+            code: None,
             progress_time: self.now,
             probe_time: None,
         };

@@ -90,7 +90,7 @@ impl ClientCore {
     pub fn new(config: ClientConfig, now: Instant) -> Self {
         let ClientConfig { cluster_id, application, name, instance, seed_addresses } = config;
         Self {
-            links: Links::new(Hello { cluster_id, application, node: None }, now),
+            links: Links::new(Hello { cluster_id, application, node: None, code: None }, now),
             routing: Routing::new(seed_addresses, instance),
             session: name.map(|name| Session::new(name, instance, now)),
             reads: Reads::default(),

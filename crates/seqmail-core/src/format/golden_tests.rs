@@ -10,6 +10,7 @@ use serde::Serialize;
 use serde::de::{DeserializeOwned, value};
 
 use super::client::*;
+use super::code::{CodeVersion, NodeCode};
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
@@ -354,7 +355,9 @@ fn build_hello() -> Hello {
     let (address, machine) = ("h:1".into(), "m".into());
     let node =
         NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
-    Hello { cluster_id: 1, application: Some("a 1".into()), node: Some(node) }
+    let version = CodeVersion { id: "c".into(), parts: [("f".into(), "d".into())].into() };
+    let code = Some(NodeCode { version, replaced_id: Some("b".into()) });
+    Hello { cluster_id: 1, application: Some("a 1".into()), node: Some(node), code }
 }
 
 fn build_graph() -> GraphMap {

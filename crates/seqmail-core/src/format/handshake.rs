@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
 use crate::id::{Incarnation, NodeId};
 
@@ -12,6 +13,8 @@ pub struct Hello {
     pub application: Option<String>,
     /// `None` from a client.
     pub node: Option<NodeHello>,
+    /// `None` from a client, which can be another program.
+    pub code: Option<NodeCode>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,8 @@ pub enum HandshakeError {
     ClusterId { local: u64, peer: u64 },
     #[error("the peer runs application {peer:?}, and this program is {local:?}")]
     Application { local: String, peer: String },
+    #[error(transparent)]
+    Code(#[from] Box<CodeMismatch>),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
 }
@@ -63,7 +68,7 @@ impl Hello {
             (Some(local), Some(peer)) if local != peer => {
                 Err(HandshakeError::Application { local: local.clone(), peer: peer.clone() })
             }
-            _ => Ok(peer),
+            _ => Ok(check_code(self.code.as_ref(), peer.code.as_ref()).map(|()| peer)?),
         }
     }
 }

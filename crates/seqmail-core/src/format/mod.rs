@@ -5,6 +5,7 @@
 
 pub(crate) mod chunk;
 pub mod client;
+pub mod code;
 pub mod codec;
 pub(crate) mod data;
 #[cfg(test)]

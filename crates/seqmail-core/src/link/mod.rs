@@ -13,6 +13,7 @@ use bytes::Bytes;
 
 use self::connection::Connection;
 use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
+use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
 use crate::id::{ConnectionId, NodeId};
@@ -132,6 +133,10 @@ impl Links {
             commands: VecDeque::new(),
             events: VecDeque::new(),
         }
+    }
+
+    pub fn set_code(&mut self, code: NodeCode) {
+        self.hello.code = Some(code);
     }
 
     pub fn get_node_hello(&mut self) -> &mut NodeHello {

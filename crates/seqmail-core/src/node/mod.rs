@@ -42,6 +42,7 @@ use crate::config::NodeConfig;
 use crate::controller::Controller;
 use crate::controller::reporter::Reporter;
 use crate::format::client::RequestId;
+use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, Epoch, NodeId, ShardId};
 use crate::image::Slot;
@@ -135,6 +136,7 @@ impl Node {
             cluster_id: config.cluster_id,
             application: Some(application.version.clone()),
             node: Some(node),
+            code: None,
         };
         let environment = Environment {
             now: now.monotonic,
@@ -188,6 +190,11 @@ impl Node {
         };
         node.apply_table();
         Ok(node)
+    }
+
+    /// Makes the node reject nodes with other code. Call it before the first input.
+    pub fn set_code(&mut self, code: NodeCode) {
+        self.environment.links.set_code(code);
     }
 
     pub fn set_time(&mut self, now: Now) {

@@ -39,7 +39,7 @@ fn build_environment(node: NodeHello) -> Environment {
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),
     };
-    let hello = Hello { cluster_id: 1, application: None, node: Some(node) };
+    let hello = Hello { cluster_id: 1, application: None, node: Some(node), code: None };
     Environment {
         now: Instant(0),
         links: Links::new(hello, config.node_id, config.timeouts.failure),

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 
 pub(crate) use self::directory::{PendingCheckpoint, prepare_directory};
 pub use self::error::CheckpointError;
+use crate::data_directory::CodeEntry;
 use crate::render::{convert_to_plain_json, render_value};
 use crate::{App, NodeOptions};
 
@@ -98,7 +99,7 @@ pub(crate) fn check_application_name(
 }
 
 /// Returns what a node's checkpoints say about its run.
-pub(crate) fn describe_run(app: &App, options: &NodeOptions) -> RunDescription {
+pub(crate) fn describe_run(app: &App, options: &NodeOptions, code: &[CodeEntry]) -> RunDescription {
     let mut timeouts = json!(options.timeouts);
     for timeout in timeouts.as_object_mut().into_iter().flat_map(|fields| fields.values_mut()) {
         if let Ok(duration) = serde_json::from_value::<Duration>(timeout.clone()) {
@@ -106,8 +107,7 @@ pub(crate) fn describe_run(app: &App, options: &NodeOptions) -> RunDescription {
         }
     }
     let parameters = render_value(&options.parameters).map(convert_to_plain_json).ok();
-    let configuration =
-        json!({"application": parameters, "limits": options.limits, "timeouts": timeouts});
+    let configuration = json!({"application": parameters, "code": code, "limits": options.limits, "timeouts": timeouts});
     RunDescription {
         application_name: app.name.clone(),
         application_version: app.get_identity()[app.name.len() + 1..].to_owned(),

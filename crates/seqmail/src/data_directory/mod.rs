@@ -1,6 +1,8 @@
 //! A node's files: the identity file and the journal's segments. See `docs/journal-format.md`.
 
 mod application;
+mod code;
+mod file_system;
 mod files;
 mod identity;
 #[cfg(test)]
@@ -16,6 +18,8 @@ use seqmail_core::id::NodeId;
 use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 
 use self::application::ApplicationRecord;
+pub(crate) use self::code::CodeEntry;
+pub use self::file_system::{check_file_system, find_shared_file_system};
 pub(crate) use self::files::{PathContext, create_directory, sync_path};
 use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached, write_atomically};
 use self::identity::{IDENTITY_FILE, Identity};
@@ -47,6 +51,20 @@ pub enum DataDirectoryError {
          group cannot change, so give the actor type another GROUP"
     )]
     OtherPlacement { path: PathBuf, group: u16, found: Placement },
+    #[error(
+        "this program (code {expected}) differs in {differences} from code {found}, which has run \
+         on data directory {path}; start that program, or upgrade with `--upgrade-from {found}` \
+         (NodeOptions::code_upgrade)"
+    )]
+    OtherCode { path: PathBuf, found: String, expected: String, differences: String },
+    #[error("{path} has format_version {version}, which this program does not read")]
+    UnsupportedCodeRecord { path: PathBuf, version: u32 },
+    #[error(
+        "data directory {path} is on a shared file system ({file_system}), so its server would \
+         hold both copies of a commit; use a local disk, or accept that with \
+         --allow-shared-file-system (NodeOptions::allows_shared_file_system)"
+    )]
+    SharedFileSystem { path: PathBuf, file_system: String },
     #[error(
         "{path} has no identity file but contains {entry}; a new data directory must be missing or \
          empty"

@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
 use seqmail_core::config::NodeConfig;
+use seqmail_core::format::code::NodeCode;
 use seqmail_core::id::Incarnation;
 use seqmail_core::node::{Node as Core, RecoveryError};
 use seqmail_core::turn::Application;
@@ -31,10 +32,11 @@ use self::queries::{create_query_queue, serve_queries};
 use self::runtime::{Clock, Runtime};
 use self::watchdog::run_watchdog;
 use crate::checkpoint::describe_run;
-use crate::data_directory::{DataDirectory, DataDirectoryError};
+use crate::code::add_parameters;
+use crate::data_directory::{DataDirectory, DataDirectoryError, check_file_system};
 use crate::disk::Disk;
 use crate::transport::Transport;
-use crate::{App, ClusterFile};
+use crate::{App, ClusterFile, CodeUpgrade};
 
 /// A running node. Dropping it stops it.
 #[must_use = "dropping a Node stops it"]
@@ -98,10 +100,12 @@ impl Node {
         let listener = options.bind_listener(&address)?;
         let transport = Transport::new(cluster, Some(listener)).map_err(NodeError::Start)?;
         let incarnation = getrandom::u64().map_err(|error| NodeError::Start(error.into()))?;
+        let code = app.get_code().compute_version().map_err(NodeError::Start)?;
+        let code = add_parameters(code, &options.parameters);
 
+        check_file_system(&options.data_directory, options.allows_shared_file_system)?;
         let mut directory = DataDirectory::open(&options.data_directory, cluster.get_cluster_id())?;
-        directory.bind_application(app)?;
-        let description = describe_run(app, &options);
+        let code_history = directory.check_program(app, &code, &options.code_upgrade)?;
         let config = NodeConfig {
             cluster_id: cluster.get_cluster_id(),
             node_id: directory.get_node_id(),
@@ -110,13 +114,19 @@ impl Node {
             machine: machine.clone(),
             seed_addresses: cluster.get_addresses().to_vec(),
             limits: options.limits.clone(),
-            timeouts: options.timeouts,
+            timeouts: options.timeouts.clone(),
         };
         let application = Arc::new(app.build_application());
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
-        core.set_description(description);
-        tracing::info!(node_id = %directory.get_node_id(), address, machine, "node started");
+        let code_history = directory.record_program(app, &code, code_history)?;
+        core.set_description(describe_run(app, &options, &code_history));
+        tracing::info!(node_id = %directory.get_node_id(), address, machine, code = code.id, "node started");
+        let replaced_id = match options.code_upgrade {
+            CodeUpgrade::From(id) => Some(id),
+            CodeUpgrade::Refused | CodeUpgrade::Supervised => None,
+        };
+        core.set_code(NodeCode { version: code, replaced_id });
 
         let waker = transport.get_waker();
         // If the wake-up fails, the completion is seen at the core's next deadline.

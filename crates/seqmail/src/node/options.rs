@@ -9,9 +9,9 @@ use seqmail_core::config::{Limits, Timeouts};
 
 use super::NodeError;
 use super::limits::{check_timeout, list_limits, list_timeouts};
-use crate::ClusterFile;
 use crate::cluster_file::canonicalize_address;
 use crate::transport::bind_listener;
+use crate::{ClusterFile, CodeUpgrade};
 
 #[derive(Clone, Debug)]
 pub struct NodeOptions {
@@ -28,8 +28,13 @@ pub struct NodeOptions {
     pub machine: Option<String>,
     pub limits: Limits,
     pub timeouts: Timeouts,
-    /// The application's own settings. The node only records them in checkpoints and exports.
+    /// The application's own settings. They count as part of its code, and checkpoints and exports
+    /// record them.
     pub parameters: toml::Table,
+    pub code_upgrade: CodeUpgrade,
+    /// Accepts a `data_directory` on NFS, Lustre or the like. Both copies of a commit are then as
+    /// safe as that one file system.
+    pub allows_shared_file_system: bool,
 }
 
 impl NodeOptions {
@@ -43,6 +48,8 @@ impl NodeOptions {
             limits: Limits::default(),
             timeouts: Timeouts::default(),
             parameters: toml::Table::new(),
+            code_upgrade: CodeUpgrade::default(),
+            allows_shared_file_system: false,
         }
     }
 

@@ -201,6 +201,7 @@ impl Script {
                     cluster_id: CLUSTER_ID,
                     application: Some(node.application.clone()),
                     node: Some(NodeHello { table_version, ..node.hello.clone() }),
+                    code: None,
                 };
                 match node.mode {
                     Mode::Running => self.deliver(connection, hello.encode()),

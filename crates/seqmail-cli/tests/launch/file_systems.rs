@@ -1,0 +1,63 @@
+//! Journals on a shared file system are refused. The program gets a mount table that lists its
+//! directories as Lustre, in a private mount namespace.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use nix::sys::stat::{major, minor};
+
+use crate::harness::{HOSTS, Workspace, expect_exits};
+
+const EXPECTED_ERROR: &str = "is on a shared file system (lustre), so its server would hold both";
+
+pub fn launch_refuses_a_shared_file_system_unless_it_is_allowed() {
+    let Some(workspace) = build_workspace() else { return };
+    expect_exits(workspace.start_hosts(&HOSTS, ""), 1, EXPECTED_ERROR);
+    workspace.start_launcher("--data-dir disks").expect_exit(1, EXPECTED_ERROR);
+    // Neither default is taken: the run directory for a local cluster, or the temporary directory.
+    let expected = "is on a local disk: pass --data-dir";
+    workspace.start_launcher("").expect_exit(1, expected);
+    let start_host =
+        |host| workspace.start_launcher(&format!("--hosts {} --host {host}", HOSTS.join(",")));
+    expect_exits(HOSTS.map(start_host).into(), 1, expected);
+
+    let launchers = workspace.start_hosts(&HOSTS, "--allow-shared-file-system");
+    launchers[0].wait_for_output("a fault of its server can lose accepted messages");
+    workspace.expect_complete_run(launchers);
+}
+
+pub fn node_refuses_a_shared_file_system_unless_it_is_allowed() {
+    let Some(workspace) = build_workspace() else { return };
+    let [address, other] = [(); 2].map(|()| seqmail::testing::allocate_address());
+    let command = format!("init --cluster cluster.toml --nodes {address},{other}");
+    workspace.start_command(&command).expect_exit(0, "Wrote");
+    let command = format!("node --cluster cluster.toml --address {address} --data-dir new/data");
+    workspace.start_command(&command).expect_exit(1, EXPECTED_ERROR);
+    assert!(!workspace.get_path("new").exists());
+    let node = workspace.start_command(&format!("{command} --allow-shared-file-system"));
+    node.wait_for_output("node started");
+}
+
+fn build_workspace() -> Option<Workspace> {
+    let probe = Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
+    if !probe.is_ok_and(|status| status.success()) {
+        eprintln!("skipped: this user cannot create a mount namespace");
+        return None;
+    }
+    let workspace = Workspace::new();
+    let format_line = |path: &Path| {
+        let device = path.metadata().unwrap().dev();
+        format!("1 0 {}:{} / / rw - lustre server:/scratch rw\n", major(device), minor(device))
+    };
+    let paths = [workspace.get_path(""), std::env::temp_dir(), "/var/tmp".into()];
+    fs::write(workspace.get_path("mounts"), paths.map(|path| format_line(&path)).concat()).unwrap();
+    let script = format!(
+        "#!/bin/sh\nexec unshare --map-root-user --mount sh -c \
+         'mount --bind mounts /proc/$$/mountinfo && exec \"$@\"' sh '{}' \"$@\"\n",
+        std::env::current_exe().unwrap().display()
+    );
+    workspace.install_program(script.as_bytes());
+    Some(workspace)
+}
