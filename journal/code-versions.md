@@ -1,0 +1,55 @@
+# One version of the code in a run
+
+## The problem
+
+A script was edited for the next experiment during `launch`, and then one node was killed. Its launcher started the
+edited script. A quarter of the actors added 1,000 instead of 1, the audit passed and the exit status was 0. Nodes
+compared only the name and version that the program declares, and nobody changes those for an edit.
+
+## What to compare
+
+| Option | Why not, or why |
+|-|-|
+| The whole executable file | A test binary has 102 MB, mostly debug information, which also names the build directory. |
+| The GNU build id | It is a digest of the debug information too, and not every linker writes one. |
+| The loaded sections, without notes | Chosen. |
+| Python: the modules that are loaded at the start | Misses an import inside a handler, which each node makes at another time. |
+| Python: every `.py` file beside the script | An edit of `analyze.py` would stop a node from restarting, and a script in a home directory has no bound. |
+| Python: the closure of the `import` statements, whole packages, and an `ImportError` for the rest | Chosen. It is the same on every node, whatever has run. |
+| Python: record a module when a node first imports it | Needs agreement between nodes in the middle of a turn, and takes an edit that precedes the first import. |
+
+Only nodes are compared. A client, `status` and a notebook are other programs by design. Limits and timeouts may
+differ between nodes, and `[application]` may not.
+
+The handshake alone is not enough: after a power loss, every node restarts with the edited code, and they all agree.
+So the data directory records the code too. Putting the id in the placement table would also cover a majority of
+empty disks, but those have no data to continue from.
+
+## Keeping the code
+
+Rejecting the restarted node gives the right result, but the run has then lost a machine for good, and the next
+failure stops it. `launch` therefore starts processes from a copy.
+
+- Running the copy as a plain script changes `__file__`, and breaks `Path(__file__).parent / "data.csv"`. An import
+  hook serves the saved bytes under the original paths instead.
+- `python -m seqmail...` as the starter imports NumPy before the script can set `OMP_NUM_THREADS`. The starter is a file
+  that imports only the standard library.
+- A worker that `multiprocessing` spawns loads the script from its path. It gets the hook with its preparation data.
+- A copied executable loses `$ORIGIN` and what lies beside `current_exe`. The original path is used for as long as it is
+  the launcher's own inode. Each process checks its digest against the launch's record, so a race only costs a restart.
+
+## Changed code at the next launch
+
+Keeping the old code silently is right for an edit that was meant for another experiment, and wrong for a fix: the user
+would believe that the results have it. Refusing is right for both, unless nobody is there. So an interrupted run is
+refused, and a Slurm requeue or a rejoining host keeps the copy. After a failed handler or hook, the documented remedy is
+to fix the code and launch again, so that is taken as deliberate.
+
+The flag names the old id and is no boolean, because a flag stays in a job script and would then admit every later edit.
+
+## Shared file systems
+
+Two journals on one NFS or Lustre server are one copy. `launch` warned for NFS only, and `node` not at all. `statfs` gives
+one number for all FUSE file systems, so the type comes from the mount table. Unknown FUSE types count as shared, because
+GlusterFS, CephFS, DAOS and the object stores outnumber the local ones. A list of local kernel types instead would refuse
+every file system that it has not heard of. Clusters without disks exist, so a flag accepts the risk.
