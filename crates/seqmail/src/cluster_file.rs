@@ -11,6 +11,7 @@ use rustls::pki_types::DnsName;
 use serde::{Deserialize, Serialize};
 use tempfile::NamedTempFile;
 
+use crate::transport::Redirects;
 use crate::transport::tls::{self, TlsConfig};
 
 const FORMAT_VERSION: i64 = 1;
@@ -27,6 +28,7 @@ pub struct ClusterFile {
     certificate: String,
     private_key: String,
     tls_config: TlsConfig,
+    redirects: Redirects,
 }
 
 /// Why a cluster file could not be generated, loaded or saved.
@@ -60,7 +62,8 @@ impl ClusterFile {
             let cluster_id = u64::from_le_bytes(cluster_id.expose());
             let (certificate, private_key) = tls::generate_credentials()?;
             let tls_config = TlsConfig::new(&certificate, &private_key)?;
-            Ok(Self { cluster_id, addresses, certificate, private_key, tls_config })
+            let redirects = Redirects::default();
+            Ok(Self { cluster_id, addresses, certificate, private_key, tls_config, redirects })
         };
         generate().map_err(|error| ClusterFileError::GenerateKey(error.to_string()))
     }
@@ -71,8 +74,26 @@ impl ClusterFile {
         File::open(path)
             .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
             .map_err(|error| ClusterFileError::Read { path: path.into(), error })?;
-        Self::parse(&bytes)
-            .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })
+        let cluster = Self::parse(&bytes)
+            .map_err(|reason| ClusterFileError::Invalid { path: path.into(), reason })?;
+        Ok(Self { redirects: Redirects::load(path), ..cluster })
+    }
+
+    /// Records, beside the cluster file at `path`, that the node which the cluster knows as `address`
+    /// now listens at `current_address`. Every process that has loaded that file follows it.
+    pub fn redirect_node(
+        path: &Path,
+        address: &str,
+        current_address: &str,
+    ) -> Result<(), ClusterFileError> {
+        for address in [address, current_address] {
+            canonicalize_address(address).map_err(|reason| ClusterFileError::InvalidAddress {
+                address: address.to_owned(),
+                reason,
+            })?;
+        }
+        Redirects::save(path, address, current_address)
+            .map_err(|error| ClusterFileError::Write { path: path.into(), error })
     }
 
     /// Writes a new file at `path`, readable only by its owner. Never overwrites a file, and the
@@ -105,6 +126,15 @@ impl ClusterFile {
         &self.addresses
     }
 
+    /// The listed addresses, after redirects.
+    pub(crate) fn iter_current_addresses(&self) -> impl Iterator<Item = String> {
+        self.addresses.iter().map(|address| self.redirects.get_current_address(address))
+    }
+
+    pub(crate) fn get_redirects(&self) -> &Redirects {
+        &self.redirects
+    }
+
     pub(crate) fn get_tls_config(&self) -> &TlsConfig {
         &self.tls_config
     }
@@ -132,6 +162,7 @@ impl ClusterFile {
                 .map_err(|error| error.to_string())?,
             certificate,
             private_key,
+            redirects: Redirects::default(),
         })
     }
 

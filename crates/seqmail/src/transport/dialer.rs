@@ -7,11 +7,13 @@ use std::vec;
 use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use seqmail_core::io::CloseReason;
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
+
+use super::CloseOnFork;
 
 pub struct Dialer {
     untried_addresses: vec::IntoIter<SocketAddr>,
-    attempt: Option<(SocketAddr, TcpStream)>,
+    attempt: Option<(SocketAddr, CloseOnFork<TcpStream>)>,
     /// The last failure other than a refusal.
     failure: Option<String>,
 }
@@ -20,7 +22,7 @@ pub enum DialProgress {
     /// An attempt on the next address has started.
     Started,
     Waiting,
-    Connected(TcpStream),
+    Connected(CloseOnFork<TcpStream>),
 }
 
 impl Dialer {
@@ -75,8 +77,17 @@ impl Dialer {
     }
 }
 
-fn start_connect(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<TcpStream> {
-    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+fn start_connect(
+    address: SocketAddr,
+    registry: &Registry,
+    token: Token,
+) -> io::Result<CloseOnFork<TcpStream>> {
+    let mut stream = CloseOnFork::open(|| {
+        Ok(TcpStream::from_std(
+            Socket::new(Domain::for_address(address), Type::STREAM, None)?.into(),
+        ))
+    })?;
+    let socket = SockRef::from(&*stream);
     socket.set_nonblocking(true)?;
     // Lets a local node restart on its port even if this socket got that port as its source port.
     socket.set_reuse_address(true)?;
@@ -84,9 +95,8 @@ fn start_connect(address: SocketAddr, registry: &Registry, token: Token) -> io::
         Err(error) if error.raw_os_error() != Some(libc::EINPROGRESS) => return Err(error),
         _ => {}
     }
-    let mut socket = TcpStream::from_std(socket.into());
-    registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
-    Ok(socket)
+    registry.register(&mut *stream, token, Interest::READABLE | Interest::WRITABLE)?;
+    Ok(stream)
 }
 
 fn is_connected(socket: &TcpStream) -> io::Result<bool> {

@@ -8,6 +8,8 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry, Token};
 use socket2::{Domain, Socket, Type};
 
+use super::CloseOnFork;
+
 /// Every peer dials at once after a restart. The kernel caps this at `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
 /// The pause after `accept` fails, as it does while the process has no free file descriptor.
@@ -40,7 +42,7 @@ pub fn bind_listener(address: &str) -> io::Result<std::net::TcpListener> {
 }
 
 pub struct Listener {
-    socket: TcpListener,
+    socket: CloseOnFork<TcpListener>,
     /// When to call `accept` next. `None` while the queue is known to be empty.
     accept_time: Option<Instant>,
     is_failing: bool,
@@ -53,8 +55,8 @@ impl Listener {
         token: Token,
     ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
-        let mut socket = TcpListener::from_std(socket);
-        registry.register(&mut socket, token, Interest::READABLE)?;
+        let mut socket = CloseOnFork::open(|| Ok(TcpListener::from_std(socket)))?;
+        registry.register(&mut *socket, token, Interest::READABLE)?;
         Ok(Self { socket, accept_time: None, is_failing: false })
     }
 
@@ -67,10 +69,10 @@ impl Listener {
     }
 
     /// Call it once `get_deadline` has passed.
-    pub fn accept_socket(&mut self, now: Instant) -> Option<TcpStream> {
+    pub fn accept_socket(&mut self, now: Instant) -> Option<CloseOnFork<TcpStream>> {
         use io::ErrorKind::{ConnectionAborted, Interrupted, WouldBlock};
-        match self.socket.accept() {
-            Ok((socket, _)) => {
+        match CloseOnFork::open(|| Ok(self.socket.accept()?.0)) {
+            Ok(socket) => {
                 self.is_failing = false;
                 return Some(socket);
             }
@@ -91,6 +93,10 @@ impl Listener {
 fn bind_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
     socket.set_reuse_address(true)?;
+    if address.is_ipv6() {
+        // The wildcard address then covers IPv4 too, whatever `net.ipv6.bindv6only` is.
+        socket.set_only_v6(false)?;
+    }
     socket.bind(&address.into())?;
     socket.listen(BACKLOG)?;
     Ok(socket)

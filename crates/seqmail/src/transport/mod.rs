@@ -3,13 +3,16 @@
 //! Connections take turns: each gets one read or one write of bounded size, then goes to the back
 //! of its queue. `journal/transport.md` has the measurements behind the design.
 
+mod admission;
 #[cfg(any(test, feature = "fuzzing"))]
 pub(crate) mod buffered_session;
+mod close_on_fork;
 mod dialer;
 pub(crate) mod framing;
 mod listener;
 mod records;
-mod resolver;
+mod redirects;
+pub(crate) mod resolver;
 mod session;
 mod setup;
 mod stream;
@@ -29,11 +32,13 @@ use seqmail_core::id::ConnectionId;
 use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
 use slab::Slab;
 
+pub(crate) use self::close_on_fork::CloseOnFork;
 use self::dialer::Dialer;
 use self::framing::FrameQueue;
 use self::listener::Listener;
 pub use self::listener::bind_listener;
-use self::resolver::Resolver;
+pub(crate) use self::redirects::Redirects;
+use self::resolver::{Resolver, prefetch_addresses};
 use self::setup::Limits;
 use self::stream::{Scratch, Stream};
 use self::tls::TlsConfig;
@@ -56,6 +61,7 @@ pub struct Transport {
     waker: Arc<Waker>,
     listener: Option<Listener>,
     resolver: Resolver,
+    redirects: Redirects,
     tls_config: TlsConfig,
     limits: Limits,
     connections: Slab<Connection>,
@@ -73,23 +79,28 @@ pub struct Transport {
 }
 
 impl Transport {
-    /// Also raises the process's soft limit on open files to its hard limit.
+    /// Waits for the first lookup of each host of `cluster`. Also raises the process's soft limit on
+    /// open files to its hard limit.
     pub fn new(cluster: &ClusterFile, listener: Option<std::net::TcpListener>) -> io::Result<Self> {
         if let Err(error) = rlimit::increase_nofile_limit(u64::MAX) {
             tracing::debug!(%error, "cannot raise the limit on open files");
         }
+        let descriptor_limit = rlimit::Resource::NOFILE.get_soft()?;
         let poll = Poll::new()?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER_TOKEN)?);
         let listener =
             listener.map(|socket| Listener::new(socket, poll.registry(), LISTENER_TOKEN));
+        let listener = listener.transpose()?;
+        prefetch_addresses(cluster.iter_current_addresses());
         Ok(Self {
             poll,
             readiness_events: Events::with_capacity(1024),
             resolver: Resolver::new(waker.clone()),
             waker,
-            listener: listener.transpose()?,
+            listener,
+            redirects: cluster.get_redirects().clone(),
             tls_config: cluster.get_tls_config().clone(),
-            limits: Limits::default(),
+            limits: Limits::new(descriptor_limit.try_into().unwrap_or(usize::MAX)),
             connections: Slab::new(),
             indexes: FxHashMap::default(),
             read_queue: VecDeque::new(),
@@ -116,7 +127,7 @@ impl Transport {
     pub fn execute(&mut self, command: NetworkCommand) {
         match command {
             NetworkCommand::Connect { connection, address } => {
-                self.open_connection(connection, address)
+                self.open_connection(connection, &address)
             }
             NetworkCommand::Send { connection, frame } => {
                 if let Some(&index) = self.indexes.get(&connection) {
@@ -179,11 +190,11 @@ impl Transport {
                 break;
             }
             if let Some(socket) = socket
-                && let Err(reason) = self.start_inbound(socket, now)
+                && let Err(reason) = self.start_inbound(socket, now, events)
             {
                 tracing::debug!(?reason, "cannot set up an inbound connection");
             }
-            self.read_next(events);
+            self.read_next(now, events);
             self.write_next(events);
             now = Instant::now();
             if now >= start + TIME_SLICE {
@@ -239,7 +250,7 @@ impl Transport {
         self.readiness_events = readiness_events;
     }
 
-    fn read_next(&mut self, events: &mut Vec<NetworkEvent>) {
+    fn read_next(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
         let Some(index) = self.read_queue.pop_front() else { return };
         let connection = &mut self.connections[index];
         connection.is_read_queued = false;
@@ -253,8 +264,12 @@ impl Transport {
         if let Err(reason) = result {
             return self.fail_connection(index, reason, events);
         }
+        if let Some(read_time) = &mut connection.inbound_read_time {
+            *read_time = now;
+        }
         if connection.deadline.is_some() && !stream.is_handshaking() {
             if connection.id.is_none() {
+                connection.inbound_read_time = Some(now);
                 self.unadopted.push(index);
             }
             self.set_deadline(index, None);
@@ -342,6 +357,8 @@ struct Connection {
     state: State,
     /// Set until the handshake is complete.
     deadline: Option<Instant>,
+    /// The last read of an accepted connection whose handshake is complete.
+    inbound_read_time: Option<Instant>,
     outgoing: FrameQueue,
     /// Frames that were received and not yet reported. They stay here only until adoption.
     incoming: Vec<Bytes>,
@@ -355,6 +372,7 @@ impl Connection {
             id,
             state,
             deadline: None,
+            inbound_read_time: None,
             outgoing: FrameQueue::default(),
             incoming: Vec::new(),
             is_read_queued: false,

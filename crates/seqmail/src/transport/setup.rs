@@ -10,7 +10,7 @@ use seqmail_core::io::{CloseReason, NetworkEvent};
 use super::dialer::{DialProgress, Dialer};
 use super::resolver::Resolution;
 use super::stream::{Stream, describe_error};
-use super::{Connection, State, Transport};
+use super::{CloseOnFork, Connection, State, Transport};
 
 pub struct Limits {
     /// For each of name resolution, the TCP connect and the TLS handshake.
@@ -19,29 +19,32 @@ pub struct Limits {
     pub fallback_timeout: Duration,
     /// Bounds the memory and file descriptors that unauthenticated peers can hold.
     pub max_inbound_handshakes: usize,
-    /// An inbound handshake younger than this is never evicted.
+    /// No connection is accepted beyond it. The other file descriptors are for the journal, the
+    /// handlers and dials.
+    pub max_connections: usize,
+    /// At a limit, an inbound connection is evicted once it has been idle or in its handshake for
+    /// this long.
     pub min_eviction_age: Duration,
 }
 
-impl Default for Limits {
-    fn default() -> Self {
+impl Limits {
+    pub fn new(descriptor_limit: usize) -> Self {
         Self {
             handshake_timeout: Duration::from_secs(10),
             fallback_timeout: Duration::from_secs(2),
-            max_inbound_handshakes: 1024,
+            max_inbound_handshakes: (descriptor_limit / 4).min(1024),
+            max_connections: descriptor_limit - (descriptor_limit / 4).min(1024),
             min_eviction_age: Duration::from_secs(2),
         }
     }
 }
 
 impl Transport {
-    pub(super) fn open_connection(&mut self, id: ConnectionId, address: String) {
-        let state = match address.parse() {
-            Ok(socket_address) => State::Dialing(Dialer::new(vec![socket_address])),
-            Err(_) => {
-                self.resolver.start_lookup(&address);
-                State::Resolving { address }
-            }
+    pub(super) fn open_connection(&mut self, id: ConnectionId, address: &str) {
+        let address = self.redirects.get_current_address(address);
+        let state = match self.resolver.find_sockets(&address) {
+            Some(sockets) => State::Dialing(Dialer::new(sockets)),
+            None => State::Resolving { address },
         };
         let index = self.connections.insert(Connection::new(Some(id), state));
         assert!(self.indexes.insert(id, index).is_none(), "{id:?} is already open");
@@ -95,34 +98,25 @@ impl Transport {
 
     pub(super) fn start_inbound(
         &mut self,
-        mut socket: TcpStream,
+        mut socket: CloseOnFork<TcpStream>,
         now: Instant,
+        events: &mut Vec<NetworkEvent>,
     ) -> Result<(), CloseReason> {
-        // Evicting the oldest keeps stalled peers from locking out new ones.
-        if self.inbound_deadlines.len() >= self.limits.max_inbound_handshakes
-            && let Some(&(_, oldest_index)) = self.inbound_deadlines.first()
+        // Evicting keeps idle peers from locking out new ones.
+        if self.is_at_limit()
+            && let Some((_, index)) = self.find_evictable()
         {
-            self.remove_connection(oldest_index);
+            let reason = "it was idle at the limit on connections; raise `ulimit -n`".to_owned();
+            self.fail_connection(index, CloseReason::Failed(reason), events);
         }
         let token = Token(self.connections.vacant_key());
         let interest = Interest::READABLE | Interest::WRITABLE;
-        self.poll.registry().register(&mut socket, token, interest).map_err(describe_error)?;
+        self.poll.registry().register(&mut *socket, token, interest).map_err(describe_error)?;
         let stream = Stream::new(socket, self.tls_config.start_server()?)?;
         let index = self.connections.insert(Connection::new(None, State::Connected(stream.into())));
         self.set_deadline(index, Some(now + self.limits.handshake_timeout));
         self.schedule_connection(index);
         Ok(())
-    }
-
-    /// At the limit of handshakes, new connections wait in the kernel's backlog until a handshake
-    /// ends or is old enough to evict. So a burst of genuine peers does not evict its own members.
-    pub(super) fn get_accept_deadline(&self) -> Option<Instant> {
-        let deadline = self.listener.as_ref()?.get_deadline()?;
-        if self.inbound_deadlines.len() < self.limits.max_inbound_handshakes {
-            return Some(deadline);
-        }
-        let oldest_start = self.inbound_deadlines.first()?.0 - self.limits.handshake_timeout;
-        Some(deadline.max(oldest_start + self.limits.min_eviction_age))
     }
 
     pub(super) fn get_first_deadline(&self) -> Option<(Instant, usize)> {

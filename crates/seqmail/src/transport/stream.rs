@@ -7,6 +7,7 @@ use mio::event::Event;
 use mio::net::TcpStream;
 use seqmail_core::io::CloseReason;
 
+use super::CloseOnFork;
 use super::framing::{FrameDecoder, FrameQueue};
 use super::records::{MAX_SEALED_BYTES, RECORD_BYTES};
 use super::session::Session;
@@ -32,13 +33,14 @@ impl Scratch {
 }
 
 pub struct Stream {
-    socket: TcpStream,
+    socket: CloseOnFork<TcpStream>,
     session: Session,
     decoder: FrameDecoder,
     /// Received ciphertext that does not complete a record or handshake message.
     remainder: Vec<u8>,
     /// Ciphertext that the socket has not accepted.
     backlog: Bytes,
+    has_received: bool,
     is_readable: bool,
     is_writable: bool,
     /// The end of the stream, or an error, waits behind the data and causes no further event.
@@ -48,11 +50,11 @@ pub struct Stream {
 }
 
 impl Stream {
-    pub fn new(socket: TcpStream, mut session: Session) -> Result<Self, CloseReason> {
+    pub fn new(socket: CloseOnFork<TcpStream>, mut session: Session) -> Result<Self, CloseReason> {
         socket.set_nodelay(true).map_err(describe_error)?;
         // Some sandboxed kernels lack the option, and it affects only latency.
         #[cfg(target_os = "linux")]
-        let _ = socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
+        let _ = socket2::SockRef::from(&*socket).set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let mut client_hello = Vec::new();
         session.decrypt(&mut [], &mut client_hello, |_| Ok(()))?;
         Ok(Self {
@@ -61,6 +63,7 @@ impl Stream {
             decoder: FrameDecoder::default(),
             remainder: Vec::new(),
             backlog: client_hello.into(),
+            has_received: false,
             is_readable: true,
             is_writable: true,
             is_end_pending: false,
@@ -70,6 +73,11 @@ impl Stream {
 
     pub fn is_handshaking(&self) -> bool {
         !self.session.is_established()
+    }
+
+    /// Whether the peer has sent nothing so far.
+    pub fn is_silent(&self) -> bool {
+        !self.has_received && !self.is_readable
     }
 
     pub fn can_read(&self) -> bool {
@@ -105,6 +113,7 @@ impl Stream {
             }
             Err(error) => return Err(describe_error(error)),
         };
+        self.has_received = true;
         // A short read has emptied the socket (epoll(7)), so more data causes a new event. A FIN
         // that arrived before the last event does not, but that event reported it.
         self.is_readable = start + length == scratch.ciphertext.len() || self.is_end_pending;

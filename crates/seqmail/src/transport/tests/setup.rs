@@ -7,7 +7,7 @@ use std::process::Command;
 use socket2::{Domain, Socket, Type};
 
 use super::*;
-use crate::transport::resolver::Resolution;
+use crate::transport::resolver::{Resolution, record_answer};
 
 #[test]
 fn reports_refused_connection() {
@@ -122,15 +122,7 @@ fn accepts_burst_above_handshake_limit() {
 
 #[test]
 fn resumes_accepting_after_file_descriptor_exhaustion() {
-    // The limit applies to the whole process, so the test runs itself in a child process.
-    const CHILD_VARIABLE: &str = "SEQMAIL_TEST_CHILD";
-    if std::env::var_os(CHILD_VARIABLE).is_none() {
-        let output = Command::new(std::env::current_exe().unwrap())
-            .arg("resumes_accepting_after_file_descriptor_exhaustion")
-            .env(CHILD_VARIABLE, "1")
-            .output()
-            .unwrap();
-        assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    if !is_own_process("resumes_accepting_after_file_descriptor_exhaustion") {
         return;
     }
     let mut server = Endpoint::new(&generate_cluster());
@@ -145,6 +137,56 @@ fn resumes_accepting_after_file_descriptor_exhaustion() {
 }
 
 #[test]
+fn silent_connections_leave_file_descriptors() {
+    if !is_own_process("silent_connections_leave_file_descriptors") {
+        return;
+    }
+    // The test's own ends of the connections take 150.
+    rlimit::Resource::NOFILE.set(256, 256).unwrap();
+    let mut pair = Pair::new();
+    let address = pair.server.address;
+    let mut sockets: Vec<_> = (0..150).map(|_| TcpStream::connect(address).unwrap()).collect();
+    pair.server.run_until(|_| {
+        File::open("/dev/null").expect("a descriptor is free for the journal");
+        is_closed(&mut sockets[0])
+    });
+    pair.open_connection();
+}
+
+#[test]
+fn idle_authenticated_connections_give_way_to_new_ones() {
+    let mut pair = Pair::new();
+    pair.server.transport.limits.max_connections = 3;
+    pair.server.transport.limits.min_eviction_age = Duration::from_millis(5);
+    let [active, idle, _] = [(); 3].map(|()| pair.open_connection());
+    pair.client.send_frame(active.0, vec![1]);
+    pair.run_until(|_, server| !server.received.is_empty());
+    pair.open_connection();
+    assert_eq!(pair.server.transport.connections.len(), 3);
+    assert_eq!(pair.server.closed.keys().collect::<Vec<_>>(), [&idle.1]);
+}
+
+#[test]
+fn dial_uses_the_last_answer_and_refreshes_it() {
+    let mut pair = Pair::new();
+    // Answers are shared by the process, so no other test uses this spelling.
+    let address = format!("LOCALHOST:{}", pair.server.address.port());
+    record_answer(&address, vec!["127.0.0.9:1".parse().unwrap()]);
+    // A failed lookup.
+    record_answer(&address, Vec::new());
+    let mut outbound = pair.client.dial_address(&address);
+    assert_eq!(pair.client.wait_for_close(outbound), CloseReason::Refused);
+    pair.client.run_until(|client| {
+        pair.server.run_step();
+        if client.closed.contains_key(&outbound) {
+            std::thread::sleep(Duration::from_millis(50));
+            outbound = client.dial_address(&address);
+        }
+        !pair.server.adopted.is_empty()
+    });
+}
+
+#[test]
 fn names_address_that_is_in_use() {
     let listener = bind_listener("127.0.0.1:0").unwrap();
     let address = listener.local_addr().unwrap().to_string();
@@ -154,6 +196,18 @@ fn names_address_that_is_in_use() {
         error.to_string(),
         format!("cannot listen on {address}: the port is already in use")
     );
+}
+
+/// For a test that changes the whole process. Returns false after `test_name` has passed in a child.
+fn is_own_process(test_name: &str) -> bool {
+    const CHILD_VARIABLE: &str = "SEQMAIL_TEST_CHILD";
+    if std::env::var_os(CHILD_VARIABLE).is_some() {
+        return true;
+    }
+    let mut command = Command::new(std::env::current_exe().unwrap());
+    let output = command.arg(test_name).env(CHILD_VARIABLE, "1").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("ok. 1 passed"), "{output:?}");
+    false
 }
 
 /// Dials as if a host name had resolved to `addresses`.
