@@ -15,6 +15,7 @@ mod context;
 mod data_directory;
 mod disk;
 mod dynamic;
+pub mod events;
 mod export;
 mod group;
 mod node;

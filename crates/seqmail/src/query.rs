@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::events::EventCursor;
+
 /// The resources that a node has used since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -34,4 +36,6 @@ pub(crate) enum Query {
     /// Answered by the bytes that the `App::on_query` function returns: none if there is no such
     /// function or if it panics.
     Application(Vec<u8>),
+    /// Answered by a `Usage` and then the `EventUpdate` since the cursor, as `postcard`.
+    UsageAndEvents(Option<EventCursor>),
 }

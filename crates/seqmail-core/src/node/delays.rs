@@ -4,9 +4,15 @@ use std::time::Duration;
 
 use super::Node;
 use crate::config::Timeouts;
+use crate::id::NodeId;
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
 
 impl Node {
+    /// Returns for how long `peer` has owed this node an echo, if it does.
+    pub fn get_peer_silence(&self, peer: NodeId) -> Option<Duration> {
+        Some(self.environment.now - self.environment.links.get_link(peer)?.unanswered_since?)
+    }
+
     /// Returns the worst delay of each cause, highest rank first. Visits every actor.
     pub fn list_delays(&self) -> Vec<Delay> {
         let Some(table) = self.tables.table.as_ref().filter(|_| self.run.is_running()) else {

@@ -13,6 +13,7 @@ use seqmail_core::format::{decode_value, encode_value};
 use super::diagnosis::{describe_missing_table, describe_shards, join_limited};
 use super::driver::{Deadline, Operation, State};
 use super::{Client, ClientError};
+use crate::events::EventHistory;
 use crate::query::Query;
 use crate::{ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealth, Table, Usage};
 
@@ -56,22 +57,33 @@ impl Client {
     /// Asks all nodes in parallel, and waits about a second for silent ones. An unreachable node is
     /// not an error; a mismatch of key or handshake is one if no node accepts this client.
     pub fn get_status(&self) -> Result<ClusterStatus, ClientError> {
-        let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
-        let (table, answers) = self.ask_nodes(Some(&Query::Usage), timeout)?;
-        let nodes = answers.into_iter().map(|answer| NodeReport {
-            address: answer.address,
-            usage: answer.body.and_then(|body| decode_value(&body).ok()),
-            failure: answer.status.as_ref().err().cloned(),
-            status: answer.status.ok(),
-        });
-        Ok(ClusterStatus { table: table.as_deref().cloned(), nodes: nodes.collect() })
+        self.fetch_reports(|_| Query::Usage, |_, body| decode_value(body).ok())
+    }
+
+    /// Like [`Client::get_status`], and adds the events of the nodes that answer to `history`. Only
+    /// those that it lacks are transferred.
+    pub fn get_status_with_history(
+        &self,
+        history: &mut EventHistory,
+    ) -> Result<ClusterStatus, ClientError> {
+        let mut updates = Vec::new();
+        let status = self.fetch_reports(
+            |address| Query::UsageAndEvents(history.get_cursor(address)),
+            |address, body| {
+                let (usage, update) = decode_value(body).ok()?;
+                updates.push((address.to_owned(), update));
+                Some(usage)
+            },
+        )?;
+        history.apply_updates(updates);
+        Ok(status)
     }
 
     /// Passes `body` to the `App::on_query` function of every node, and returns the answers of the
     /// reachable ones. A node that is silent for a few seconds is left out.
     pub fn query_nodes(&self, body: &[u8]) -> Result<Vec<(NodeId, Vec<u8>)>, ClientError> {
         let timeout = self.shared.lock().timeout;
-        let (_, answers) = self.ask_nodes(Some(&Query::Application(body.to_vec())), timeout)?;
+        let (_, answers) = self.ask_nodes(|_| Some(Query::Application(body.to_vec())), timeout)?;
         let answers = answers.into_iter();
         Ok(answers
             .filter_map(|answer| Some((answer.get_node_id()?, answer.body?.into())))
@@ -120,7 +132,7 @@ impl Client {
 
     /// Returns the newest table of the reachable nodes, waiting for one if none has any.
     pub(super) fn fetch_newest_table(&self, deadline: Deadline) -> Result<Arc<Table>, ClientError> {
-        self.ask_nodes(None, self.scale_by_nodes(NODE_TIMEOUT))?;
+        self.ask_nodes(|_| None, self.scale_by_nodes(NODE_TIMEOUT))?;
         self.wait_for_table(deadline, 1)
     }
 
@@ -148,7 +160,7 @@ impl Client {
         find_unmet_condition: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
     ) -> Result<(), ClientError> {
         loop {
-            let (table, answers) = self.ask_nodes(None, self.scale_by_nodes(NODE_TIMEOUT))?;
+            let (table, answers) = self.ask_nodes(|_| None, self.scale_by_nodes(NODE_TIMEOUT))?;
             let Some(cause) = find_unmet_condition(table.as_deref(), &answers) else {
                 return Ok(());
             };
@@ -159,13 +171,29 @@ impl Client {
         }
     }
 
-    /// Asks each listed node and each member for its status and, if given, `query`.
+    /// Both functions take a node's address.
+    fn fetch_reports(
+        &self,
+        build_query: impl Fn(&str) -> Query,
+        mut decode_usage: impl FnMut(&str, &Bytes) -> Option<Usage>,
+    ) -> Result<ClusterStatus, ClientError> {
+        let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
+        let (table, answers) = self.ask_nodes(|address| Some(build_query(address)), timeout)?;
+        let nodes = answers.into_iter().map(|answer| NodeReport {
+            usage: answer.body.and_then(|body| decode_usage(&answer.address, &body)),
+            address: answer.address,
+            failure: answer.status.as_ref().err().cloned(),
+            status: answer.status.ok(),
+        });
+        Ok(ClusterStatus { table: table.as_deref().cloned(), nodes: nodes.collect() })
+    }
+
+    /// Asks each listed node and each member for its status, and the query for its address if any.
     fn ask_nodes(
         &self,
-        query: Option<&Query>,
+        build_query: impl Fn(&str) -> Option<Query>,
         timeout: Duration,
     ) -> Result<(Option<Arc<Table>>, Vec<Answer>), ClientError> {
-        let body = query.map(|query| Bytes::from(encode_value(query)));
         let mut asked = BTreeSet::new();
         let mut answers: Vec<Answer> = Vec::new();
         // Each round may bring a table that names more nodes.
@@ -180,7 +208,8 @@ impl Client {
             let calls: Vec<_> = (addresses.chain(members.map(|(_, member)| &member.address)))
                 .filter(|address| asked.insert(String::clone(address)))
                 .map(|address| {
-                    self.start_call(address, down.contains(address), body.clone(), timeout)
+                    let body = build_query(address).map(|query| encode_value(&query).into());
+                    self.start_call(address, down.contains(address), body, timeout)
                 })
                 .collect();
             if calls.is_empty() {

@@ -51,7 +51,7 @@ pub(crate) fn create_directory(path: &Path) -> io::Result<()> {
 }
 
 /// Creates or replaces `path` durably. A crash leaves either the old content or all of the new.
-pub(super) fn write_atomically(
+pub(crate) fn write_atomically(
     path: &Path,
     write_content: impl FnOnce(&mut File) -> io::Result<()>,
 ) -> io::Result<()> {

@@ -20,8 +20,8 @@ use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
 pub use self::file_system::{check_file_system, find_shared_file_system};
-pub(crate) use self::files::{PathContext, create_directory, sync_path};
-use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached, write_atomically};
+pub(crate) use self::files::{PathContext, create_directory, sync_path, write_atomically};
+use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached};
 use self::identity::{IDENTITY_FILE, Identity};
 use crate::{App, Placement};
 

@@ -14,7 +14,9 @@ use seqmail_core::node::Output;
 use super::NodeError;
 use super::queries::{ApplicationQuery, QueryQueue, measure_usage};
 use super::runtime::{Runtime, StateGuard, Stopped};
+use crate::Usage;
 use crate::disk::Disk;
+use crate::events::TableFeed;
 use crate::query::Query;
 use crate::transport::Transport;
 
@@ -27,6 +29,7 @@ pub(super) struct Io {
     disk: Disk,
     data_directory: PathBuf,
     queries: QueryQueue,
+    table_feed: TableFeed,
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
@@ -38,12 +41,14 @@ impl Io {
         disk: Disk,
         data_directory: PathBuf,
         queries: QueryQueue,
+        table_feed: TableFeed,
     ) -> Self {
         Self {
             transport,
             disk,
             data_directory,
             queries,
+            table_feed,
             outputs: vec![],
             events: vec![],
             answers: vec![],
@@ -91,6 +96,7 @@ impl Io {
     /// Releases the lock before any I/O. Returns how long a poll may wait.
     fn execute_outputs(&mut self, runtime: &Runtime, mut state: StateGuard<'_>) -> Duration {
         state.core.flush();
+        self.table_feed.publish_table(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
         let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
         state.is_poll_blocking = deadline.is_some();
@@ -126,15 +132,21 @@ impl Io {
         }
     }
 
+    fn measure_usage(&self) -> Usage {
+        let (sent_bytes, written_bytes) =
+            (self.transport.get_bytes_sent(), self.disk.get_bytes_written());
+        measure_usage(sent_bytes, written_bytes, &self.data_directory)
+    }
+
     fn handle_query(&mut self, connection: ConnectionId, request_id: RequestId, body: &[u8]) {
         match decode_value(body) {
             Ok(Query::Usage) => {
-                let usage = measure_usage(
-                    self.transport.get_bytes_sent(),
-                    self.disk.get_bytes_written(),
-                    &self.data_directory,
-                );
+                let usage = self.measure_usage();
                 self.answers.push((connection, request_id, encode_value(&usage).into()));
+            }
+            Ok(Query::UsageAndEvents(cursor)) => {
+                let answer = (self.measure_usage(), self.table_feed.read_events(cursor));
+                self.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::Application(body)) => {
                 if self.queries.try_send(ApplicationQuery { connection, request_id, body }).is_err()

@@ -35,6 +35,7 @@ use crate::checkpoint::describe_run;
 use crate::code::add_parameters;
 use crate::data_directory::{DataDirectory, DataDirectoryError, check_file_system};
 use crate::disk::Disk;
+use crate::events::{Location, Recorder};
 use crate::transport::Transport;
 use crate::{App, ClusterFile, CodeUpgrade};
 
@@ -44,6 +45,8 @@ pub struct Node {
     runtime: Arc<Runtime>,
     /// Ends when the node must stop.
     watchdog: Option<JoinHandle<()>>,
+    /// Ends after the watchdog, once it has saved the last events.
+    recorder: Option<JoinHandle<()>>,
 }
 
 /// Why a node did not start, or stopped by itself.
@@ -117,6 +120,7 @@ impl Node {
             timeouts: options.timeouts.clone(),
         };
         let application = Arc::new(app.build_application());
+        let location = Location { machine: machine.clone(), address: address.clone() };
         let (mut core, clock) =
             recover_core(config, &application, &mut directory, options.data_directory.clone())?;
         let code_history = directory.record_program(app, &code, code_history)?;
@@ -128,21 +132,29 @@ impl Node {
         };
         core.set_code(NodeCode { version: code, replaced_id });
 
+        let path = options.data_directory.clone();
+        let (recorder, table_feed) =
+            Recorder::open(path, directory.get_node_id(), incarnation, location);
         let waker = transport.get_waker();
         // If the wake-up fails, the completion is seen at the core's next deadline.
         let wake = move || drop(waker.wake());
         let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
-        let io = Io::new(transport, disk, options.data_directory, query_queue);
+        let io = Io::new(transport, disk, options.data_directory, query_queue, table_feed);
         let runtime = Runtime::new(core, application, io, clock, app.has_global_lock);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
         // From here on, an error drops `node`, which ends the threads that have started.
-        let mut node = Self { runtime: runtime.clone(), watchdog: None };
+        let mut node = Self { runtime: runtime.clone(), watchdog: None, recorder: None };
         let handler = app.query_handler.clone();
         (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
             .map_err(NodeError::Start)?;
+        let recorder = runtime.spawn_thread("seqmail-events", |runtime| {
+            recorder.run(|| Some(Recorder::take_sample(&runtime.lock_state().ok()?.core)));
+            Ok(())
+        });
+        node.recorder = Some(recorder.map_err(NodeError::Start)?);
         let watchdog = runtime.spawn_thread("seqmail-watchdog", run_watchdog);
         node.watchdog = Some(watchdog.map_err(NodeError::Start)?);
         if app.has_global_lock {
@@ -175,6 +187,7 @@ impl Node {
         }
         // The watchdog has done this, unless it panicked or never started.
         self.runtime.shut_down();
+        let _ = self.recorder.take().map(JoinHandle::join);
         self.runtime.take_result()
     }
 }

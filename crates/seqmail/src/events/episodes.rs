@@ -1,0 +1,129 @@
+//! Turns samples of a node's delays and faults into events that have a duration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, Instant};
+
+use super::history::EPISODE_GAP;
+use super::log::{EventId, EventLog};
+use super::recorder::Timestamp;
+use super::{Event, EventKind, Location};
+use crate::metrics::{Delay, DelayCause, Severity};
+use crate::{ActorFault, ActorId, summarize_error};
+
+/// One bug can suspend every actor.
+const MAX_OPEN_FAULT_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Episodes {
+    /// The latest of each severity.
+    delays: BTreeMap<Severity, Episode>,
+    faults: BTreeMap<ActorId, Episode>,
+    previous_sample_at: Option<Instant>,
+}
+
+struct Episode {
+    id: EventId,
+    started_at: Instant,
+    observed_at: Instant,
+}
+
+impl Episodes {
+    /// `sample` is the node's delay of the highest rank, with the location of its `node_id`.
+    pub fn record_delay(
+        &mut self,
+        now: Timestamp,
+        sample: Option<(Delay, Option<Location>)>,
+        log: &mut EventLog,
+    ) {
+        let sample_interval = now.monotonic - self.previous_sample_at.unwrap_or(now.monotonic);
+        self.previous_sample_at = Some(now.monotonic);
+        let sample = sample.filter(|(delay, _)| delay.severity > Severity::Normal);
+        for (severity, episode) in &self.delays {
+            if sample.as_ref().is_none_or(|(delay, _)| delay.severity != *severity) {
+                log.update_event(episode.id, |event| event.is_ongoing = false);
+            }
+        }
+        let Some((delay, location)) = sample else { return };
+        let age = match delay.cause {
+            // A timer can be overdue from before the run was restored.
+            DelayCause::Timer { .. } => delay.duration.min(sample_interval),
+            _ => delay.duration,
+        };
+        let is_continued =
+            |episode: &&mut Episode| now.monotonic - episode.observed_at <= age + EPISODE_GAP;
+        let Some(episode) = self.delays.get_mut(&delay.severity).filter(is_continued) else {
+            let kind = EventKind::Delay { worst: delay, duration: age };
+            self.delays.insert(delay.severity, Episode::start(now, age, location, kind, log));
+            return;
+        };
+        episode.observed_at = now.monotonic;
+        log.update_event(episode.id, |event| {
+            let EventKind::Delay { worst, duration } = &mut event.kind else { return };
+            (*duration, event.is_ongoing) = (now.monotonic - episode.started_at, true);
+            if delay.get_rank() > worst.get_rank() {
+                (*worst, event.location) = (delay, location);
+            }
+        });
+    }
+
+    /// `faults` are all that the node at `location` has now.
+    pub fn record_faults(
+        &mut self,
+        now: Timestamp,
+        faults: &[&ActorFault],
+        location: &Location,
+        log: &mut EventLog,
+    ) {
+        let actors: BTreeSet<_> = faults.iter().copied().map(get_fault_actor).collect();
+        let fault_count = faults.len() as u64;
+        self.faults.retain(|actor, episode| {
+            log.update_event(episode.id, |event| {
+                event.is_ongoing = actors.contains(actor);
+                if let EventKind::Fault { duration, node_fault_count, .. } = &mut event.kind {
+                    *duration = now.monotonic - episode.started_at;
+                    *node_fault_count = fault_count.max(*node_fault_count);
+                }
+            });
+            actors.contains(actor)
+        });
+        for &fault in faults {
+            if self.faults.len() == MAX_OPEN_FAULT_COUNT {
+                break;
+            }
+            self.faults.entry(get_fault_actor(fault)).or_insert_with(|| {
+                let mut fault = fault.clone();
+                if let ActorFault::Suspended { error, .. } = &mut fault {
+                    *error = summarize_error(error);
+                }
+                let duration = Duration::ZERO;
+                let kind = EventKind::Fault { fault, duration, node_fault_count: fault_count };
+                Episode::start(now, duration, Some(location.clone()), kind, log)
+            });
+        }
+    }
+}
+
+impl Episode {
+    fn start(
+        now: Timestamp,
+        age: Duration,
+        location: Option<Location>,
+        kind: EventKind,
+        log: &mut EventLog,
+    ) -> Self {
+        let time = now.wall.checked_sub(age).unwrap_or(now.wall);
+        Self {
+            id: log.add_event(Event { time, location, kind, is_ongoing: true }),
+            started_at: now.monotonic.checked_sub(age).unwrap_or(now.monotonic),
+            observed_at: now.monotonic,
+        }
+    }
+}
+
+pub(super) fn get_fault_actor(fault: &ActorFault) -> ActorId {
+    match *fault {
+        ActorFault::Suspended { actor, .. } | ActorFault::SequenceGap { recipient: actor, .. } => {
+            actor
+        }
+    }
+}

@@ -1,0 +1,217 @@
+//! Merges the events of many observers. Merging an event again, or a later state of it, is harmless.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+use std::{io, mem};
+
+use serde::{Deserialize, Serialize};
+
+use super::log::{EventCursor, EventUpdate, read_history, write_history};
+use super::{Event, EventKind, Location, MemberEvent, Recovery};
+use crate::NodeId;
+use crate::metrics::Severity;
+
+/// Beyond it the oldest events are dropped.
+pub(super) const MAX_EVENT_COUNT: usize = 5000;
+/// Beyond it the periods with the least delay are dropped, so that they cannot displace failures.
+pub(super) const MAX_BEHIND_COUNT: usize = 200;
+/// Periods of one severity that are closer than this are one event.
+pub(super) const EPISODE_GAP: Duration = Duration::from_secs(5);
+
+/// A cluster's events. `Client::get_status_with_history` updates it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EventHistory {
+    /// When the first node began to record. `None` if no node's record has been read.
+    pub(super) start_time: Option<SystemTime>,
+    /// The time of the newest event that was dropped for `MAX_EVENT_COUNT`.
+    pub(super) dropped_time: Option<SystemTime>,
+    pub(super) events: Vec<Event>,
+    /// By node address.
+    #[serde(skip)]
+    pub(super) cursors: BTreeMap<String, EventCursor>,
+}
+
+/// What the records of one event have in common.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum EventKey {
+    Member { node_id: NodeId, join_version: u64, is_departure: bool },
+    RunPhase { generation: u64 },
+    Fault { time: SystemTime, location: Option<Location>, actor: crate::ActorId },
+}
+
+impl EventHistory {
+    /// Reads what one node has recorded. The node may be running or stopped.
+    pub fn load(data_directory: &Path) -> io::Result<Self> {
+        read_history(data_directory)
+    }
+
+    /// Replaces the file that [`EventHistory::load`] reads from `directory`, atomically.
+    pub fn save(&self, directory: &Path) -> io::Result<()> {
+        write_history(directory, self)
+    }
+
+    /// Returns the events, oldest first.
+    pub fn get_events(&self) -> &[Event] {
+        &self.events
+    }
+
+    /// Returns since when no event has been dropped, or `None` if the history is unknown.
+    pub fn get_start_time(&self) -> Option<SystemTime> {
+        self.dropped_time.max(self.start_time)
+    }
+
+    /// Adds the events of `other`, which must be of the same cluster.
+    pub fn merge(&mut self, other: Self) {
+        self.merge_all([other]);
+    }
+
+    /// Marks every event as ended, for a history whose nodes may have stopped.
+    pub(super) fn end_events(&mut self) {
+        self.events.iter_mut().for_each(|event| event.is_ongoing = false);
+    }
+
+    pub(crate) fn get_cursor(&self, address: &str) -> Option<EventCursor> {
+        self.cursors.get(address).copied()
+    }
+
+    /// Every update repeats its node's ongoing events.
+    pub(crate) fn apply_updates(&mut self, updates: Vec<(String, EventUpdate)>) {
+        self.end_events();
+        self.cursors
+            .extend(updates.iter().map(|(address, update)| (address.clone(), update.cursor)));
+        self.merge_all(updates.into_iter().map(|(_, update)| update.history));
+    }
+
+    fn merge_all(&mut self, others: impl IntoIterator<Item = Self>) {
+        for other in others {
+            self.start_time = self.start_time.into_iter().chain(other.start_time).min();
+            self.dropped_time = self.dropped_time.max(other.dropped_time);
+            self.events.extend(other.events);
+        }
+        self.events.sort_by_key(|event| event.time);
+        let (mut keyed, mut episodes) = (BTreeMap::new(), Vec::new());
+        for event in self.events.drain(..) {
+            match get_key(&event).map(|key| keyed.entry(key)) {
+                None => episodes.push(event),
+                Some(Entry::Vacant(entry)) => drop(entry.insert(event)),
+                Some(Entry::Occupied(entry)) => merge_event(entry.into_mut(), event),
+            }
+        }
+        self.events.extend(keyed.into_values().chain(merge_episodes(episodes)));
+        self.events.sort_by_key(|event| event.time);
+        self.dropped_time = self.dropped_time.max(limit_events(&mut self.events, |event| event));
+    }
+}
+
+/// Applies the limits to `entries`, and returns the newest time that `MAX_EVENT_COUNT` dropped.
+pub(super) fn limit_events<T>(
+    entries: &mut Vec<T>,
+    get_event: impl Fn(&T) -> &Event,
+) -> Option<SystemTime> {
+    let get_behind_rank = |entry: &T| match get_event(entry) {
+        Event { kind: EventKind::Delay { worst, .. }, time, is_ongoing, .. }
+            if worst.severity < Severity::Stalled =>
+        {
+            Some((*is_ongoing, worst.duration, *time))
+        }
+        _ => None,
+    };
+    let mut ranks: Vec<_> = entries.iter().filter_map(get_behind_rank).map(Reverse).collect();
+    if ranks.len() > MAX_BEHIND_COUNT {
+        let Reverse(dropped_rank) = *ranks.select_nth_unstable(MAX_BEHIND_COUNT).1;
+        entries.retain(|entry| get_behind_rank(entry).is_none_or(|rank| rank > dropped_rank));
+    }
+    let excess_count = entries.len().saturating_sub(MAX_EVENT_COUNT);
+    entries.drain(..excess_count).map(|entry| get_event(&entry).time).max()
+}
+
+fn get_key(event: &Event) -> Option<EventKey> {
+    Some(match event.kind {
+        EventKind::Member(MemberEvent { change, node_id, join_version, .. }) => {
+            EventKey::Member { node_id, join_version, is_departure: change.is_departure() }
+        }
+        EventKind::RunPhase { generation, .. } => EventKey::RunPhase { generation },
+        EventKind::Fault { ref fault, .. } => {
+            let (time, location) = (event.time, event.location.clone());
+            EventKey::Fault { time, location, actor: super::episodes::get_fault_actor(fault) }
+        }
+        EventKind::Delay { .. } => return None,
+    })
+}
+
+/// `later` is another record of `event`, with the same or a later time.
+fn merge_event(event: &mut Event, later: Event) {
+    match (&mut event.kind, later.kind) {
+        (EventKind::Member(member), EventKind::Member(mut other)) => {
+            // An observer that was away sees the change late, and its recovery already complete.
+            if other.table_version < member.table_version {
+                mem::swap(member, &mut other);
+                event.time = later.time;
+            }
+            if other.table_version == member.table_version {
+                member.recovery = merge_recoveries(member.recovery, other.recovery);
+                member.silence = member.silence.max(other.silence);
+            }
+            member.recovery = member.recovery.or(other.recovery);
+            member.silence = member.silence.or(other.silence);
+            member.downtime = member.downtime.max(other.downtime);
+        }
+        (
+            EventKind::Fault { duration, node_fault_count, .. },
+            EventKind::Fault { duration: other_duration, node_fault_count: other_count, .. },
+        ) => {
+            *duration = other_duration.max(*duration);
+            *node_fault_count = other_count.max(*node_fault_count);
+        }
+        _ => {}
+    }
+    event.is_ongoing |= later.is_ongoing;
+}
+
+fn merge_recoveries(first: Option<Recovery>, second: Option<Recovery>) -> Option<Recovery> {
+    let Some((first, second)) = first.zip(second) else { return first.or(second) };
+    Some(Recovery {
+        shard_count: first.shard_count,
+        outage: first.outage.or(second.outage),
+        repair_time: first.repair_time.or(second.repair_time),
+    })
+}
+
+/// Joins the overlapping periods of each severity, and drops those that only lead into a stall.
+/// `episodes` are sorted by time.
+fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
+    let (mut behind, mut stalled) = (Vec::<Event>::new(), Vec::new());
+    for episode in episodes {
+        let EventKind::Delay { worst: delay, .. } = episode.kind else { continue };
+        let merged = if delay.severity == Severity::Stalled { &mut stalled } else { &mut behind };
+        let gap =
+            |last: &Event| episode.time.duration_since(get_end_time(last)).unwrap_or_default();
+        let Some(last) = merged.last_mut().filter(|last| gap(last) <= EPISODE_GAP) else {
+            merged.push(episode);
+            continue;
+        };
+        if let EventKind::Delay { worst, duration } = &mut last.kind {
+            let total = get_end_time(&episode).duration_since(last.time).unwrap_or_default();
+            *duration = total.max(*duration);
+            last.is_ongoing |= episode.is_ongoing;
+            if delay.get_rank() > worst.get_rank() {
+                (*worst, last.location) = (delay, episode.location);
+            }
+        }
+    }
+    behind.retain(|episode| {
+        let lead = |stall: &Event| stall.time.duration_since(episode.time).unwrap_or_default();
+        let count = stalled.partition_point(|stall| lead(stall) <= EPISODE_GAP);
+        stalled[..count].last().is_none_or(|stall| get_end_time(stall) < get_end_time(episode))
+    });
+    behind.extend(stalled);
+    behind
+}
+
+fn get_end_time(event: &Event) -> SystemTime {
+    let EventKind::Delay { duration, .. } = event.kind else { return event.time };
+    event.time.checked_add(duration).unwrap_or(event.time)
+}

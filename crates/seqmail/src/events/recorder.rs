@@ -1,0 +1,214 @@
+//! The thread that keeps a node's event log. Its file I/O never blocks the node.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::ErrorKind;
+use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant, SystemTime};
+
+use seqmail_core::node::Node as Core;
+
+use super::episodes::Episodes;
+use super::log::{EventLog, FILE_NAME, read_history, write_history};
+use super::table_changes::{TableChanges, TableView};
+use super::{EventCursor, EventHistory, EventUpdate, Location};
+use crate::metrics::Delay;
+use crate::{NodeId, NodeStatus, Table};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A sample visits every actor with the node locked, so a node with very many samples less often.
+const SAMPLE_COST_FACTOR: u32 = 200;
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Copy)]
+pub(super) struct Timestamp {
+    pub monotonic: Instant,
+    pub wall: SystemTime,
+}
+
+/// The node's end of the recorder. Dropping it ends [`Recorder::run`].
+pub(crate) struct TableFeed {
+    node_id: NodeId,
+    version: u64,
+    has_been_controller: bool,
+    /// The nodes that were up and in a shard's pair with this one, in table `version`.
+    partners: BTreeSet<NodeId>,
+    views: Sender<TableView>,
+    log: Arc<Mutex<EventLog>>,
+}
+
+pub(crate) struct Recorder {
+    data_directory: PathBuf,
+    location: Location,
+    views: Receiver<TableView>,
+    log: Arc<Mutex<EventLog>>,
+    table_changes: TableChanges,
+    episodes: Episodes,
+    saved_revision: u64,
+    has_save_failed: bool,
+}
+
+pub(crate) struct Sample {
+    status: NodeStatus,
+    worst_delay: Option<(Delay, Option<Location>)>,
+    cost: Duration,
+}
+
+impl TableFeed {
+    /// Call after each flush of the core.
+    #[inline]
+    pub fn publish_table(&mut self, core: &Core) {
+        if let Some(table) = core.get_table().filter(|table| table.version != self.version) {
+            self.send_view(core, table);
+        }
+    }
+
+    pub fn read_events(&self, cursor: Option<EventCursor>) -> EventUpdate {
+        lock_log(&self.log).read_since(cursor)
+    }
+
+    #[cold]
+    fn send_view(&mut self, core: &Core, table: &Table) {
+        let evicted_partners = self.partners.iter().filter_map(|&node_id| {
+            let member = table.members.get(&node_id).filter(|member| !member.is_up)?;
+            Some((node_id, (member.clone(), core.get_peer_silence(node_id)?)))
+        });
+        let evicted_partners = evicted_partners.collect();
+        let pairs = table.assignments.iter().map(|entry| [entry.primary, entry.backup]);
+        let own_pairs = pairs.filter(|pair| pair.contains(&Some(self.node_id)));
+        self.partners = own_pairs.flatten().flatten().filter(|id| table.is_up(*id)).collect();
+        self.version = table.version;
+        self.has_been_controller |= table.controllers.contains(&self.node_id);
+        // It fails only while the node stops.
+        let _ = self.views.send(TableView {
+            time: Timestamp::now(),
+            version: table.version,
+            own_member: table.members.get(&self.node_id).cloned(),
+            evicted_partners,
+            table: self.has_been_controller.then(|| table.clone()),
+        });
+    }
+}
+
+impl Recorder {
+    /// A file that cannot be read is kept aside, since no node needs its history to run.
+    pub fn open(
+        data_directory: PathBuf,
+        node_id: NodeId,
+        incarnation: u64,
+        location: Location,
+    ) -> (Self, TableFeed) {
+        let path = data_directory.join(FILE_NAME);
+        let last_member_time = fs::metadata(&path).and_then(|file| file.modified()).ok();
+        let history = read_history(&data_directory).unwrap_or_else(|error| {
+            if error.kind() != ErrorKind::NotFound {
+                tracing::warn!(%error, "starting a new event history");
+                let _ = fs::rename(&path, path.with_extension("json.unreadable"));
+            }
+            EventHistory::default()
+        });
+        let log = EventLog::new(incarnation, history);
+        let (saved_revision, log) = (log.get_revision(), Arc::new(Mutex::new(log)));
+        let (sender, views) = channel();
+        let recorder = Self {
+            data_directory,
+            location,
+            views,
+            log: log.clone(),
+            table_changes: TableChanges::new(node_id, last_member_time),
+            episodes: Episodes::default(),
+            saved_revision,
+            has_save_failed: false,
+        };
+        (
+            recorder,
+            TableFeed {
+                node_id,
+                version: 0,
+                has_been_controller: false,
+                partners: BTreeSet::new(),
+                views: sender,
+                log,
+            },
+        )
+    }
+
+    pub fn take_sample(core: &Core) -> Sample {
+        let (start_time, status) = (Instant::now(), core.get_status());
+        let locate = |delay: &Delay| Some(core.get_table()?.members.get(&delay.node_id?)?.into());
+        let worst_delay = status.metrics.delays.first().map(|delay| (*delay, locate(delay)));
+        Sample { status, worst_delay, cost: start_time.elapsed() }
+    }
+
+    /// Returns when the node stops. `take_sample` returns `None` then.
+    pub fn run(mut self, take_sample: impl Fn() -> Option<Sample>) {
+        let mut sample_at = Instant::now() + SAMPLE_INTERVAL;
+        loop {
+            match self.views.recv_timeout(sample_at.saturating_duration_since(Instant::now())) {
+                Ok(view) => self.record_table(view),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return self.save_log(),
+            }
+            if Instant::now() >= sample_at {
+                let Some(sample) = take_sample() else { return self.save_log() };
+                let interval = sample.cost * SAMPLE_COST_FACTOR;
+                self.record_sample(sample);
+                sample_at = Instant::now() + interval.clamp(SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            }
+        }
+    }
+
+    /// Changes are saved with the next sample, so that their fsync does not delay a failover.
+    fn record_table(&mut self, view: TableView) {
+        let mut log = lock_log(&self.log);
+        let is_first = log.start_recording(view.time.wall);
+        self.table_changes.record_table(view, &mut log);
+        drop(log);
+        if is_first {
+            self.save_log();
+        }
+    }
+
+    fn record_sample(&mut self, Sample { status, worst_delay, .. }: Sample) {
+        let (now, mut log) = (Timestamp::now(), lock_log(&self.log));
+        let faults: Vec<_> = status.shards.iter().flat_map(|shard| &shard.faults).collect();
+        self.episodes.record_delay(now, worst_delay, &mut log);
+        self.episodes.record_faults(now, &faults, &self.location, &mut log);
+        drop(log);
+        self.save_log();
+        if status.is_joined {
+            // The next process reads its downtime from it. After an error that is only too long.
+            let _ = File::open(self.data_directory.join(FILE_NAME))
+                .and_then(|file| file.set_modified(now.wall));
+        }
+    }
+
+    fn save_log(&mut self) {
+        let log = lock_log(&self.log);
+        let revision = log.get_revision();
+        if revision == self.saved_revision {
+            return;
+        }
+        let history = log.read_since(None).history;
+        drop(log);
+        let result = write_history(&self.data_directory, &history);
+        match &result {
+            Ok(()) => self.saved_revision = revision,
+            Err(_) if self.has_save_failed => {}
+            Err(error) => tracing::warn!(%error, "cannot save the event history; retrying"),
+        }
+        self.has_save_failed = result.is_err();
+    }
+}
+
+impl Timestamp {
+    pub fn now() -> Self {
+        Self { monotonic: Instant::now(), wall: SystemTime::now() }
+    }
+}
+
+fn lock_log(log: &Mutex<EventLog>) -> MutexGuard<'_, EventLog> {
+    log.lock().unwrap_or_else(PoisonError::into_inner)
+}
