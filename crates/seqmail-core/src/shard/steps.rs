@@ -18,6 +18,8 @@ use crate::time::Instant;
 
 /// The share of `StepState::interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
+/// One step raises it to at most this or twice its value, so that a stall does not hide the next.
+const MAX_INITIAL_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Which of a step actor's messages can run.
 pub(super) struct StepState {
@@ -132,7 +134,9 @@ impl StepState {
     pub fn restart_wait(&mut self, now: Instant, host_started_at: Instant, is_step: bool) {
         if is_step {
             let decayed = self.interval - self.interval / INTERVAL_DECAY_DIVISOR;
-            self.interval = decayed.max(now - self.waiting_since.max(host_started_at));
+            let max_interval = MAX_INITIAL_INTERVAL.max(self.interval * 2);
+            self.interval =
+                (now - self.waiting_since.max(host_started_at)).clamp(decayed, max_interval);
         }
         self.waiting_since = now;
     }

@@ -109,3 +109,70 @@ fn the_lag_of_a_standby_that_never_catches_up_does_not_restart_with_each_delta()
         world.check_convergence()
     });
 }
+
+fn list_late_delays(world: &World) -> Vec<Delay> {
+    let delays = iter_metrics(world).flat_map(|node| node.delays);
+    delays.filter(|delay| delay.severity > Severity::Normal).collect()
+}
+
+#[test]
+fn a_long_stall_does_not_hide_the_next_one() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.workload.step_graph = build_graph(&[&[1], &[0]], 40);
+        config.workload.step_graph.vertices[1].step_time = millis(100);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let fault = Fault::FailingActor(get_vertex(world, 1));
+        world.start_steps();
+        for duration in [seconds(60), seconds(20)] {
+            let step_count = sum_counters(world).step_count;
+            world
+                .run_until("steps run", |world| sum_counters(world).step_count > step_count + 6)?;
+            world.inject(fault.clone())?;
+            world.run_for(duration)?;
+            let severities = list_late_delays(world).into_iter().map(|delay| delay.severity);
+            assert_eq!(severities.max(), Some(Severity::Stalled));
+            world.lift(&fault)?;
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn commits_and_deliveries_stall_without_a_controller_quorum() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.run_load(seconds(1))?;
+        let survivors = world.list_client_nodes();
+        world.inject_all((0..5).filter(|node| !survivors.contains(node)).map(Fault::Pause))?;
+        world.run_for(seconds(15))?;
+        let delays = survivors.map(|node| world.get_status(node).unwrap().metrics.delays).concat();
+        let stalls = delays.iter().filter(|delay| delay.severity == Severity::Stalled);
+        let causes: Vec<_> =
+            stalls.map(|delay| DelayCause::NAMES[delay.cause.get_index()]).collect();
+        assert!(causes.contains(&"commit") && causes.contains(&"outbox"), "{delays:?}");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn a_sender_without_room_is_stalled() {
+    assert_scenario(
+        |seed| shrink_buffers(build_five_machines(seed)),
+        |world| {
+            world.create_cluster()?;
+            let [sender, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+            world.inject(Fault::FailingActor(recipient))?;
+            world.submit_command(sender, Reaction::Multicast(vec![vec![recipient]; 50]));
+            world.run_for(seconds(15))?;
+            let delays = list_late_delays(world);
+            let worst = delays.iter().max_by_key(|delay| delay.get_rank()).unwrap();
+            let expected = (DelayCause::Room { actor: sender }, Severity::Stalled);
+            assert_eq!((worst.cause, worst.severity), expected, "{delays:?}");
+            world.check_convergence()
+        },
+    );
+}
