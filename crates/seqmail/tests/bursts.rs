@@ -1,7 +1,7 @@
 //! Bursts that are far larger than the default buffers, on in-process nodes.
 
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Client, Context};
+use seqmail::{Actor, ActorId, Address, App, Client, Context, StepActor, Votes};
 use serde::{Deserialize, Serialize};
 
 const READER_NAME: &str = "reader";
@@ -10,6 +10,7 @@ const READER_NAME: &str = "reader";
 enum Command {
     Emit { count: u32, padding_bytes: usize },
     Multicast { count: u64, length: usize },
+    Vote { count: u64, length: usize },
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -29,6 +30,10 @@ impl Actor for Source {
                 let payload = [&index.to_le_bytes()[..], &vec![0; padding_bytes]].concat();
                 context.emit(READER_NAME, &payload[..]).unwrap()
             }),
+            Command::Vote { count, length } => {
+                let recipients = (0..count).map(Address::<Stepper>::new);
+                context.send_vote(recipients, &vec![7; length][..]).unwrap()
+            }
             Command::Multicast { count, length } => context
                 .multicast((0..count).map(Address::<Sink>::new), &vec![7; length][..])
                 .unwrap(),
@@ -54,8 +59,37 @@ impl Actor for Sink {
     }
 }
 
+/// Its voters are sources 0 and 1.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Stepper {
+    lengths: Vec<usize>,
+}
+
+impl Actor for Stepper {
+    const GROUP: u16 = 3;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, (): &()) {
+        context.set_voters([0, 1].map(Address::<Source>::new));
+    }
+}
+
+impl StepActor for Stepper {
+    type Vote = [u8];
+    const VOTER_GROUPS: &[u16] = &[Source::GROUP];
+
+    fn handle_step(&mut self, _: &mut Context, votes: &mut Votes<'_, [u8]>) {
+        self.lengths.extend(votes.map(|(_, vote)| vote.unwrap().len()));
+    }
+}
+
 fn start_cluster() -> (TestCluster, Client) {
-    let cluster = TestCluster::start(App::new("bursts", 1).register::<Source>().register::<Sink>());
+    let app = App::new("bursts", 1).register::<Source>().register::<Sink>();
+    let cluster = TestCluster::start(app.register_step_actor::<Stepper>());
     let client = cluster.connect("driver");
     (cluster, client)
 }
@@ -90,7 +124,7 @@ fn client_that_acknowledges_in_batches_receives_a_burst_past_its_parking_quota()
 
 #[test]
 fn large_multicast_is_not_transmitted_once_for_each_recipient() {
-    const COUNT: u64 = 1000;
+    const COUNT: u64 = 3000;
     const LENGTH: usize = 1_100_000;
     let (_cluster, client) = start_cluster();
     client
@@ -103,4 +137,31 @@ fn large_multicast_is_not_transmitted_once_for_each_recipient() {
     assert_eq!(states, vec![Sink { lengths: vec![LENGTH] }; COUNT as usize]);
     let copy_count = get_link_bytes(&client) / LENGTH as u64;
     assert!(copy_count < 50, "{copy_count} copies were transmitted");
+}
+
+#[test]
+fn large_vote_is_not_parked_once_for_each_recipient() {
+    const COUNT: u64 = 500;
+    const LENGTH: usize = 600_000;
+    let (_cluster, client) = start_cluster();
+    let steppers: Vec<_> = (0..COUNT).map(Address::<Stepper>::new).collect();
+    let sends: Vec<_> = steppers.iter().map(|stepper| client.start_send(*stepper, &())).collect();
+    sends.iter().for_each(|send| send.wait().unwrap());
+    client
+        .send(Address::<Source>::new(0), &Command::Vote { count: COUNT, length: LENGTH })
+        .unwrap();
+    let (shard_count, parked_bytes) = wait_until("every vote is parked", || {
+        let statuses =
+            client.get_status().unwrap().nodes.into_iter().filter_map(|node| node.status);
+        let shards: Vec<_> = statuses.flat_map(|status| status.shards).collect();
+        let parked_bytes: u64 = shards.iter().map(|shard| shard.parked_bytes).sum();
+        (parked_bytes > 0 && shards.iter().all(|shard| shard.outbox_bytes == 0))
+            .then_some((shards.len(), parked_bytes as usize))
+    });
+    assert!(parked_bytes < 4 * shard_count * LENGTH, "{parked_bytes} bytes are parked");
+    client.send(Address::<Source>::new(1), &Command::Vote { count: COUNT, length: 1 }).unwrap();
+    let expected = vec![Some(Stepper { lengths: vec![LENGTH, 1] }); COUNT as usize];
+    wait_until("every actor has stepped", || {
+        (client.read_many(&steppers).unwrap() == expected).then_some(())
+    });
 }

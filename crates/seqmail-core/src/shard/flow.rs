@@ -6,6 +6,7 @@
 //! are early, since a step needs one from each voter.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use super::ShardHost;
 use super::inbox::Origin;
@@ -27,8 +28,13 @@ pub(super) const PAIR_ALLOWANCE: u32 = 2;
 pub(super) struct FlowControl {
     /// For each actor, the paused senders and the nodes that run them.
     paused: BTreeMap<Slot, BTreeSet<(ActorId, NodeId)>>,
+    /// The pair indexes of the receipts that are being recorded, if their actor has paused senders.
+    handled_pairs: Vec<u32>,
     /// For each actor, the nodes that hold its messages back.
     holders: BTreeMap<Slot, BTreeSet<(Hold, NodeId)>>,
+    /// The lanes from which the current parking pass has dropped messages, with their new holds.
+    /// One rewind for each actor would retransmit the lane as often as it has slow actors.
+    returned_lanes: BTreeMap<NodeId, BTreeSet<Hold>>,
     messages: Vec<(NodeId, LaneMessage)>,
     /// Peers that have sent a malformed section.
     rejected: Vec<NodeId>,
@@ -49,6 +55,13 @@ impl FlowControl {
 
     pub fn is_held(&self, slot: Slot) -> bool {
         self.holders.contains_key(&slot)
+    }
+
+    /// Call before the actor's handled messages are removed, and `resume_senders` after.
+    pub fn record_handled_pairs(&mut self, slot: Slot, pair_indexes: impl Iterator<Item = u32>) {
+        if self.paused.contains_key(&slot) {
+            self.handled_pairs.extend(pair_indexes);
+        }
     }
 
     #[inline]
@@ -133,21 +146,29 @@ impl ShardHost {
             CLIENT_GROUP => mailbox.parked_bytes >= self.get_client_allowance(slot, limits),
             _ => mailbox.parked_count > 0,
         };
+        let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
-            let is_backlogged = mailbox.parked_bytes > get_backlog_limit(recipient, limits) / 2;
-            senders.retain(|&(sender, peer)| {
-                let is_heavy = |index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE;
-                let is_paused =
-                    is_backlogged && actor.inbound.find_index(sender).is_some_and(is_heavy);
-                if !is_paused {
-                    messages.push((
-                        peer,
-                        LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused },
-                    ));
+            let mut resume = |(sender, peer)| {
+                let is_paused = false;
+                let pause =
+                    LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused };
+                messages.push((peer, pause));
+            };
+            if mailbox.parked_bytes <= get_backlog_limit(recipient, limits) / 2 {
+                mem::take(senders).into_iter().for_each(&mut resume);
+            }
+            // Only a receipt makes a pair light, and a hot actor can have very many paused senders.
+            for pair_index in handled_pairs.into_iter().map(|index| index as usize) {
+                if actor.inbound.get_pending_count(pair_index) < PAIR_ALLOWANCE {
+                    let sender = actor.inbound.get_peer(pair_index);
+                    let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
+                    while let Some(&entry) = senders.range(entries.clone()).next() {
+                        senders.remove(&entry);
+                        resume(entry);
+                    }
                 }
-                is_paused
-            });
+            }
             if senders.is_empty() {
                 paused.remove(&slot);
             }
@@ -194,7 +215,7 @@ impl ShardHost {
         }
         duplicates.into_iter().for_each(|key| self.inbox.release_section(key));
         let hold = Hold { recipient: self.cells[slot as usize].schedule.id, sender: None };
-        self.rewind_origins(slot, origins.into_iter().map(|origin| (origin, Some(hold))));
+        self.record_returns(slot, origins.into_iter().map(|origin| (origin, Some(hold))));
         self.retire_sections(log);
     }
 
@@ -228,28 +249,31 @@ impl ShardHost {
             origins.extend(holds.map(|hold| (origin, hold)));
             self.inbox.release_section(key);
         }
-        self.rewind_origins(slot, origins);
+        self.record_returns(slot, origins);
         self.retire_sections(log);
     }
 
-    /// Rewinds each open lane among `origins` once, with all of its holds.
-    fn rewind_origins(
+    /// Notes each open lane among `origins`, with its holds, for `rewind_returned_lanes`.
+    fn record_returns(
         &mut self,
         slot: Slot,
         origins: impl IntoIterator<Item = (Origin, Option<Hold>)>,
     ) {
-        let mut holds_by_peer = BTreeMap::<NodeId, BTreeSet<Hold>>::new();
         for (origin, hold) in origins {
             if let Origin::Lane(section) = origin
                 && self.inbox.is_awaiting_ack(section)
             {
-                holds_by_peer.entry(section.peer).or_default().extend(hold);
+                self.flow.returned_lanes.entry(section.peer).or_default().extend(hold);
+                if let Some(hold) = hold {
+                    self.flow.holders.entry(slot).or_default().insert((hold, section.peer));
+                }
             }
         }
-        for (peer, holds) in holds_by_peer {
-            for hold in &holds {
-                self.flow.holders.entry(slot).or_default().insert((*hold, peer));
-            }
+    }
+
+    /// Must end each pass that returns messages, before a commit acknowledges their sections.
+    pub(super) fn rewind_returned_lanes(&mut self) {
+        for (peer, holds) in mem::take(&mut self.flow.returned_lanes) {
             self.rewind_lane(peer, holds.into_iter().collect());
         }
     }

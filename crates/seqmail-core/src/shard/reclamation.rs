@@ -9,17 +9,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use rustc_hash::FxHashMap;
+
 use super::ShardHost;
 use super::inbox::Origin;
+use super::mailbox::{Envelope, Mailbox};
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::image::{ChunkId, ShardLog, Slot};
+use crate::image::{ActorImage, ChunkId, ShardLog, Slot};
 use crate::time::Instant;
 use crate::turn::Admission;
+
+/// The longest mailbox that is searched for a single close.
+const MAX_SEARCHED_LENGTH: usize = 64;
 
 pub(super) struct Reclamation {
     /// The table version in which this primary started.
@@ -40,6 +46,31 @@ pub(super) struct PairClose {
     sender: ActorId,
     last_sequence: u64,
     table_version: u64,
+}
+
+/// Pairs with messages in a mailbox that have moved to the indexes of removed pairs.
+#[derive(Default)]
+struct PairMoves {
+    /// From each pair's index to the one that its envelopes still have.
+    original_indexes: FxHashMap<u32, u32>,
+}
+
+impl PairMoves {
+    fn record_move(&mut self, from_index: u32, to_index: u32) {
+        let original_index = self.original_indexes.remove(&from_index).unwrap_or(from_index);
+        self.original_indexes.insert(to_index, original_index);
+    }
+
+    fn apply(self, mailbox: &mut Mailbox) {
+        if self.original_indexes.is_empty() {
+            return;
+        }
+        let moves = self.original_indexes.into_iter().map(|(index, original)| (original, index));
+        let indexes: FxHashMap<_, _> = moves.collect();
+        for Envelope { pair_index, .. } in &mut mailbox.envelopes {
+            *pair_index = *indexes.get(pair_index).unwrap_or(pair_index);
+        }
+    }
 }
 
 impl PairClose {
@@ -100,8 +131,11 @@ impl ShardHost {
 
     /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
     pub(super) fn close_pair(&mut self, close: PairClose, log: &mut ShardLog) {
-        if self.apply_close(close, log) {
-            return;
+        // Many closes would each search a long mailbox, so they wait for the sweep, which does it once.
+        let is_short = self.cells[close.slot as usize].mailbox.get_length() <= MAX_SEARCHED_LENGTH;
+        let mut moves = PairMoves::default();
+        if self.apply_close(close, is_short.then_some(&mut moves), log) {
+            return moves.apply(&mut self.cells[close.slot as usize].mailbox);
         }
         let PairClose { slot, sender, last_sequence, table_version } = close;
         let tag = DeliveryTag::new(
@@ -129,13 +163,14 @@ impl ShardHost {
         previous: u64,
         log: &mut ShardLog,
     ) {
-        let inbound = &log.image.actors[slot as usize].inbound;
+        let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
         let (sender, count) = (inbound.get_peer(index), inbound.get_count(index));
         let distance = previous - count - u64::from(inbound.get_pending_count(index));
         // Only a parked message has a stored number.
         let envelopes = self.cells[slot as usize].mailbox.envelopes.iter();
         let chunk_ids: BTreeSet<_> = envelopes
             .filter(|envelope| envelope.pair_index as usize == index)
+            .take(inbound.get_pending_count(index) as usize)
             .filter_map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
                 Origin::Parked(id) => Some(id),
                 Origin::Lane(_) => None,
@@ -144,27 +179,32 @@ impl ShardHost {
         for id in chunk_ids {
             let stored = log.image.iter_chunks(id.index).find(|(other, _)| *other == id);
             let (_, stored) = stored.expect("a parked message is in the image");
-            let mut chunk = ChunkWriter::default();
-            ChunkView::parse_valid(stored).visit_deliveries(|message, _, tag| {
-                let shift = if message.actor == sender { distance } else { 0 };
-                let tag = DeliveryTag::new(
-                    tag.get_recipient(),
-                    tag.get_sequence() + shift,
-                    tag.get_kind(),
-                );
-                chunk.write_message(message, [tag]);
+            let (mut deliveries, mut chunk) = (Vec::new(), ChunkWriter::default());
+            ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {
+                let is_moved = (message.actor, tag.get_recipient()) == (sender, recipient);
+                let sequence = tag.get_sequence() + if is_moved { distance } else { 0 };
+                let tag = DeliveryTag::new(tag.get_recipient(), sequence, tag.get_kind());
+                deliveries.push((offset, message, tag));
             });
+            for run in deliveries.chunk_by(|left, right| left.0 == right.0) {
+                chunk.write_message(run[0].1, run.iter().map(|(.., tag)| *tag));
+            }
             log.put_chunk(id, chunk.finish().into());
         }
         log.restart_sender(slot, index, count + distance);
     }
 
-    /// Returns false if the close has to wait for the pair's messages.
-    fn apply_close(&mut self, close: PairClose, log: &mut ShardLog) -> bool {
+    /// Returns false if the close has to wait: for the pair's messages, or for a caller with `moves`.
+    fn apply_close(
+        &mut self,
+        close: PairClose,
+        moves: Option<&mut PairMoves>,
+        log: &mut ShardLog,
+    ) -> bool {
         let inbound = &log.image.actors[close.slot as usize].inbound;
         let Some(index) = inbound.find_index(close.sender) else { return true };
         let pending_count = inbound.get_pending_count(index);
-        let cell = &mut self.cells[close.slot as usize];
+        let cell = &self.cells[close.slot as usize];
         if inbound.get_count(index) + u64::from(pending_count) != close.last_sequence
             || cell.step.is_some()
         {
@@ -173,11 +213,10 @@ impl ShardHost {
         if pending_count > 0 {
             return false;
         }
-        let moved_index = inbound.get_length() as u32 - 1;
-        for envelope in
-            cell.mailbox.envelopes.iter_mut().filter(|envelope| envelope.pair_index == moved_index)
-        {
-            envelope.pair_index = index as u32;
+        let last_index = inbound.get_length() - 1;
+        if inbound.get_pending_count(last_index) > 0 {
+            let Some(moves) = moves else { return false };
+            moves.record_move(last_index as u32, index as u32);
         }
         log.remove_sender(close.slot, index);
         self.reclamation.min_table_version =
@@ -195,12 +234,17 @@ impl ShardHost {
                 outbound.replace_idle_flag(index, false);
             }
         });
-        for (key, (close, chunk_id)) in mem::take(&mut self.reclamation.deferred) {
-            if self.apply_close(close, log) {
-                log.remove_chunk(chunk_id);
-            } else {
-                self.reclamation.deferred.insert(key, (close, chunk_id));
+        let deferred: Vec<_> = mem::take(&mut self.reclamation.deferred).into_values().collect();
+        for closes in deferred.chunk_by(|(left, _), (right, _)| left.slot == right.slot) {
+            let (slot, mut moves) = (closes[0].0.slot, PairMoves::default());
+            for &(close, chunk_id) in closes {
+                if self.apply_close(close, Some(&mut moves), log) {
+                    log.remove_chunk(chunk_id);
+                } else {
+                    self.reclamation.deferred.insert((slot, close.sender), (close, chunk_id));
+                }
             }
+            moves.apply(&mut self.cells[slot as usize].mailbox);
         }
     }
 }

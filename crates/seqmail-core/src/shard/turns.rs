@@ -299,6 +299,10 @@ impl ShardHost {
             envelope.pair_index
         });
         log.record_receipts(slot, pair_indexes);
+        if self.flow.is_restricting() {
+            let handled = mailbox.envelopes.range(..handled_count);
+            self.flow.record_handled_pairs(slot, handled.map(|envelope| envelope.pair_index));
+        }
         mailbox.remove_handled();
         mailbox.release_duplicates(|section| self.inbox.release_section(section));
         self.retire_sections(log);

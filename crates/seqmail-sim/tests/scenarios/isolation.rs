@@ -85,3 +85,85 @@ fn actor_past_its_parking_quota_refuses_a_light_sender_only_for_itself_and_until
         Ok(())
     });
 }
+
+#[test]
+fn one_rewind_holds_all_the_stalled_actors_of_a_lane() {
+    const ACTOR_COUNT: usize = 60;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.limits.shard_inbox_bytes = 1;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let neighbor = world.add_subject(|_| true);
+        let sender = world.add_subject(|[primary, ..]| primary != neighbor.primary).actor;
+        let stalled: Vec<_> = (0..ACTOR_COUNT).map(|_| world.add_actor(neighbor.shard)).collect();
+        world.inject_all(stalled.iter().copied().map(Fault::FailingActor))?;
+        world.start_capture();
+        world.send_reaction(0, sender, Reaction::Multicast(vec![stalled; 3]));
+        world.run_for(seconds(8))?;
+        let rewind_count = world.count_lane_messages(is_hold);
+        assert!((1..=3).contains(&rewind_count), "{rewind_count} rewinds");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn multicasts_that_stalled_actors_have_parked_together_survive_a_failover() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // One message in 25 is long enough to be shared.
+        config.workload.max_payload_bytes = 20_000;
+        config.timeouts.idle_pair = millis(300);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        let stalled = [(); 4].map(|()| world.add_actor(subject.shard));
+        world.inject_all(stalled.map(Fault::FailingActor))?;
+        let sender = world.add_subject(|[primary, ..]| primary != subject.primary).actor;
+        // Between the rounds the pairs are closed, so the second renumbers the parked messages of
+        // some recipients.
+        for recipient_count in [4, 2] {
+            let lists = (0..100).map(|index| stalled[index % 2..recipient_count].to_vec());
+            world.send_reaction(0, sender, Reaction::Multicast(lists.collect()));
+            world.run_for(seconds(4))?;
+        }
+        assert!(world.get_subject_status(subject).parked_bytes > 0);
+        world.destroy_machine(subject.primary)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn idle_pairs_of_an_actor_with_a_long_mailbox_are_reclaimed() {
+    const IDLE_COUNT: u64 = 6;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.timeouts.idle_pair = seconds(1);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let hot = world.add_subject(|_| true);
+        let other = world.add_subject(|[primary, ..]| primary != hot.primary);
+        for _ in 0..IDLE_COUNT {
+            let sender = world.add_actor(other.shard);
+            world.send_and_wait(0, &[sender, hot.actor])?;
+        }
+        world.run_for(millis(300))?;
+        world.inject(Fault::FailingActor(hot.actor))?;
+        // These pairs are last in the table, so each removal moves one of them.
+        for _ in 0..3 {
+            let sender = world.add_actor(other.shard);
+            world.send_reaction(0, sender, Reaction::Multicast(vec![vec![hot.actor]; 40]));
+        }
+        world.run_for(millis(200))?;
+        let pair_count = world.get_subject_status(hot).pair_count;
+        world.run_for(seconds(5))?;
+        assert_eq!(world.get_subject_status(hot).pair_count, pair_count - IDLE_COUNT);
+        world.check_convergence()
+    });
+}

@@ -3,13 +3,16 @@
 //!
 //! Parking doubles a message's bytes, so an ordinary backlog is never parked.
 
-use std::collections::BTreeSet;
+mod plan;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use self::plan::{MessageKey, ParkingPlan, PlannedDelivery};
 use super::flow::get_backlog_limit;
 use super::inbox::{Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
@@ -19,7 +22,7 @@ use crate::config::{Limits, NodeConfig};
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::CLIENT_GROUP;
+use crate::id::{CLIENT_GROUP, NodeId};
 use crate::image::{ShardLog, Slot};
 use crate::pair::Arrival;
 use crate::time::Instant;
@@ -47,8 +50,8 @@ impl ShardHost {
             return;
         }
         let vote_delay = self.get_vote_delay(now, short_delay, long_delay);
-        for slot in 0..self.cells.len() as Slot {
-            let cell = &self.cells[slot as usize];
+        let mut overdue = Vec::new();
+        for (slot, cell) in (0..).zip(&self.cells) {
             // An actor that only waits for its turn is part of an ordinary backlog.
             let is_stalled = cell.is_slow() || cell.mailbox.parked_count > 0;
             let Some(envelope) = cell.mailbox.get_first_unparked().filter(|_| is_stalled) else {
@@ -60,55 +63,79 @@ impl ShardHost {
             let delay = if is_urgent { urgent_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
-                self.park_or_return(now, slot, urgent_delay, config, log);
+                overdue.push((slot, urgent_delay));
             }
         }
+        self.park_or_return(now, overdue, config, log);
     }
 
     /// A client's messages are always parked first, which gives them a durable order.
     pub fn park_client_mailboxes(&mut self, now: Instant, config: &NodeConfig, log: &mut ShardLog) {
-        for slot in mem::take(&mut self.unparked_clients) {
-            self.park_or_return(now, slot, Duration::ZERO, config, log);
-            self.stream_messages(slot, log);
+        if self.unparked_clients.is_empty() {
+            return;
         }
+        let slots = mem::take(&mut self.unparked_clients);
+        self.park_or_return(now, slots.iter().map(|slot| (*slot, Duration::ZERO)), config, log);
+        slots.into_iter().for_each(|slot| self.stream_messages(slot, log));
     }
 
-    /// A step actor with room for all its messages parks only the pairs that have one of `min_age`.
+    /// Parks or returns the messages of each actor in `slots`. A step actor with room for all its
+    /// messages parks only the pairs that have one of the given age.
     fn park_or_return(
         &mut self,
         now: Instant,
-        slot: Slot,
-        min_age: Duration,
+        slots: impl IntoIterator<Item = (Slot, Duration)>,
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
-        let cell = &self.cells[slot as usize];
-        // A client drains only what is parked.
-        let is_exempt = cell.schedule.id.group == CLIENT_GROUP
-            && cell.mailbox.parked_bytes < self.get_client_allowance(slot, &config.limits);
-        let parkable_count = self.count_parkable(slot, &config.limits, log);
-        if is_exempt || parkable_count == cell.mailbox.get_length() {
-            let end = self.gather_overdue_pairs(now, slot, min_age);
-            self.park_messages(now, slot, end, config, log);
-        } else if cell.step.is_some() {
-            self.return_early_votes(slot, parkable_count, log);
-            self.park_mailbox(now, slot, config, log);
-        } else {
-            self.return_messages(slot, parkable_count, log);
-            if self.cells[slot as usize].mailbox.get_length() == parkable_count {
-                self.park_mailbox(now, slot, config, log);
-            }
+        let mut plan = ParkingPlan::default();
+        for (slot, min_age) in slots {
+            let cell = &self.cells[slot as usize];
+            // A client drains only what is parked.
+            let is_exempt = cell.schedule.id.group == CLIENT_GROUP
+                && cell.mailbox.parked_bytes < self.get_client_allowance(slot, &config.limits);
+            let parkable_count = self.count_parkable(slot, &plan, &config.limits, log);
+            let end = if is_exempt || parkable_count == cell.mailbox.get_length() {
+                self.gather_overdue_pairs(now, slot, min_age)
+            } else if cell.step.is_some() {
+                self.return_early_votes(slot, parkable_count, log);
+                self.cells[slot as usize].mailbox.get_length()
+            } else {
+                self.return_messages(slot, parkable_count, log);
+                if self.cells[slot as usize].mailbox.get_length() != parkable_count {
+                    continue;
+                }
+                parkable_count
+            };
+            self.plan_messages(slot, end, &mut plan, log);
         }
+        self.rewind_returned_lanes();
+        let mut sources = BTreeMap::new();
+        for deliveries in plan.into_chunks() {
+            self.write_chunk(&deliveries, &mut sources, log);
+        }
+        for (slot, sources) in sources {
+            let mailbox = &mut self.cells[slot as usize].mailbox;
+            mailbox.release_duplicates(|section| self.inbox.release_section(section));
+            self.pause_senders(now, slot, sources, config, log);
+        }
+        self.retire_sections(log);
     }
 
     /// Returns how many messages, from the front of the mailbox, are parked or have room to be.
     /// Large backlogs leave the last quarter of the inbox to small ones, so that stalled actors do
     /// not get a neighbor held that is only in a long turn.
-    fn count_parkable(&self, slot: Slot, limits: &Limits, log: &ShardLog) -> usize {
+    fn count_parkable(
+        &self,
+        slot: Slot,
+        plan: &ParkingPlan,
+        limits: &Limits,
+        log: &ShardLog,
+    ) -> usize {
         let Cell { mailbox, schedule, .. } = &self.cells[slot as usize];
         let parked_count = mailbox.parked_count as usize;
         let (inbox_bytes, quarter_bytes) =
-            (log.image.get_inbox_bytes(), limits.shard_inbox_bytes / 4);
+            (log.image.get_inbox_bytes() + plan.byte_count, limits.shard_inbox_bytes / 4);
         let actor_quota = quarter_bytes.max(2 * get_backlog_limit(schedule.id, limits));
         if inbox_bytes >= limits.shard_inbox_bytes
             || mailbox.parked_bytes >= actor_quota
@@ -120,63 +147,79 @@ impl ShardHost {
             .max((limits.shard_inbox_bytes - quarter_bytes).saturating_sub(inbox_bytes));
         let mut added_bytes = 0;
         let has_room = |envelope: &&Envelope| {
-            let section = &self.inbox.sections[envelope.section as usize];
-            added_bytes += Message::read_validated(&section.bytes, envelope.offset).get_cost();
+            let (message, payload_bytes) = self.locate_message(envelope);
+            added_bytes += plan.get_added_bytes(message, payload_bytes);
             added_bytes <= room_bytes
         };
         parked_count + mailbox.envelopes.range(parked_count..).take_while(has_room).count()
     }
 
-    fn park_mailbox(&mut self, now: Instant, slot: Slot, config: &NodeConfig, log: &mut ShardLog) {
-        self.park_messages(now, slot, self.cells[slot as usize].mailbox.get_length(), config, log);
-    }
-
-    /// Parks every message before the index `end`, handled or not, so that the durable part of each
-    /// pair stays contiguous. The pairs that it parks must have no message after `end`.
-    fn park_messages(
-        &mut self,
-        now: Instant,
-        slot: Slot,
-        end: usize,
-        config: &NodeConfig,
-        log: &mut ShardLog,
-    ) {
-        let actor = &log.image.actors[slot as usize];
-        let mailbox = &mut self.cells[slot as usize].mailbox;
-        let Some(first) = mailbox.get_first_unparked() else { return };
-        let received_at = self.inbox.sections[first.section as usize].received_at;
-        let unparked = mailbox.parked_count as usize..end;
+    /// Plans to park every message before the index `end`, handled or not, so that the durable part
+    /// of each pair stays contiguous. The pairs that it parks must have no message after `end`.
+    fn plan_messages(&self, slot: Slot, end: usize, plan: &mut ParkingPlan, log: &ShardLog) {
+        let (actor, mailbox) =
+            (&log.image.actors[slot as usize], &self.cells[slot as usize].mailbox);
+        let envelopes = mailbox.envelopes.range(mailbox.parked_count as usize..end);
         // Envelopes carry no sequence number. Count back from each pair's last pending message.
         let mut later_counts = FxHashMap::<u32, u32>::default();
-        for envelope in mailbox.envelopes.range(unparked.clone()) {
+        for envelope in envelopes.clone() {
             *later_counts.entry(envelope.pair_index).or_default() += 1;
         }
-        let key = self.inbox.sections.vacant_key() as SectionKey;
-        let (mut chunk, mut sources, mut reference_count) =
-            (ChunkWriter::default(), BTreeSet::new(), 0);
-        for envelope in mailbox.envelopes.range_mut(unparked) {
-            let section = &self.inbox.sections[envelope.section as usize];
-            if let Origin::Lane(origin) = section.origin {
-                sources.insert((envelope.pair_index, origin.peer));
-            }
-            let message = Message::read_validated(&section.bytes, envelope.offset);
+        for envelope in envelopes {
             let later_count = later_counts.entry(envelope.pair_index).or_default();
             *later_count -= 1;
             let pair_index = envelope.pair_index as usize;
             let distance = actor.inbound.get_pending_count(pair_index) - *later_count;
             let sequence = actor.inbound.get_count(pair_index) + u64::from(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
-            envelope.offset = chunk.write_message(message, [tag]);
-            mailbox.parked_bytes += message.get_cost();
-            self.inbox.release_section(mem::replace(&mut envelope.section, key));
-            reference_count += 1;
+            let (message, payload_bytes) = self.locate_message(envelope);
+            plan.push(PlannedDelivery { slot, tag, message }, payload_bytes);
         }
-        mailbox.parked_count += reference_count;
-        mailbox.release_duplicates(|section| self.inbox.release_section(section));
+    }
+
+    /// Also returns the length of its payload.
+    fn locate_message(&self, &Envelope { section, offset, .. }: &Envelope) -> (MessageKey, usize) {
+        let Section { bytes, received_at, .. } = &self.inbox.sections[section as usize];
+        let payload_bytes = Message::read_validated(bytes, offset).payload.len();
+        (MessageKey { received_at: *received_at, section, offset }, payload_bytes)
+    }
+
+    /// Parks `deliveries`, which are the first unparked ones of their mailboxes, in one chunk. Adds
+    /// the (pair index, node) of each to `sources`.
+    fn write_chunk(
+        &mut self,
+        deliveries: &[PlannedDelivery],
+        sources: &mut BTreeMap<Slot, BTreeSet<(u32, NodeId)>>,
+        log: &mut ShardLog,
+    ) {
+        let key = self.inbox.sections.vacant_key() as SectionKey;
+        let mut chunk = ChunkWriter::default();
+        for run in deliveries.chunk_by(|left, right| left.message == right.message) {
+            let MessageKey { section, offset, .. } = run[0].message;
+            let Section { bytes, origin, .. } = &self.inbox.sections[section as usize];
+            let (message, origin) = (Message::read_validated(bytes, offset), *origin);
+            let offset = chunk.write_message(message, run.iter().map(|delivery| delivery.tag));
+            let cost = message.get_cost();
+            for delivery in run {
+                let mailbox = &mut self.cells[delivery.slot as usize].mailbox;
+                let envelope = &mut mailbox.envelopes[mailbox.parked_count as usize];
+                (envelope.section, envelope.offset) = (key, offset);
+                if let Origin::Lane(lane) = origin {
+                    sources
+                        .entry(delivery.slot)
+                        .or_default()
+                        .insert((envelope.pair_index, lane.peer));
+                }
+                mailbox.parked_count += 1;
+                mailbox.parked_bytes += cost;
+                self.inbox.release_section(section);
+            }
+        }
         let bytes = Bytes::from(chunk.finish());
         let origin = Origin::Parked(log.add_inbox_chunk(bytes.clone()));
+        let (reference_count, received_at) =
+            (deliveries.len() as u32, deliveries[0].message.received_at);
         self.add_section(Section { bytes, reference_count, origin, received_at }, log);
-        self.pause_senders(now, slot, sources, config, log);
     }
 
     /// Refills the mailboxes at takeover, with the parked messages that have no recorded receipt.

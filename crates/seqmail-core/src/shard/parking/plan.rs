@@ -1,0 +1,128 @@
+//! Divides the messages that one pass parks into chunks.
+//!
+//! Each actor has chunks of its own, so that it keeps no other actor's messages stored. A large
+//! multicast is the exception: its recipients share one chunk that holds only that message.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::format::message::DELIVERY_OVERHEAD_BYTES;
+use crate::format::tag::DeliveryTag;
+use crate::image::Slot;
+use crate::shard::mailbox::SectionKey;
+use crate::time::Instant;
+
+/// Copying a shorter payload costs about as much as the chunks that sharing it would add.
+const MIN_SHARED_BYTES: usize = 1024;
+
+/// Where a received message is. Ordered by arrival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(super) struct MessageKey {
+    pub received_at: Instant,
+    pub section: SectionKey,
+    pub offset: u32,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct PlannedDelivery {
+    pub slot: Slot,
+    pub tag: DeliveryTag,
+    pub message: MessageKey,
+}
+
+#[derive(Default)]
+pub(super) struct ParkingPlan {
+    /// Each actor's are adjacent, in the order of its mailbox.
+    deliveries: Vec<PlannedDelivery>,
+    /// The deliveries of each message that is large enough to share.
+    delivery_counts: FxHashMap<MessageKey, u32>,
+    /// At least what the chunks will add to the inbox.
+    pub byte_count: usize,
+}
+
+impl ParkingPlan {
+    pub fn push(&mut self, delivery: PlannedDelivery, payload_bytes: usize) {
+        self.byte_count += self.get_added_bytes(delivery.message, payload_bytes);
+        if payload_bytes >= MIN_SHARED_BYTES {
+            *self.delivery_counts.entry(delivery.message).or_default() += 1;
+        }
+        self.deliveries.push(delivery);
+    }
+
+    /// Returns what one more delivery of `message` would add to `byte_count`.
+    pub fn get_added_bytes(&self, message: MessageKey, payload_bytes: usize) -> usize {
+        let is_stored = self.delivery_counts.contains_key(&message);
+        DELIVERY_OVERHEAD_BYTES + if is_stored { 0 } else { payload_bytes }
+    }
+
+    /// Returns the content of each chunk. Every actor's deliveries stay in order across the chunks,
+    /// which is the order in which a new primary loads them.
+    pub fn into_chunks(self) -> Vec<Vec<PlannedDelivery>> {
+        let is_shared = |delivery: &PlannedDelivery| {
+            self.delivery_counts.get(&delivery.message).is_some_and(|count| *count > 1)
+        };
+        let mut chunks = Vec::new();
+        let mut queues: Vec<_> =
+            self.deliveries.chunk_by(|left, right| left.slot == right.slot).collect();
+        // The queues whose next delivery is of a shared message.
+        let mut waiting = BTreeMap::<MessageKey, Vec<&[PlannedDelivery]>>::new();
+        loop {
+            for queue in queues {
+                let own_count = queue.iter().position(is_shared).unwrap_or(queue.len());
+                let (own, others) = queue.split_at(own_count);
+                chunks.extend((!own.is_empty()).then(|| own.to_vec()));
+                if let Some(next) = others.first() {
+                    waiting.entry(next.message).or_default().push(others);
+                }
+            }
+            let Some((message, ready)) = waiting.pop_first() else { return chunks };
+            let mut chunk = Vec::new();
+            queues = ready;
+            for queue in &mut queues {
+                let count = queue.iter().take_while(|other| other.message == message).count();
+                chunk.extend_from_slice(&queue[..count]);
+                *queue = &queue[count..];
+            }
+            chunks.push(chunk);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plans each actor's messages, of which those from offset 100 on are large.
+    fn plan_chunks(mailboxes: &[&[u32]]) -> Vec<Vec<(Slot, u32)>> {
+        let mut plan = ParkingPlan::default();
+        for (slot, offsets) in (0..).zip(mailboxes) {
+            for &offset in *offsets {
+                let message = MessageKey { received_at: Instant(0), section: 0, offset };
+                let delivery = PlannedDelivery { slot, tag: DeliveryTag::default(), message };
+                plan.push(delivery, if offset >= 100 { MIN_SHARED_BYTES } else { 1 });
+            }
+        }
+        let describe = |delivery: &PlannedDelivery| (delivery.slot, delivery.message.offset);
+        plan.into_chunks().iter().map(|chunk| chunk.iter().map(describe).collect()).collect()
+    }
+
+    #[test]
+    fn only_large_multicasts_are_shared_and_each_mailbox_keeps_its_order() {
+        let expected = [
+            vec![(0, 1), (0, 300)],
+            vec![(1, 1)],
+            vec![(1, 100), (2, 100), (2, 100)],
+            vec![(1, 2)],
+            vec![(0, 200), (1, 200)],
+            vec![(0, 3)],
+        ];
+        assert_eq!(plan_chunks(&[&[1, 300, 200, 3], &[1, 100, 2, 200], &[100, 100]]), expected);
+    }
+
+    #[test]
+    fn mailboxes_with_opposite_orders_keep_them() {
+        let expected = [vec![(0, 100)], vec![(1, 200), (0, 200)], vec![(1, 100)]];
+        assert_eq!(plan_chunks(&[&[100, 200], &[200, 100]]), expected);
+    }
+}
