@@ -1,7 +1,9 @@
 //! The HTTP server. It is read-only, and answers only below the path of its access token.
 
+use std::collections::VecDeque;
 use std::io;
-use std::net::TcpListener;
+use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::sync::{Arc, Mutex, PoisonError};
 
 use axum::Router;
@@ -10,6 +12,7 @@ use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
+use axum::serve::{Listener, ListenerExt};
 use tokio::runtime::{Builder, Runtime};
 use tower_http::CompressionLevel;
 use tower_http::compression::CompressionLayer;
@@ -41,6 +44,9 @@ const SECURITY_HEADERS: [(&str, &str); 5] = [
     ("cache-control", "no-store"),
 ];
 
+/// Each takes two file descriptors.
+const MAX_CONNECTIONS: usize = 128;
+
 /// Serves until it is dropped.
 pub(super) struct Server {
     shared: Arc<Shared>,
@@ -62,7 +68,9 @@ impl Server {
         let runtime = Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
         listener.set_nonblocking(true)?;
         let listener = runtime.block_on(async { tokio::net::TcpListener::from_std(listener) })?;
-        runtime.spawn(axum::serve(listener, build_router(shared.clone())).into_future());
+        runtime.spawn(
+            axum::serve(limit_connections(listener), build_router(shared.clone())).into_future(),
+        );
         Ok(Self { shared, _runtime: runtime })
     }
 
@@ -85,6 +93,21 @@ impl Shared {
             Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error).into_response(),
         }
     }
+}
+
+/// Each new connection ends the one that is `MAX_CONNECTIONS` older, so idle ones cannot use up the
+/// file descriptors. Browsers and Prometheus reconnect.
+fn limit_connections(listener: tokio::net::TcpListener) -> impl Listener<Addr = SocketAddr> {
+    let mut sockets = VecDeque::new();
+    listener.tap_io(move |stream| {
+        sockets.extend(stream.as_fd().try_clone_to_owned().map(TcpStream::from));
+        if sockets.len() > MAX_CONNECTIONS
+            && let Some(oldest) = sockets.pop_front()
+        {
+            // It fails if the connection has already ended.
+            let _ = oldest.shutdown(Shutdown::Both);
+        }
+    })
 }
 
 fn build_router(shared: Arc<Shared>) -> Router {
