@@ -19,10 +19,22 @@ def run_command(run: Callable[[], int]) -> NoReturn:
     # Python's handler would only set a flag, which a subcommand never reads.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
+    os.register_at_fork(after_in_child=_restore_signals)
     # A node ends by a signal, which would lose what its handlers have printed to a buffer.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
     sys.exit(run())
+
+
+def _restore_signals() -> None:
+    """Gives a forked child the signal handling of a new interpreter.
+
+    The runtime has reset the signals that the launcher had ignored, but Python still lists them.
+    """
+    for number in (signal.SIGINT, signal.SIGTERM, signal.SIGUSR1, signal.SIGUSR2):
+        if signal.getsignal(number) in (signal.SIG_DFL, signal.SIG_IGN):
+            is_interrupt = number == signal.SIGINT
+            signal.signal(number, signal.default_int_handler if is_interrupt else signal.SIG_DFL)
 
 
 def tune_for_handlers() -> None:

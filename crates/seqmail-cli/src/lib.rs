@@ -14,6 +14,7 @@ mod journal;
 mod launch;
 pub mod local_cluster;
 mod node;
+mod path_expansion;
 mod process;
 mod program;
 mod results;
@@ -32,6 +33,7 @@ use tracing_subscriber::prelude::*;
 
 pub use config::Config;
 pub use launch::Run;
+pub use path_expansion::expand_path;
 pub use process::CommandLine;
 pub use program::{Program, parse_and_run};
 
@@ -101,6 +103,11 @@ impl Command {
         start_logging()?;
         #[cfg(feature = "mimalloc")]
         configure_allocator();
+        if matches!(self, Self::Node(_) | Self::Drive(_)) {
+            launch::signals::restore_signals_in_children()
+                .and_then(|()| process::lifeline::bind_forked_children())
+                .context("cannot install fork handlers")?;
+        }
         let program = program.into();
         let app = &program.app;
         let result = match self {

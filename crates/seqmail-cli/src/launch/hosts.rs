@@ -1,8 +1,8 @@
 //! Which hosts take part in a launch, which of them this is, and its address.
 
-use std::env;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::process::Command;
+use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::ifaddrs::getifaddrs;
@@ -74,6 +74,19 @@ impl Hosts {
         Ok(self.own_name.clone())
     }
 
+    /// Like `choose_own_address`, for a host that peers first knew as `first_address`.
+    pub fn choose_current_address(
+        &self,
+        first_address: &str,
+        interface: Option<&str>,
+    ) -> Result<String> {
+        if interface.is_none() && (first_address == self.own_name || is_own_address(first_address))
+        {
+            return Ok(first_address.to_owned());
+        }
+        self.choose_own_address(interface)
+    }
+
     fn new(names: Vec<String>, own_name: &str) -> Result<Self> {
         let own_name = own_name.trim().to_lowercase();
         ensure!(names.contains(&own_name), "host {own_name:?} is not one of {}", names.join(","));
@@ -134,7 +147,18 @@ fn find_own_name(names: &[String]) -> Result<String> {
     if names.contains(&host_name) {
         return Ok(host_name);
     }
-    match &names.iter().filter(|name| is_own_address(name)).collect::<Vec<_>>()[..] {
+    // All at once, because each lookup may take seconds.
+    let own_names: Vec<_> = thread::scope(|scope| {
+        let lookups: Vec<_> = names
+            .iter()
+            .map(|name| scope.spawn(move || is_own_address(name).then_some(name)))
+            .collect();
+        lookups
+            .into_iter()
+            .filter_map(|lookup| lookup.join().expect("a lookup does not panic"))
+            .collect()
+    });
+    match own_names[..] {
         [name] => Ok(name.to_string()),
         [] => bail!("this host, {host_name}, is not in --hosts {}", names.join(",")),
         [first, second, ..] => bail!("both {first} and {second} name this host; pass --host"),
@@ -151,7 +175,8 @@ fn is_own_address(name: &str) -> bool {
     (name, 0).to_socket_addrs().is_ok_and(|mut sockets| sockets.any(can_bind))
 }
 
-/// Prefers IPv4. A link-local IPv6 address is of no use to peers without its scope.
+/// Prefers IPv4, unless it is link-local, as on an IPv6-only network. A link-local IPv6 address is of
+/// no use to peers without its scope.
 fn find_interface_address(interface: &str) -> Result<IpAddr> {
     let entries = getifaddrs().context("cannot list the network interfaces")?.filter_map(|entry| {
         let socket = entry.address?;
@@ -162,7 +187,10 @@ fn find_interface_address(interface: &str) -> Result<IpAddr> {
     });
     let entries: Vec<_> = entries.collect();
     let matching = entries.iter().filter(|(name, _)| name == interface.trim());
-    matching.map(|(_, address)| *address).min_by_key(IpAddr::is_ipv6).with_context(|| {
+    let rank = |address: &IpAddr| {
+        (matches!(address, IpAddr::V4(address) if address.is_link_local()), address.is_ipv6())
+    };
+    matching.map(|(_, address)| *address).min_by_key(rank).with_context(|| {
         let list = entries.iter().map(|(name, address)| format!("{name} ({address})"));
         let list = list.collect::<Vec<_>>().join(", ");
         format!("interface {interface:?} has no address on this host, which has {list}")

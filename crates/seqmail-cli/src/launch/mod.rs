@@ -22,7 +22,7 @@ mod run;
 mod saved_code;
 mod saved_run;
 mod shared_file;
-mod signals;
+pub(crate) mod signals;
 mod stalls;
 mod supervisor;
 
@@ -49,7 +49,7 @@ use self::supervisor::Supervisor;
 use crate::arguments::ConfigPath;
 use crate::local_cluster::directory::is_shared;
 use crate::process::ports::PortReservation;
-use crate::{Config, Program};
+use crate::{Config, Program, expand_path};
 
 #[derive(Debug, clap::Args)]
 pub struct LaunchArguments {
@@ -132,11 +132,19 @@ impl LaunchArguments {
     fn resume_registration(&self, launch: &Launch, hosts: &Hosts) -> Result<Option<Registered>> {
         let registration = Registration::read(&launch.get_cluster_launch(), &hosts.own_name)?;
         let Some(mut registration) = registration else { return Ok(None) };
-        if let Some(path) = self.get_data_directory(launch)? {
+        // A variable such as `$TMPDIR` may have another value than when the journals were created.
+        let is_literal = |path: &PathBuf| expand_path(path).is_ok_and(|expanded| expanded == *path);
+        if (self.get_configured_directory(launch).is_some_and(is_literal)
+            || !registration.data_directory.exists())
+            && let Some(path) = self.get_data_directory(launch)?
+        {
             registration.data_directory = path;
         }
         self.check_file_system(launch, &registration.data_directory)?;
         let ports = registration.reserve_ports()?;
+        let address =
+            hosts.choose_current_address(&registration.address, self.get_interface(launch))?;
+        registration.redirect_nodes(&launch.get_cluster_launch(), &address)?;
         Ok(Some((registration, ports)))
     }
 
@@ -154,10 +162,9 @@ impl LaunchArguments {
         let machines: Vec<_> = machines.flat_map(|machine| vec![machine; node_count]).collect();
         self.check_file_system(launch, &data_directory)?;
         disk::check_disk(&data_directory, machines.len(), &launch.config)?;
-        let interface = self.interface.as_deref().or(settings.interface.as_deref());
         let mut registration = Registration {
             application: program.app.get_identity().to_owned(),
-            address: hosts.choose_own_address(interface)?,
+            address: hosts.choose_own_address(self.get_interface(launch))?,
             data_directory,
             nodes: Vec::new(),
         };
@@ -171,10 +178,20 @@ impl LaunchArguments {
         Ok(seqmail::check_file_system(path, self.allows_shared_file_system || is_configured)?)
     }
 
+    fn get_interface<'a>(&'a self, launch: &'a Launch) -> Option<&'a str> {
+        self.interface.as_deref().or(launch.config.get_launch_settings().interface.as_deref())
+    }
+
+    fn get_configured_directory<'a>(&'a self, launch: &'a Launch) -> Option<&'a PathBuf> {
+        self.data_directory.as_ref().or(launch.config.get_launch_settings().data_directory.as_ref())
+    }
+
     fn get_data_directory(&self, launch: &Launch) -> Result<Option<PathBuf>> {
-        let configured = launch.config.get_launch_settings().data_directory.as_ref();
-        let path = self.data_directory.as_ref().or(configured);
-        path.map(path::absolute).transpose().context("invalid data directory")
+        let resolve = |path| anyhow::Ok(path::absolute(expand_path(path)?)?);
+        self.get_configured_directory(launch)
+            .map(resolve)
+            .transpose()
+            .context("invalid data directory")
     }
 }
 

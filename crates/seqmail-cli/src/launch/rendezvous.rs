@@ -65,6 +65,21 @@ impl Registration {
         self.nodes.iter().map(reserve).collect()
     }
 
+    /// Tells the cluster that this host's nodes listen on `current_address`.
+    pub fn redirect_nodes(&self, launch: &LaunchDirectory, current_address: &str) -> Result<()> {
+        if current_address != self.address {
+            tracing::info!(
+                "this host's address has changed from {} to {current_address}",
+                self.address
+            );
+        }
+        for (node, address) in self.nodes.iter().zip(self.list_addresses()) {
+            let current_address = join_host_and_port(current_address, node.port);
+            ClusterFile::redirect_node(&launch.get_cluster_path(), &address, &current_address)?;
+        }
+        Ok(())
+    }
+
     pub fn list_addresses(&self) -> impl Iterator<Item = String> {
         self.nodes.iter().map(|node| join_host_and_port(&self.address, node.port))
     }

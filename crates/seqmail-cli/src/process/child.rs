@@ -12,9 +12,13 @@ use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-/// Dropping it kills the process and waits for its exit.
+use super::lifeline::GroupLifeline;
+
+/// Dropping it kills the process and its process group, and waits for the process's exit.
 pub struct ChildProcess {
     child: Child,
+    /// Until the process has ended or is killed.
+    lifeline: Option<GroupLifeline>,
     is_paused: bool,
 }
 
@@ -45,7 +49,9 @@ impl ChildProcess {
         let (reply_sender, reply) = mpsc::channel();
         SPAWNER.send((command, reply_sender)).expect("the spawner thread never exits");
         let child = reply.recv().expect("the spawner thread answers every request")?;
-        Ok(Self { child, is_paused: false })
+        let mut process = Self { child, lifeline: None, is_paused: false };
+        process.lifeline = Some(GroupLifeline::new(process.get_id())?);
+        Ok(process)
     }
 
     pub fn get_id(&self) -> u32 {
@@ -71,12 +77,15 @@ impl ChildProcess {
     }
 
     pub fn poll_exit(&mut self) -> io::Result<Option<ExitStatus>> {
-        self.child.try_wait()
+        let status = self.child.try_wait()?;
+        self.lifeline.take_if(|_| status.is_some());
+        Ok(status)
     }
 
     pub fn kill(&mut self) {
         // Signalling one's own child does not fail, also after it has exited.
         let _ = self.child.kill();
+        self.lifeline = None;
     }
 
     /// Sends every signal before it waits for the first exit.

@@ -2,6 +2,7 @@
 
 mod child;
 mod command_line;
+pub mod lifeline;
 pub mod ports;
 
 use std::fs::File;

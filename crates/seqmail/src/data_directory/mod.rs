@@ -23,6 +23,7 @@ pub use self::file_system::{check_file_system, find_shared_file_system};
 pub(crate) use self::files::{PathContext, create_directory, sync_path, write_atomically};
 use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached};
 use self::identity::{IDENTITY_FILE, Identity};
+use crate::transport::CloseOnFork;
 use crate::{App, Placement};
 
 /// Checks the journal in the data directory `path` as a starting node would, and changes nothing.
@@ -217,14 +218,16 @@ impl DataDirectory {
 }
 
 /// An `flock` on the directory itself, so that locking creates no file.
-struct DirectoryLock(File);
+struct DirectoryLock(CloseOnFork<File>);
 
 impl DirectoryLock {
     fn acquire(
         path: &Path,
         try_lock: fn(&File) -> Result<(), TryLockError>,
     ) -> Result<Self, DataDirectoryError> {
-        let directory = File::open(path).with_path("open", path)?;
+        let directory = File::open(path)
+            .and_then(|file| CloseOnFork::open(|| Ok(file)))
+            .with_path("open", path)?;
         match try_lock(&directory) {
             Err(TryLockError::WouldBlock) => Err(DataDirectoryError::Locked { path: path.into() }),
             result => {

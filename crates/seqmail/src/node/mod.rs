@@ -100,7 +100,8 @@ impl Node {
         options.validate_limits()?;
         let machine = options.resolve_machine()?;
         let address = options.resolve_address(cluster)?;
-        let listener = options.bind_listener(&address)?;
+        let listener =
+            options.bind_listener(&cluster.get_redirects().get_current_address(&address))?;
         let transport = Transport::new(cluster, Some(listener)).map_err(NodeError::Start)?;
         let incarnation = getrandom::u64().map_err(|error| NodeError::Start(error.into()))?;
         let code = app.get_code().compute_version().map_err(NodeError::Start)?;

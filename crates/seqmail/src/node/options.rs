@@ -1,7 +1,7 @@
 //! How a node is configured, and which port it binds.
 
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, UdpSocket};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use super::NodeError;
 use super::limits::{check_timeout, list_limits, list_timeouts};
 use crate::cluster_file::canonicalize_address;
 use crate::transport::bind_listener;
+use crate::transport::resolver::{get_known_sockets, prefetch_addresses, resolve_address};
 use crate::{ClusterFile, CodeUpgrade};
 
 #[derive(Clone, Debug)]
@@ -76,10 +77,18 @@ impl NodeOptions {
     }
 
     pub(super) fn resolve_address(&self, cluster: &ClusterFile) -> Result<String, NodeError> {
+        prefetch_addresses(cluster.iter_current_addresses());
         let Some(address) = &self.address else {
-            let mut listed = cluster.get_addresses().iter();
-            let local = listed.find(|address| matches!(find_local_socket(address), Ok(Some(_))));
-            return local.cloned().ok_or(NodeError::NoLocalAddress);
+            let listed = cluster.get_addresses().iter().zip(cluster.iter_current_addresses());
+            let listed: Vec<_> = listed.collect();
+            // Lookups one after another are the last resort, because each may take seconds.
+            let local = (listed
+                .iter()
+                .find(|(_, current)| choose_local_socket(get_known_sockets(current)).is_some()))
+            .or_else(|| {
+                listed.iter().find(|(_, current)| matches!(find_local_socket(current), Ok(Some(_))))
+            });
+            return local.map(|(address, _)| address.to_string()).ok_or(NodeError::NoLocalAddress);
         };
         match canonicalize_address(address.trim()) {
             Ok(_) => Ok(address.trim().to_owned()),
@@ -125,22 +134,31 @@ fn choose_listen_socket(address: &str) -> Result<SocketAddr, NodeError> {
     // Debian resolves a host's own name to 127.0.1.1, which is not what its peers dial.
     let is_host_name = address.parse::<SocketAddr>().is_err();
     if is_host_name && !address.to_ascii_lowercase().starts_with("localhost:") {
-        socket.set_ip(match socket.ip() {
-            IpAddr::V4(_) => Ipv4Addr::UNSPECIFIED.into(),
-            IpAddr::V6(_) => Ipv6Addr::UNSPECIFIED.into(),
-        });
+        // Both families, because that entry does not tell which one the peers use either.
+        let has_ipv6 = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+        let wildcard: IpAddr =
+            if has_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
+        socket = SocketAddr::new(wildcard, socket.port());
     }
     Ok(socket)
 }
 
-/// Resolves `address` to one of this host's IP addresses, IPv4 if it has both kinds.
+/// Resolves `address` to one of this host's IP addresses.
 fn find_local_socket(address: &str) -> io::Result<Option<SocketAddr>> {
+    match choose_local_socket(get_known_sockets(address)) {
+        None => resolve_address(address).map(choose_local_socket),
+        socket => Ok(socket),
+    }
+}
+
+/// Prefers IPv4.
+fn choose_local_socket(sockets: Vec<SocketAddr>) -> Option<SocketAddr> {
     let is_local = |socket: &SocketAddr| {
         let mut probe = *socket;
         probe.set_port(0);
         UdpSocket::bind(probe).is_ok()
     };
-    Ok(address.to_socket_addrs()?.filter(is_local).min_by_key(SocketAddr::is_ipv6))
+    sockets.into_iter().filter(is_local).min_by_key(SocketAddr::is_ipv6)
 }
 
 pub(super) fn build_option_error(

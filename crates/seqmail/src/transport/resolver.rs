@@ -85,6 +85,14 @@ pub fn prefetch_addresses(addresses: impl Iterator<Item = String>) {
     while receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())).is_ok() {}
 }
 
+/// Returns what `address` last resolved to, which is nothing if no lookup has succeeded.
+pub fn get_known_sockets(address: &str) -> Vec<SocketAddr> {
+    match address.parse() {
+        Ok(socket) => vec![socket],
+        Err(_) => get_answer(address).map(|answer| answer.sockets).unwrap_or_default(),
+    }
+}
+
 /// Blocks, and returns at least one socket address.
 pub fn resolve_address(address: &str) -> io::Result<Vec<SocketAddr>> {
     let result = address.to_socket_addrs().map(Vec::from_iter);
