@@ -91,7 +91,14 @@ impl Shell {
             let output = self.run_command("status --json");
             let status: Value = serde_json::from_slice(&output.stdout).unwrap();
             let has_suspended = !status["suspended_actors"].as_array().unwrap().is_empty();
-            assert_eq!(status["is_serving"] == true && !has_suspended, output.status.success());
+            let expected_exit_status = match status["verdict"]["state"].as_str().unwrap() {
+                _ if status["is_serving"] != true || has_suspended => 1,
+                "healthy" => 0,
+                "behind" => 3,
+                "degraded" => 4,
+                state => panic!("a cluster that serves is {state}"),
+            };
+            assert_eq!(output.status.code(), Some(expected_exit_status));
             check(&status).then_some(status)
         })
     }

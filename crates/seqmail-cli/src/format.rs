@@ -1,6 +1,33 @@
 //! Numbers, tables and applications' text, for a terminal.
 
-use std::fmt::Debug;
+use std::fmt::{self, Debug, Display, Formatter};
+use std::time::{Duration, SystemTime};
+
+use serde::{Serialize, Serializer};
+
+/// Shown as RFC 3339 in UTC: to the second as text, and to the millisecond in JSON.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Timestamp(pub SystemTime);
+
+impl Timestamp {
+    /// RFC 3339 ends with the year 9999.
+    pub fn clamp_to_calendar(self) -> SystemTime {
+        let epoch = SystemTime::UNIX_EPOCH;
+        self.0.clamp(epoch, epoch + Duration::from_secs(253_402_300_799))
+    }
+}
+
+impl Display for Timestamp {
+    fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
+        Display::fmt(&humantime::format_rfc3339_seconds(self.clamp_to_calendar()), formatter)
+    }
+}
+
+impl Serialize for Timestamp {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_str(&humantime::format_rfc3339_millis(self.clamp_to_calendar()))
+    }
+}
 
 /// Keeps text from an application on one line, and away from the terminal's escape sequences and
 /// its bidirectional overrides.
@@ -65,7 +92,12 @@ pub(crate) fn format_bytes(byte_count: u64) -> String {
 }
 
 pub(crate) fn format_seconds(seconds: f64) -> String {
-    if seconds < 1.0 { format!("{:.1} ms", seconds * 1e3) } else { format!("{seconds:.1} s") }
+    match seconds {
+        ..1.0 => format!("{:.1} ms", seconds * 1e3),
+        ..180.0 => format!("{seconds:.1} s"),
+        ..10_800.0 => format!("{:.1} min", seconds / 60.0),
+        _ => format!("{:.1} h", seconds / 3600.0),
+    }
 }
 
 pub(crate) fn format_rate(rate: f64) -> String {

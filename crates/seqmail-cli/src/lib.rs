@@ -72,8 +72,10 @@ pub enum Command {
     Node(node::NodeArguments),
     /// Create the cluster from the running nodes, once in its life
     Create(setup::CreateArguments),
-    /// Show the nodes, shards and faults. Fails if a shard, an actor or a pair is stopped
+    /// Show the run's health, nodes and faults. The exit status is 0 if it is healthy or finished
     Status(status::StatusArguments),
+    /// List the run's failures, stalls and restarts, with their times, machines and costs
+    Events(status::EventsArguments),
     /// Show one actor: its nodes, state, mailbox, timers, step, pairs and error
     Inspect(inspect::InspectArguments),
     /// Serve a live web page and Prometheus metrics, on loopback by default
@@ -117,7 +119,8 @@ impl Command {
             Self::Init(arguments) => arguments.run(),
             Self::Node(arguments) => arguments.run(app),
             Self::Create(arguments) => arguments.run(),
-            Self::Status(arguments) => arguments.run(app),
+            Self::Status(arguments) => return arguments.run(app),
+            Self::Events(arguments) => arguments.run(app),
             Self::Inspect(arguments) => arguments.run(app),
             Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),

@@ -4,11 +4,11 @@
 use prometheus::TextEncoder;
 use prometheus::proto::{self, Bucket, LabelPair, Metric, MetricFamily, MetricType};
 use seqmail::NodeReport;
-use seqmail::metrics::{Counters, Histogram, RefusalCause};
+use seqmail::metrics::{Counters, DelayCause, Histogram, RefusalCause};
 
 use super::snapshot::Snapshot;
 use crate::format::format_variant;
-use crate::status::{NodeLoad, NodeRow, ShardState};
+use crate::status::{Health, NodeLoad, NodeRow, ShardState};
 
 /// A name, a help text and how to read the value. A name that ends in `_total` is a counter.
 type Definition<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
@@ -57,7 +57,10 @@ pub(super) fn format_metrics(snapshot: &Snapshot) -> String {
             (labels, counters.get_refusal_count(cause) as f64)
         })
     });
-    let mut families = build_cluster_families(snapshot);
+    let mut families = build_health_families(snapshot);
+    if snapshot.report.has_answers() {
+        families.extend(build_cluster_families(snapshot));
+    }
     families.extend(build_node_families(&COUNTER_METRICS, counters.iter().copied()));
     families.push(build_family("refusals_total", "Refused sends, by cause.", refusals));
     families.extend(build_node_families(&LOAD_METRICS, loads));
@@ -69,8 +72,38 @@ pub(super) fn format_metrics(snapshot: &Snapshot) -> String {
     TextEncoder::new().encode_to_string(&families).expect("each family has a name and a series")
 }
 
+/// These are known even if no node answers.
+fn build_health_families(Snapshot { report, created_at, .. }: &Snapshot) -> Vec<MetricFamily> {
+    let states = Health::ALL.map(|state| {
+        let labels = build_labels(&[("state", &format_variant(&state))]);
+        (labels, (state == report.verdict.state).into())
+    });
+    let age = created_at.elapsed().as_secs_f64();
+    let mut families = vec![
+        build_family("health", "1 for the state of the verdict that `status` shows.", states),
+        build_gauge("poll_age_seconds", "The time since the nodes were polled.", age),
+        build_gauge("serving", "Whether every shard commits.", report.is_serving.into()),
+    ];
+    if report.history.since.is_some() {
+        let totals = report.history.totals;
+        let [failure_count, stall_count] = [totals.node_failure_count, totals.stall_count];
+        families.extend([
+            build_gauge(
+                "history_node_failures",
+                "Node failures in the history.",
+                failure_count as f64,
+            ),
+            build_gauge("history_stalls", "Stalls in the history.", stall_count as f64),
+        ]);
+    }
+    families
+}
+
 fn build_cluster_families(Snapshot { report, totals, .. }: &Snapshot) -> Vec<MetricFamily> {
-    let build_gauge = |name, help, value| build_family(name, help, [(Vec::new(), value)]);
+    let delays = DelayCause::NAMES.map(|cause| {
+        let delay = report.delays.iter().find(|delay| delay.cause == cause);
+        (build_labels(&[("cause", cause)]), delay.map_or(0.0, |delay| delay.seconds))
+    });
     let shard_counts = ShardState::ALL.map(|state| {
         let count = report.shard_counts.get(&state).copied().unwrap_or(0);
         (build_labels(&[("state", &format_variant(&state))]), count as f64)
@@ -79,7 +112,7 @@ fn build_cluster_families(Snapshot { report, totals, .. }: &Snapshot) -> Vec<Met
     let vote_wait = report.blocking_voters.first().map_or(0.0, |voter| voter.wait_seconds);
     let (suspended_count, gap_count) = (report.suspended_actors.len(), report.sequence_gaps.len());
     vec![
-        build_gauge("serving", "Whether every shard commits.", report.is_serving.into()),
+        build_family("delay_seconds", "The longest current delay, by cause.", delays),
         build_family("shards", "Shards, by state.", shard_counts),
         build_gauge("suspended_actors", "Actors whose handler failed.", suspended_count as f64),
         build_gauge("sequence_gaps", "Pairs that have lost a message.", gap_count as f64),
@@ -107,6 +140,10 @@ fn build_node_families<'a, T: 'a>(
             |(node, value)| Some((build_labels(&[("node", node)]), get_value(value)?));
         build_family(name, help, nodes.clone().filter_map(build_series))
     })
+}
+
+fn build_gauge(name: &str, help: &str, value: f64) -> MetricFamily {
+    build_family(name, help, [(Vec::new(), value)])
 }
 
 fn build_family(

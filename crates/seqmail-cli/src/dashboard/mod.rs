@@ -46,7 +46,7 @@ impl DashboardArguments {
         let url = format!("http://{}/{token}/", listener.local_addr()?);
         let mut recorder = Recorder::new(app, self.interval);
         // A wrong key is an error here. Later ones only appear on the page.
-        let snapshot = recorder.build_snapshot(poller.fetch_status()?);
+        let snapshot = recorder.build_snapshot(poller.poll_cluster()?);
         let server =
             Server::start(listener, token, snapshot).context("cannot start the HTTP server")?;
         write_output(format_args!("Dashboard: {url}\nMetrics:   {url}metrics\n"))?;
@@ -54,7 +54,7 @@ impl DashboardArguments {
         loop {
             thread::sleep(self.interval.saturating_sub(start_time.elapsed()));
             start_time = Instant::now();
-            let snapshot = poller.fetch_status().map(|cluster| recorder.build_snapshot(cluster));
+            let snapshot = poller.poll_cluster().map(|poll| recorder.build_snapshot(poll));
             server.publish(snapshot.map(Arc::new).map_err(|error| error.to_string()));
         }
     }

@@ -20,14 +20,16 @@ use tower_http::compression::CompressionLayer;
 use super::exposition::format_metrics;
 use super::snapshot::Snapshot;
 use super::token::Token;
+use crate::format::format_seconds;
 
 /// By path, with the content type. The page refers to them relatively, so it works behind a prefix.
-const ASSETS: [(&str, &str, &str); 6] = [
+const ASSETS: [(&str, &str, &str); 7] = [
     ("/", "text/html; charset=utf-8", include_str!("assets/index.html")),
     ("/style.css", "text/css; charset=utf-8", include_str!("assets/style.css")),
     ("/main.js", JAVASCRIPT, include_str!("assets/main.js")),
     ("/charts.js", JAVASCRIPT, include_str!("assets/charts.js")),
     ("/nodes.js", JAVASCRIPT, include_str!("assets/nodes.js")),
+    ("/verdict.js", JAVASCRIPT, include_str!("assets/verdict.js")),
     ("/view.js", JAVASCRIPT, include_str!("assets/view.js")),
 ];
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
@@ -87,8 +89,15 @@ impl Shared {
     ) -> Response {
         let last_poll = self.last_poll.lock().unwrap_or_else(PoisonError::into_inner).clone();
         match last_poll {
+            // A poll can block on shared storage, and its last verdict must not stay up meanwhile.
+            Ok(snapshot) if snapshot.created_at.elapsed() > snapshot.max_age => {
+                let age = format_seconds(snapshot.created_at.elapsed().as_secs_f64());
+                let error = format!("the dashboard's last poll of the cluster was {age} ago");
+                (StatusCode::SERVICE_UNAVAILABLE, error).into_response()
+            }
             Ok(snapshot) => {
-                ([(header::CONTENT_TYPE, content_type)], get_body(&snapshot)).into_response()
+                let age = [(header::AGE, snapshot.created_at.elapsed().as_secs())];
+                ([(header::CONTENT_TYPE, content_type)], age, get_body(&snapshot)).into_response()
             }
             Err(error) => (StatusCode::SERVICE_UNAVAILABLE, error).into_response(),
         }
@@ -121,11 +130,15 @@ fn build_router(shared: Arc<Shared>) -> Router {
     let get_page_data = async |State(shared): State<Arc<Shared>>| {
         shared.respond("application/json", |snapshot| snapshot.page_json.clone())
     };
+    let get_events = async |State(shared): State<Arc<Shared>>| {
+        shared.respond("application/json", |snapshot| snapshot.timeline_json.clone())
+    };
     let get_metrics = async |State(shared): State<Arc<Shared>>| {
         shared.respond(prometheus::TEXT_FORMAT, format_metrics)
     };
     (router
         .route(&format!("{root}/data"), get(get_page_data))
+        .route(&format!("{root}/events"), get(get_events))
         .route(&format!("{root}/metrics"), get(get_metrics)))
     .layer(middleware::from_fn_with_state(shared.clone(), guard_request))
     .layer(CompressionLayer::new().quality(CompressionLevel::Precise(3)))

@@ -1,6 +1,7 @@
-//! One poll of the cluster, with the recent history that the page's charts show.
+//! One poll of the cluster, with the recent points that the page's charts show.
 
 use std::collections::VecDeque;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
@@ -8,12 +9,15 @@ use seqmail::metrics::Counters;
 use seqmail::{App, ClusterStatus};
 use serde::Serialize;
 
+use crate::format::Timestamp;
 use crate::status::{
-    BlockingVoter, Monitor, NodeRow, Rates, Report, ShardCounts, SlowActor, Totals,
+    BlockingVoter, Monitor, NodeRow, Poll, Rates, Report, ShardCounts, SlowActor, Totals, Verdict,
 };
 
-const MAX_HISTORY_LENGTH: usize = 300;
-const MAX_PROBLEM_COUNT: usize = 5;
+const MAX_POINT_COUNT: usize = 300;
+const MAX_DETAIL_COUNT: usize = 4;
+/// A poll that takes longer makes the last snapshot stale.
+const MAX_POLL_TIME: Duration = Duration::from_secs(15);
 
 pub(super) struct Snapshot {
     pub cluster: ClusterStatus,
@@ -21,40 +25,50 @@ pub(super) struct Snapshot {
     pub totals: Counters,
     /// A `PageData`.
     pub page_json: Bytes,
+    /// A `Timeline`. The page fetches it when its revision changes.
+    pub timeline_json: Bytes,
+    pub created_at: Instant,
+    pub max_age: Duration,
 }
 
 pub(super) struct Recorder {
     monitor: Monitor,
     interval: Duration,
     start_time: Instant,
-    history: VecDeque<HistoryPoint>,
+    points: VecDeque<ChartPoint>,
 }
 
-/// The report without its unbounded lists of faults, which `problems` summarizes.
+/// The report without its unbounded lists of faults, which `finding_lines` summarizes.
 #[derive(Serialize)]
 struct PageData<'a> {
     application: Option<&'a str>,
-    is_serving: bool,
+    time: Option<Timestamp>,
+    verdict: &'a Verdict,
+    finding_lines: Vec<String>,
+    has_ended: bool,
+    event_summary: String,
+    /// A hash, so that it stays right when the server restarts.
+    timeline_revision: String,
+    expected_node_count: usize,
     controller_leader: Option<&'a str>,
     shard_counts: &'a ShardCounts,
-    problems: Vec<String>,
-    fault_count: usize,
-    totals: &'a Totals,
+    totals: Option<&'a Totals>,
     slow_actors: &'a [SlowActor],
     blocking_voters: &'a [BlockingVoter],
     nodes: &'a [NodeRow],
     interval_seconds: f64,
     /// Oldest first. The last point is the present.
-    history: &'a VecDeque<HistoryPoint>,
+    points: &'a VecDeque<ChartPoint>,
 }
 
 #[derive(Serialize)]
-struct HistoryPoint {
+struct ChartPoint {
     /// Since the dashboard started.
     seconds: f64,
     rates: Option<Rates>,
-    failover_count: u64,
+    delay_cause: Option<&'static str>,
     /// Each the worst of any node, or `None` if no node answered.
+    delay_seconds: Option<f64>,
     standby_lag_seconds: Option<f64>,
     disk_free_bytes: Option<u64>,
 }
@@ -62,40 +76,60 @@ struct HistoryPoint {
 impl Recorder {
     pub fn new(app: &App, interval: Duration) -> Self {
         let (monitor, start_time) = (Monitor::new(app), Instant::now());
-        Self { monitor, interval, start_time, history: VecDeque::new() }
+        Self { monitor, interval, start_time, points: VecDeque::new() }
     }
 
-    pub fn build_snapshot(&mut self, cluster: ClusterStatus) -> Snapshot {
-        let report = self.monitor.build_report(&cluster);
-        if self.history.len() == MAX_HISTORY_LENGTH {
-            self.history.pop_front();
+    pub fn build_snapshot(&mut self, poll: Poll) -> Snapshot {
+        let report = self.monitor.build_report(&poll);
+        if self.points.len() == MAX_POINT_COUNT {
+            self.points.pop_front();
         }
         let loads = report.nodes.iter().flat_map(|node| &node.load);
-        self.history.push_back(HistoryPoint {
+        let slowest =
+            loads.clone().max_by(|left, right| left.delay_seconds.total_cmp(&right.delay_seconds));
+        self.points.push_back(ChartPoint {
             seconds: self.start_time.elapsed().as_secs_f64(),
             rates: report.rates,
-            failover_count: report.totals.failover_count,
+            delay_cause: slowest.and_then(|load| load.delay_cause),
+            delay_seconds: slowest.map(|load| load.delay_seconds),
             standby_lag_seconds: loads
                 .clone()
                 .map(|load| load.standby_lag_seconds)
                 .reduce(f64::max),
             disk_free_bytes: loads.filter_map(|load| load.disk_free_bytes).min(),
         });
+        let timeline_json = encode_json(&self.monitor.timeline);
+        let timeline_hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(&timeline_json);
         let page = PageData {
             application: report.application.as_deref(),
-            is_serving: report.is_serving,
+            time: report.time,
+            verdict: &report.verdict,
+            finding_lines: report.verdict.format_findings(MAX_DETAIL_COUNT),
+            has_ended: report.has_ended(),
+            event_summary: report.history.describe_totals(),
+            timeline_revision: timeline_hash.to_string(),
+            expected_node_count: report.count_expected_nodes(),
             controller_leader: report.controller_leader.as_deref(),
             shard_counts: &report.shard_counts,
-            problems: report.describe_problems(MAX_PROBLEM_COUNT),
-            fault_count: report.suspended_actors.len() + report.sequence_gaps.len(),
-            totals: &report.totals,
+            totals: report.totals.as_ref(),
             slow_actors: &report.slow_actors,
             blocking_voters: &report.blocking_voters,
             nodes: &report.nodes,
             interval_seconds: self.interval.as_secs_f64(),
-            history: &self.history,
+            points: &self.points,
         };
-        let page_json = serde_json::to_vec(&page).expect("every key is a string").into();
-        Snapshot { cluster, report, totals: self.monitor.totals.clone(), page_json }
+        Snapshot {
+            page_json: encode_json(&page),
+            cluster: poll.cluster,
+            report,
+            totals: self.monitor.totals.clone(),
+            timeline_json,
+            created_at: Instant::now(),
+            max_age: self.interval + MAX_POLL_TIME,
+        }
     }
+}
+
+fn encode_json(value: &impl Serialize) -> Bytes {
+    serde_json::to_vec(value).expect("every key is a string").into()
 }

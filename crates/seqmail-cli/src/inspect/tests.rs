@@ -5,6 +5,7 @@ use serde_json::Value;
 
 use super::inspect_actor;
 use crate::status::Monitor;
+use crate::test_support::fixture::build_poll;
 use crate::test_support::ring::{Command, Module, send_command, start_ring};
 use crate::test_support::{MARKUP, assert_contains};
 use seqmail::testing::wait_until;
@@ -51,7 +52,7 @@ fn a_stall_is_traced_from_the_waiter_to_the_whole_error() {
     assert_eq!(waiter["recipients"][0]["sequence"], next_sequence);
 
     let report = wait_until("every other module waits", || {
-        let report = Monitor::new(app).build_report(&client.get_status().unwrap());
+        let report = Monitor::new(app).build_report(&build_poll(client.get_status().unwrap()));
         (report.blocking_voters.len() == 5).then_some(report)
     });
     let expected = format!("waiting for:        vote {next_sequence} of Module/2 on ");
@@ -69,7 +70,7 @@ fn a_turn_that_does_not_return_is_shown_as_running() {
         json["running_seconds"].as_f64() > Some(0.3)
     });
     assert_contains(&text, &["running for", "mailbox:    1 waiting", "state:      none recorded"]);
-    let report = Monitor::new(&cluster.app).build_report(&client.get_status().unwrap());
+    let report = Monitor::new(&cluster.app).build_report(&build_poll(client.get_status().unwrap()));
     let is_listed =
         report.slow_actors.iter().any(|entry| entry.is_running && entry.actor == "Module/50");
     assert!(is_listed, "{report}");

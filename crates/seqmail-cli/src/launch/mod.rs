@@ -7,6 +7,7 @@
 mod code;
 mod disk;
 mod driver;
+mod events;
 mod history;
 mod hosts;
 pub(crate) mod input_log;
@@ -37,6 +38,7 @@ use seqmail::ClusterFile;
 pub(crate) use self::code::check_own_code;
 use self::code::{CodeArguments, get_code_record_path};
 pub use self::driver::DriveArguments;
+pub(crate) use self::events::{LaunchState, RunRecord};
 use self::hosts::{HostArguments, Hosts};
 use self::nodes::Nodes;
 pub use self::outcome::OutcomeArguments;

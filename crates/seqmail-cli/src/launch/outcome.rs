@@ -45,7 +45,7 @@ pub fn report_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> u8 {
     outcome.status.get_exit_status()
 }
 
-fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
+pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
     let (number, message) = (launch.number, &outcome.message);
     let mut text = match outcome.status {
         Status::Finished => format!("The run has finished. {message}\n"),

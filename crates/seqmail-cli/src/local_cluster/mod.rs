@@ -12,7 +12,7 @@ use anyhow::{Context, Result, bail, ensure};
 use seqmail::ClusterFile;
 
 pub use crate::process::ChildProcess;
-use crate::process::ports::{PortReservation, reserve_ports};
+pub use crate::process::ports::{PortReservation, reserve_ports};
 use crate::process::{CRASH_LOG_LINES, CommandLine, read_log_tail};
 use directory::RunDirectory;
 pub use signals::TerminationSignals;

@@ -1,27 +1,35 @@
 //! The `status` subcommand, and the report that the dashboard shares with it.
 
 mod actors;
+mod delays;
+mod events;
+mod findings;
 mod monitor;
 mod poller;
 mod report;
 #[cfg(test)]
 mod tests;
 mod text;
+mod timeline;
+mod verdict;
 
 use std::io::{self, ErrorKind, Write};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use seqmail::App;
 use terminal_size::{Height, Width, terminal_size_of};
 
 pub(crate) use self::actors::{BlockingVoter, SlowActor, select_app};
+pub use self::events::EventsArguments;
 pub(crate) use self::monitor::{Monitor, Rates, Totals};
-pub(crate) use self::poller::Poller;
+pub(crate) use self::poller::{Poll, Poller};
 pub(crate) use self::report::{
     NodeLoad, NodeRow, Report, SequenceGap, ShardCounts, ShardState, list_shard_states,
 };
+pub(crate) use self::timeline::{EventRow, Timeline};
+pub(crate) use self::verdict::{Health, Verdict};
 use crate::arguments::{ClusterPath, parse_timeout};
 use crate::format::cut_line;
 use crate::write_output;
@@ -45,19 +53,22 @@ pub struct StatusArguments {
 }
 
 impl StatusArguments {
-    pub(crate) fn run(self, app: &App) -> Result<()> {
+    /// Returns the verdict's exit status. The verdicts of status 1 are errors.
+    pub(crate) fn run(self, app: &App) -> Result<u8> {
         let mut poller = Poller::new(self.cluster.clone())?;
         let mut monitor = Monitor::new(app);
         if self.watch {
-            return self.watch_cluster(&mut poller, &mut monitor);
+            return self.watch_cluster(&mut poller, &mut monitor).map(|()| 0);
         }
-        let report = monitor.build_report(&poller.fetch_status()?);
+        let report = monitor.build_report(&poller.poll_cluster()?);
         if self.json {
             write_output(serde_json::to_string_pretty(&report)? + "\n")?;
         } else {
             write_output(&report)?;
         }
-        report.check_health()
+        let exit_status = report.verdict.state.get_exit_status();
+        ensure!(exit_status != 1, "{}", report.verdict);
+        Ok(exit_status)
     }
 
     /// Returns when the reader closes the pipe.
@@ -65,7 +76,7 @@ impl StatusArguments {
         let mut stdout = io::stdout();
         loop {
             let start_time = Instant::now();
-            let report = monitor.build_report(&poller.fetch_status()?);
+            let report = monitor.build_report(&poller.poll_cluster()?);
             let text = match terminal_size_of(&stdout) {
                 _ if self.json => serde_json::to_string(&report)? + "\n",
                 Some((Width(width), Height(height))) => {

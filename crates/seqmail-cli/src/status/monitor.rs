@@ -3,25 +3,37 @@
 //! A rate is divided by its node's own uptime difference, so a late answer does not distort it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use seqmail::metrics::{Counters, Histogram, RefusalCause};
-use seqmail::{App, ClusterStatus, NodeId, NodeReport};
+use seqmail::{App, NodeId, NodeReport};
 use serde::Serialize;
 
 use super::actors::select_app;
+use super::findings::assess_cluster;
+use super::poller::Poll;
 use super::report::Report;
+use super::timeline::Timeline;
+use crate::format::Timestamp;
+
+const RECENT_EVENT_COUNT: usize = 5;
 
 pub(crate) struct Monitor {
     app: App,
     previous_samples: BTreeMap<NodeId, Sample>,
     /// Everything that the nodes have reported to this monitor. It never decreases.
     pub totals: Counters,
+    /// The earliest start of a process that `totals` cover.
+    totals_start_time: Option<SystemTime>,
+    /// The whole history, as of the last report.
+    pub timeline: Timeline,
 }
 
 /// Since the previous report.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub(crate) struct Rates {
+    /// The nodes that the rates cover: those that answered both times.
+    pub node_count: usize,
     pub sent_per_second: f64,
     pub handled_per_second: f64,
     pub turns_per_second: f64,
@@ -40,8 +52,10 @@ pub(crate) struct Latency {
     pub p99_seconds: f64,
 }
 
-#[derive(Debug, Default, Serialize)]
+#[derive(Debug, Serialize)]
 pub(crate) struct Totals {
+    /// Each node counts from its own start. This is the earliest.
+    pub since: Timestamp,
     pub sent_count: u64,
     pub handled_count: u64,
     pub turn_count: u64,
@@ -59,12 +73,28 @@ struct Sample {
 
 impl Monitor {
     pub fn new(app: &App) -> Self {
-        Self { app: app.clone(), previous_samples: BTreeMap::new(), totals: Counters::default() }
+        Self {
+            app: app.clone(),
+            previous_samples: BTreeMap::new(),
+            totals: Counters::default(),
+            totals_start_time: None,
+            timeline: Timeline::default(),
+        }
     }
 
     /// The first report has no rates, and neither has a node's first row after its start.
-    pub fn build_report(&mut self, cluster: &ClusterStatus) -> Report {
-        let mut report = Report::build(cluster, &select_app(&self.app, cluster));
+    pub fn build_report(&mut self, Poll { time, cluster, history, run }: &Poll) -> Report {
+        let app = select_app(&self.app, cluster);
+        let mut report = Report::build(cluster, &app);
+        report.time = Some(Timestamp(*time));
+        report.verdict = assess_cluster(&report, cluster, run.as_ref().map(|run| &run.launch));
+        let earlier_histories = run.iter().flat_map(|run| &*run.earlier_histories);
+        let launch_rows = run.as_ref().map_or(&[][..], |run| &run.rows);
+        self.timeline = Timeline::build(earlier_histories.chain([history]), launch_rows, &app);
+        report.history = self.timeline.take_last(RECENT_EVENT_COUNT);
+        let statuses = cluster.nodes.iter().flat_map(|node| &node.status);
+        let start_times = statuses.filter_map(|status| time.checked_sub(status.metrics.uptime));
+        self.totals_start_time = self.totals_start_time.or(start_times.min());
         let (mut sum, mut increase_sum) = (None::<Rates>, Counters::default());
         let mut step_actor_sum = 0;
         for (row, node) in report.nodes.iter_mut().zip(&cluster.nodes) {
@@ -78,7 +108,7 @@ impl Monitor {
             step_actor_sum += step_actor_count;
         }
         report.rates = sum.map(|sum| sum.finish(&increase_sum, step_actor_sum));
-        report.totals = Totals::new(&self.totals);
+        report.totals = self.totals_start_time.map(|time| Totals::new(time, &self.totals));
         report
     }
 
@@ -103,6 +133,7 @@ impl Monitor {
 impl Rates {
     fn add_node(&mut self, interval: Duration, increase: &Counters) {
         let to_rate = |count: u64| count as f64 / interval.as_secs_f64();
+        self.node_count += 1;
         self.sent_per_second += to_rate(increase.sent_count);
         self.handled_per_second += to_rate(increase.handled_count);
         self.turns_per_second += to_rate(increase.turn_count);
@@ -132,9 +163,10 @@ impl Latency {
 }
 
 impl Totals {
-    fn new(counters: &Counters) -> Self {
+    fn new(start_time: SystemTime, counters: &Counters) -> Self {
         let get_entry = |cause: RefusalCause| (cause.get_name(), counters.get_refusal_count(cause));
         Self {
+            since: Timestamp(start_time),
             sent_count: counters.sent_count,
             handled_count: counters.handled_count,
             turn_count: counters.turn_count,

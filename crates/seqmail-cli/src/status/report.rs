@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use seqmail::metrics::{DelayCause, Severity};
 use seqmail::{
     ActorFault, App, Assignment, ClusterStatus, DiskSpace, NodeId, NodeReport, NodeStatus,
     RunPhase, ShardHealth, ShardId, ShardStatus, Table,
@@ -12,7 +13,11 @@ use seqmail::{
 use serde::Serialize;
 
 use super::actors::{BlockingVoter, SlowActor, list_blocking_voters, list_slow_actors};
+use super::delays::{DelayRow, find_longest_delay, list_delays};
 use super::monitor::{Rates, Totals};
+use super::timeline::Timeline;
+use super::verdict::{Health, Verdict};
+use crate::format::Timestamp;
 
 /// With a longer standby lag, a shard is not shown as redundant.
 const MAX_STANDBY_LAG: Duration = Duration::from_secs(2);
@@ -20,6 +25,9 @@ const MAX_STANDBY_LAG: Duration = Duration::from_secs(2);
 /// The output of `status`. Its field names are the `--json` keys.
 #[derive(Debug, Serialize)]
 pub(crate) struct Report {
+    /// When the nodes answered. The `Monitor` sets it, `verdict`, and the fields from `totals` on.
+    pub time: Option<Timestamp>,
+    pub verdict: Verdict,
     /// The name and version that the first reachable node runs.
     pub application: Option<String>,
     /// Whether every shard commits.
@@ -41,9 +49,13 @@ pub(crate) struct Report {
     pub slow_actors: Vec<SlowActor>,
     /// The likeliest origin of a stall is first.
     pub blocking_voters: Vec<BlockingVoter>,
-    /// This and `rates` are set by the `Monitor`.
-    pub totals: Totals,
+    /// The worst of each cause.
+    pub delays: Vec<DelayRow>,
+    /// `None` until a node has answered.
+    pub totals: Option<Totals>,
     pub rates: Option<Rates>,
+    /// With only the latest events.
+    pub history: Timeline,
 }
 
 pub(crate) type ShardCounts = BTreeMap<ShardState, usize>;
@@ -73,6 +85,11 @@ pub(crate) struct NodeLoad {
     pub disk_total_bytes: Option<u64>,
     /// The longest of any shard.
     pub standby_lag_seconds: f64,
+    /// The longest that the node's work has waited, and why.
+    pub delay_seconds: f64,
+    pub delay_cause: Option<&'static str>,
+    /// Whether the node alone would make the run behind or stalled.
+    pub is_late: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -82,7 +99,7 @@ pub(crate) enum NodeState {
     /// Running, and not admitted by the controller.
     Joining,
     Draining,
-    /// Holds no replica and is no controller member, so it can be stopped.
+    /// Holds no replica and is no controller member, so it may be stopped.
     Drained,
     /// Did not answer, and the controller has not evicted it.
     Unreachable,
@@ -121,6 +138,7 @@ pub(crate) struct Replica {
 #[derive(Debug, Serialize)]
 pub(crate) struct SuspendedActor {
     pub actor: String,
+    pub machine: Option<String>,
     pub error: String,
 }
 
@@ -142,6 +160,8 @@ impl Report {
             .filter(|(_, status)| status.is_controller_leader)
             .max_by_key(|(_, status)| status.table_version);
         let mut report = Self {
+            time: None,
+            verdict: Verdict::default(),
             application: statuses.clone().next().map(|status| status.application.clone()),
             is_serving: false,
             run_phase: match table.map(|table| table.run.phase).unwrap_or_default() {
@@ -160,20 +180,26 @@ impl Report {
             sequence_gaps: Vec::new(),
             slow_actors: list_slow_actors(cluster, app),
             blocking_voters: list_blocking_voters(cluster, app),
-            totals: Totals::default(),
+            delays: list_delays(cluster, app),
+            totals: None,
             rates: None,
+            history: Timeline::default(),
         };
         if let Some(table) = table {
             report.add_shards(table, list_shard_states(cluster));
             report.is_serving = report.unavailable_shards.is_empty();
         }
-        let shards = statuses.flat_map(|status| &status.shards);
-        shards.flat_map(|shard| &shard.faults).for_each(|fault| report.add_fault(fault, app));
+        for status in statuses {
+            let member = table.and_then(|table| table.members.get(&status.node_id));
+            let machine = member.map(|member| &member.machine);
+            let faults = status.shards.iter().flat_map(|shard| &shard.faults);
+            faults.for_each(|fault| report.add_fault(fault, machine, app));
+        }
         report
     }
 
     pub fn check_serving(&self) -> Result<()> {
-        ensure!(self.nodes.iter().any(|node| node.load.is_some()), "no node is reachable");
+        ensure!(self.has_answers(), "no node is reachable");
         ensure!(
             self.table_version.is_some(),
             "no reachable node belongs to a cluster; for a new cluster, run `create`"
@@ -184,24 +210,19 @@ impl Report {
         Ok(())
     }
 
-    /// Fails unless every accepted message can be handled without an operator.
-    pub fn check_health(&self) -> Result<()> {
-        self.describe_run_phase().map_or(Ok(()), |problem| Err(anyhow::anyhow!(problem)))?;
-        self.check_serving()?;
-        let (gap_count, suspended_count) = (self.sequence_gaps.len(), self.suspended_actors.len());
-        ensure!(gap_count == 0, "data is lost; sequence gaps: {gap_count}");
-        ensure!(suspended_count == 0, "suspended actors: {suspended_count}; see `resume`");
-        Ok(())
+    pub fn has_answers(&self) -> bool {
+        self.nodes.iter().any(|node| node.load.is_some())
     }
 
-    /// Returns why no actor runs, if that is intended.
-    pub(super) fn describe_run_phase(&self) -> Option<&'static str> {
-        match self.run_phase {
-            "paused" => Some("the run is paused while its final checkpoint is written"),
-            "stopped" => Some("the run was stopped after its final checkpoint; see `continue`"),
-            "restoring" => Some("a restore has not finished; if it was interrupted, repeat it"),
-            _ => None,
-        }
+    /// Whether no node is expected to answer, so that there are no figures to show.
+    pub fn has_ended(&self) -> bool {
+        !self.has_answers() && self.verdict.state != Health::Unknown
+    }
+
+    /// A drained node may be stopped.
+    pub fn count_expected_nodes(&self) -> usize {
+        let is_expected = |node: &&NodeRow| node.load.is_some() || node.state != NodeState::Drained;
+        self.nodes.iter().filter(is_expected).count()
     }
 
     fn add_shards(&mut self, table: &Table, states: Vec<ShardState>) {
@@ -217,11 +238,11 @@ impl Report {
         }
     }
 
-    fn add_fault(&mut self, fault: &ActorFault, app: &App) {
+    fn add_fault(&mut self, fault: &ActorFault, machine: Option<&String>, app: &App) {
         self.sequence_gaps.extend(SequenceGap::from_fault(fault, app));
         if let ActorFault::Suspended { actor, error } = fault {
             let (actor, error) = (app.format_address(*actor), error.clone());
-            self.suspended_actors.push(SuspendedActor { actor, error });
+            self.suspended_actors.push(SuspendedActor { actor, machine: machine.cloned(), error });
         }
     }
 }
@@ -294,15 +315,14 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
             .max_by_key(|(_, member)| member.join_version),
     });
     let member = entry.map(|(_, member)| member);
+    let is_drained =
+        entry.is_some_and(|(id, member)| member.is_draining && cluster.is_drained(*id));
     let state = match (status, member) {
+        _ if is_drained => NodeState::Drained,
         (None, Some(member)) if !member.is_up => NodeState::Down,
         (None, _) => NodeState::Unreachable,
         (Some(status), Some(member)) if status.is_joined && member.is_draining => {
-            if cluster.is_drained(status.node_id) {
-                NodeState::Drained
-            } else {
-                NodeState::Draining
-            }
+            NodeState::Draining
         }
         (Some(status), _) if status.is_joined => NodeState::Up,
         (Some(_), _) => NodeState::Joining,
@@ -322,7 +342,11 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
 fn sum_load(status: &NodeStatus, disk_space: Option<DiskSpace>) -> NodeLoad {
     let standby_lag = status.shards.iter().map(|shard| shard.standby_lag).max();
     let sum = |get_value: fn(&ShardStatus) -> u64| status.shards.iter().map(get_value).sum();
+    let delay = find_longest_delay(&status.metrics.delays);
     NodeLoad {
+        delay_seconds: delay.map_or(0.0, |delay| delay.duration.as_secs_f64()),
+        delay_cause: delay.map(|delay| DelayCause::NAMES[delay.cause.get_index()]),
+        is_late: delay.is_some_and(|delay| delay.severity > Severity::Normal),
         shard_count: status.shards.len(),
         actor_count: sum(|shard| shard.actor_count),
         step_actor_count: sum(|shard| shard.step_actor_count),

@@ -1,17 +1,17 @@
 use std::time::Duration;
 
 use seqmail::metrics::MissingVote;
-use seqmail::{ActorFault, ActorId, App, NodeId};
+use seqmail::{ActorFault, ActorId, App, NodeFailure, NodeId};
 use seqmail_core::id::Incarnation;
 
-use super::Monitor;
 use super::report::{NodeState, Report, ShardState};
+use super::{Health, Monitor};
 use crate::test_support::assert_contains;
-use crate::test_support::fixture::Fixture;
+use crate::test_support::fixture::{Fixture, build_poll};
 
 impl Fixture {
     fn build_report(&self) -> Report {
-        build_monitor().build_report(&self.build_cluster())
+        build_monitor().build_report(&build_poll(self.build_cluster()))
     }
 }
 
@@ -20,9 +20,10 @@ fn build_monitor() -> Monitor {
 }
 
 #[test]
-fn a_healthy_cluster_is_serving() {
+fn a_healthy_cluster_has_no_finding() {
     let expected = "\
-cluster:            serving
+health:             healthy
+time:               1970-01-02T00:00:00Z
 shards:             24 redundant
 controller leader:  host2:1
 table version:      1
@@ -31,6 +32,8 @@ ADDRESS  NODE              MACHINE  STATE  SHARDS  ACTORS  MAILBOX   OUTBOX  JOU
 host1:1  0000000000000001  host1    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
 host2:1  0000000000000002  host2    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
 host3:1  0000000000000003  host3    up          8     800       16  0.5 MiB  3.0 MiB  40.0 GiB  0.0 s
+
+history: unknown, because no node answered
 ";
     assert_eq!(Fixture::new(3).build_report().to_string(), expected);
 }
@@ -53,6 +56,12 @@ fn a_table_that_the_nodes_do_not_confirm_is_not_serving() {
     assert_eq!(report.shard_counts[&ShardState::Unreachable], 24);
     assert_eq!(report.nodes[1].state, NodeState::Unreachable);
     assert_eq!(report.controller_leader, None);
+    // Silent nodes may be running behind a partition, and those that refuse connections are not.
+    assert_eq!(report.verdict.state, Health::Unknown);
+    let mut cluster = fixture.build_cluster();
+    cluster.nodes[1..].iter_mut().for_each(|node| node.failure = Some(NodeFailure::Refused));
+    let verdict = build_monitor().build_report(&build_poll(cluster)).verdict;
+    assert_eq!(verdict.headline, "stalled on host2, host3");
 }
 
 #[test]
@@ -61,7 +70,8 @@ fn a_stopped_run_is_shown_and_fails_the_command() {
     fixture.table.run.phase = seqmail::RunPhase::Stopped;
     let report = fixture.build_report();
     assert!(report.to_string().contains("the run was stopped after its final checkpoint"));
-    assert!(report.check_health().unwrap_err().to_string().ends_with("see `continue`"));
+    assert_eq!(report.verdict.state, Health::Stopped);
+    assert!(report.verdict.to_string().ends_with("see `continue`"));
 }
 
 #[test]
@@ -76,7 +86,8 @@ fn every_problem_is_named() {
     let report = fixture.build_report();
     let text = report.to_string();
     for expected in [
-        "NOT SERVING",
+        "health:             failed",
+        "1 of 24 shards are not serving",
         "23 redundant, 1 stopped",
         "stopped shards 5: committed data is on ",
         r"suspended actor 1/9: first ... second\u{1b}",
@@ -93,15 +104,15 @@ fn every_problem_is_named() {
 #[test]
 fn a_suspended_actor_or_a_sequence_gap_fails_the_command() {
     let mut fixture = Fixture::new(3);
-    fixture.build_report().check_health().unwrap();
+    assert_eq!(fixture.build_report().verdict.state.get_exit_status(), 0);
     let [sender, actor] = [8, 9].map(|key| ActorId { group: 1, key });
     for (fault, expected) in [
-        (ActorFault::Suspended { actor, error: String::new() }, "suspended actors: 1"),
-        (ActorFault::SequenceGap { sender, recipient: actor, expected: 3, received: 5 }, "gaps: 1"),
+        (ActorFault::Suspended { actor, error: String::new() }, "stalled on 1/9 (host1)"),
+        (ActorFault::SequenceGap { sender, recipient: actor, expected: 3, received: 5 }, "failed"),
     ] {
         fixture.statuses[0].as_mut().unwrap().shards[0].faults = vec![fault];
-        let error = fixture.build_report().check_health().unwrap_err().to_string();
-        assert!(error.contains(expected), "{error}");
+        let verdict = fixture.build_report().verdict;
+        assert_eq!((&*verdict.headline, verdict.state.get_exit_status()), (expected, 1));
     }
 }
 
@@ -132,17 +143,17 @@ fn a_shard_whose_standby_is_far_behind_is_not_redundant() {
     fixture.get_node(0).shards[1].standby_lag = Duration::from_millis(500);
     let report = fixture.build_report();
     assert_contains(&report.to_string(), &["23 redundant, 1 lagging", "30.0 s"]);
-    report.check_health().unwrap();
+    assert_eq!(report.verdict.state, Health::Degraded);
 }
 
 #[test]
 fn rates_use_each_nodes_own_interval_and_totals_outlive_a_restart() {
     let (mut fixture, mut monitor) = (Fixture::new(3), build_monitor());
     fixture.advance_time(100);
-    assert!(monitor.build_report(&fixture.build_cluster()).rates.is_none());
+    assert!(monitor.build_report(&build_poll(fixture.build_cluster())).rates.is_none());
     fixture.advance_time(2);
     fixture.get_node(1).metrics.uptime += Duration::from_secs(2);
-    let report = monitor.build_report(&fixture.build_cluster());
+    let report = monitor.build_report(&build_poll(fixture.build_cluster()));
     assert_eq!(report.rates.unwrap().handled_per_second, 1000.0 + 2000.0 / 2.0 + 3000.0);
     assert_eq!(report.nodes[0].rates.unwrap().steps_per_actor_second, Some(10.0));
     assert_contains(&report.to_string(), &["5000/s handled", "p50 12.5 ms", "HANDLED/S"]);
@@ -151,9 +162,9 @@ fn rates_use_each_nodes_own_interval_and_totals_outlive_a_restart() {
     let restarted = fixture.get_node(1);
     (restarted.incarnation, restarted.metrics) = (Incarnation(99), Box::default());
     fixture.advance_time(1);
-    let report = monitor.build_report(&fixture.build_cluster());
+    let report = monitor.build_report(&build_poll(fixture.build_cluster()));
     assert_eq!(report.rates.unwrap().handled_per_second, 1000.0);
-    assert_eq!(report.totals.handled_count, 102 * 6000 + 1000 + 2000);
+    assert_eq!(report.totals.unwrap().handled_count, 102 * 6000 + 1000 + 2000);
 }
 
 #[test]

@@ -1,15 +1,13 @@
 //! The readable form of the status report.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::ops::Range;
 
-use seqmail::summarize_error;
-
 use super::actors::{BlockingVoter, SlowActor};
-use super::monitor::{Latency, Rates};
-use super::report::{NodeRow, NodeState, Replica, Report, SequenceGap, ShardState, SuspendedActor};
+use super::monitor::{Latency, Rates, Totals};
+use super::report::{NodeRow, NodeState, Report, SuspendedActor};
+use super::verdict::format_names;
 use crate::format::{
     escape_controls, format_bytes, format_rate, format_seconds, format_table, format_variant,
     limit_entries,
@@ -23,18 +21,18 @@ const RATE_HEADER: [&str; 2] = ["HANDLED/S", "P99"];
 /// `NODE` and `MACHINE`, which a screen omits to make room for the rates.
 const IDENTITY_COLUMNS: Range<usize> = 1..3;
 const FIRST_NUMERIC_COLUMN: usize = 4;
-/// The most problems of one kind, in the whole report and on a screen. `--json` has all.
-const MAX_PROBLEM_COUNT: usize = 20;
-const MAX_SCREEN_PROBLEM_COUNT: usize = 2;
+/// The most details of one finding on a screen.
+const MAX_SCREEN_DETAIL_COUNT: usize = 2;
 const LISTED_ACTOR_COUNT: usize = 3;
 
 impl Display for Report {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
         let sections = [
             self.format_summary(),
+            self.verdict.format_findings(usize::MAX),
             format_table(&self.list_rows(self.nodes.iter()), FIRST_NUMERIC_COLUMN),
-            self.describe_problems(MAX_PROBLEM_COUNT),
             self.format_first_traceback(),
+            self.history.format_lines(format_names),
         ];
         join_sections(sections).iter().try_for_each(|line| writeln!(formatter, "{line}"))
     }
@@ -44,15 +42,17 @@ impl Report {
     /// Returns fewer than `height` lines. If the nodes do not all fit, the troubled ones come first.
     pub(super) fn format_screen(&self, height: usize) -> Vec<String> {
         let summary = self.format_summary();
-        let problems = self.describe_problems(MAX_SCREEN_PROBLEM_COUNT);
-        // Two empty lines, the header, the count of omitted nodes and the cursor.
-        let row_count = height.saturating_sub(summary.len() + problems.len() + 5);
+        let problems = self.verdict.format_findings(MAX_SCREEN_DETAIL_COUNT);
+        let history = self.history.take_last(1).format_lines(format_names);
+        // Three empty lines, the header, the count of omitted nodes and the cursor.
+        let row_count = height.saturating_sub(summary.len() + problems.len() + history.len() + 6);
         let mut nodes: Vec<_> = self.nodes.iter().collect();
         if nodes.len() > row_count {
             nodes.sort_by_key(|node| {
                 let load = node.load.as_ref();
-                let backlog =
-                    load.map(|load| (load.standby_lag_seconds as u64, load.mailbox_count));
+                let backlog = load.map(|load| {
+                    (load.is_late, load.standby_lag_seconds as u64, load.mailbox_count)
+                });
                 (node.state == NodeState::Up, Reverse(backlog))
             });
         }
@@ -60,53 +60,24 @@ impl Report {
         rows.iter_mut().for_each(|row| drop(row.drain(IDENTITY_COLUMNS)));
         let table = format_table(&rows, FIRST_NUMERIC_COLUMN - IDENTITY_COLUMNS.len()).into_iter();
         let table = limit_entries(table, row_count + 1, "nodes");
-        let mut lines = join_sections([summary, problems, table]);
+        let mut lines = join_sections([summary, problems, history, table]);
         lines.truncate(height.saturating_sub(1));
         lines
-    }
-
-    /// Returns one line for each problem, and at most `max_count` for each kind.
-    pub(crate) fn describe_problems(&self, max_count: usize) -> Vec<String> {
-        let failures = self.nodes.iter().filter_map(|NodeRow { address, failure, .. }| {
-            Some(format!("no answer from {address}: {}", failure.as_ref()?))
-        });
-        let failures = failures.collect::<Vec<_>>().into_iter();
-        let mut groups: BTreeMap<(ShardState, String), Vec<String>> = BTreeMap::new();
-        for entry in &self.unavailable_shards {
-            let replicas = entry.replicas.each_ref().map(format_replica).join(" and ");
-            groups.entry((entry.state, replicas)).or_default().push(entry.shard.to_string());
-        }
-        let shards = groups.into_iter().map(|((state, replicas), shards)| {
-            let (state, shards) = (format_variant(&state), shards.join(", "));
-            format!("{state} shards {shards}: committed data is on {replicas}")
-        });
-        let actors = self.suspended_actors.iter().map(|SuspendedActor { actor, error }| {
-            format!("suspended actor {actor}: {}", summarize_error(error))
-        });
-        let gaps = self.sequence_gaps.iter().map(SequenceGap::to_string);
-        let lists = [
-            self.describe_run_phase().map(str::to_owned).into_iter().collect(),
-            limit_entries(failures, max_count, "nodes without an answer"),
-            limit_entries(shards, max_count, "sets of shards"),
-            limit_entries(actors, max_count, "suspended actors"),
-            limit_entries(gaps, max_count, "sequence gaps"),
-        ];
-        lists.iter().flatten().map(|line| escape_controls(line)).collect()
     }
 
     /// Returns the first error that its summary cuts to one line. `inspect` shows the others.
     fn format_first_traceback(&self) -> Vec<String> {
         let entry = self.suspended_actors.iter().find(|entry| entry.error.lines().count() > 2);
-        let Some(SuspendedActor { actor, error }) = entry else { return Vec::new() };
+        let Some(SuspendedActor { actor, error, .. }) = entry else { return Vec::new() };
         let lines = error.lines().map(|line| format!("  {line}"));
         let lines = [format!("error of {actor}:")].into_iter().chain(lines);
         lines.map(|line| escape_controls(&line)).collect()
     }
 
     fn format_summary(&self) -> Vec<String> {
-        let state = if self.is_serving { "serving" } else { "NOT SERVING" };
-        let mut entries = vec![("cluster", state.to_owned())];
-        if let Some(version) = self.table_version {
+        let mut entries = vec![("health", self.verdict.headline.clone())];
+        entries.extend(self.time.map(|time| ("time", time.to_string())));
+        if let Some(version) = self.table_version.filter(|_| self.has_answers()) {
             let leader = self.controller_leader.as_deref().unwrap_or("none");
             let note = if self.is_controller_settled { "" } else { " (membership not settled)" };
             let counts = (self.shard_counts.iter())
@@ -116,12 +87,13 @@ impl Report {
             entries.push(("table version", version.to_string()));
         }
         entries.extend(self.rates.iter().flat_map(describe_rates));
-        let refusals = self.totals.refusal_counts.iter().filter(|(_, count)| **count > 0);
-        let refusals = refusals.map(|(cause, count)| format!("{count} {cause}"));
-        entries.push(("refusals", join_list(refusals)));
-        if self.totals.failover_count > 0 {
-            entries.push(("shard failovers", self.totals.failover_count.to_string()));
+        let expected_count = self.count_expected_nodes();
+        if let Some(Rates { node_count, .. }) =
+            self.rates.filter(|it| it.node_count < expected_count)
+        {
+            entries.push(("rates cover", format!("{node_count} of {expected_count} nodes")));
         }
+        entries.extend(self.totals.iter().flat_map(describe_totals));
         let slow_actors = self.slow_actors.iter().take(LISTED_ACTOR_COUNT);
         entries.push(("slowest actors", join_list(slow_actors.map(describe_slow_actor))));
         entries.extend(
@@ -133,6 +105,9 @@ impl Report {
     }
 
     fn list_rows<'a>(&self, nodes: impl Iterator<Item = &'a NodeRow>) -> Vec<Vec<String>> {
+        if self.has_ended() {
+            return Vec::new();
+        }
         let header = HEADER.iter().chain(RATE_HEADER.iter().filter(|_| self.rates.is_some()));
         let mut rows = vec![header.map(ToString::to_string).collect()];
         rows.extend(nodes.map(format_row));
@@ -158,6 +133,18 @@ fn describe_rates(rates: &Rates) -> [(&'static str, String); 4] {
         ("commit latency", rates.commit_latency.map_or("-".to_owned(), describe_latency)),
         ("mailbox latency", rates.mailbox_latency.map_or("-".to_owned(), describe_latency)),
     ]
+}
+
+fn describe_totals(totals: &Totals) -> [(&'static str, String); 2] {
+    let refusals = totals.refusal_counts.iter().filter(|(_, count)| **count > 0);
+    let refusals = join_list(refusals.map(|(cause, count)| format!("{count} {cause}")));
+    let failovers = (totals.failover_count > 0).then(|| totals.failover_count.to_string());
+    [("refusals", refusals), ("shard failovers", failovers.unwrap_or_default())].map(
+        |(label, value)| {
+            let period = format!(" since the nodes started, the first at {}", totals.since);
+            (label, if value.is_empty() { value } else { value + &period })
+        },
+    )
 }
 
 fn describe_slow_actor(SlowActor { actor, turn_seconds, is_running, .. }: &SlowActor) -> String {
@@ -198,10 +185,6 @@ fn format_row(node: &NodeRow) -> Vec<String> {
         cells.extend([format_rate(rates.handled_per_second), latency.unwrap_or("-".to_owned())]);
     }
     cells
-}
-
-fn format_replica(Replica { node_id, address }: &Replica) -> String {
-    format!("{node_id} ({})", address.as_deref().unwrap_or("removed"))
 }
 
 fn join_list(entries: impl Iterator<Item = String>) -> String {

@@ -1,6 +1,6 @@
 //! The answers of a healthy cluster of any size, for a test to edit.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use seqmail::{
     ClusterStatus, DiskSpace, NodeFailure, NodeId, NodeReport, NodeStatus, ShardStatus, Table,
@@ -9,6 +9,8 @@ use seqmail::{
 use seqmail_core::format::handshake::NodeHello;
 use seqmail_core::id::Incarnation;
 use seqmail_core::placement::build_genesis_table;
+
+use crate::status::Poll;
 
 /// Node `id` is at `host{id}:1` and has index `id - 1`.
 pub struct Fixture {
@@ -54,6 +56,12 @@ impl Fixture {
         let nodes = (1..).zip(&self.statuses).map(build_node).collect();
         ClusterStatus { table: Some(self.table.clone()), nodes }
     }
+}
+
+/// Returns a poll without a history, at 1970-01-02T00:00:00Z.
+pub fn build_poll(cluster: ClusterStatus) -> Poll {
+    let time = SystemTime::UNIX_EPOCH + Duration::from_secs(86_400);
+    Poll { time, cluster, history: Default::default(), run: None }
 }
 
 fn build_hello(id: u64) -> NodeHello {

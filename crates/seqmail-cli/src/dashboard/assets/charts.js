@@ -16,7 +16,17 @@ const buildLatencyChart = (id, title, description) => ({
   describe: (point) => `p99 · median ${formatOptional(point.rates?.[id]?.p50_seconds, formatSeconds)}`,
 });
 
-const formatRate = (rate) => `${formatOptional(rate, formatNumber)}/s`;
+const formatRate = (rate) => formatOptional(rate, (value) => `${formatNumber(value)}/s`);
+
+const DELAY_CAUSES = {
+  commit: "oldest commit",
+  turn: "running turn",
+  outbox: "oldest undelivered message",
+  room: "wait for room to send",
+  vote: "missing vote",
+  mailbox: "oldest message",
+  timer: "overdue timer",
+};
 
 const CHARTS = [
   {
@@ -26,7 +36,7 @@ const CHARTS = [
     format: (rate) => `${formatNumber(rate)} Hz`,
     getValue: (point) => point.rates?.steps_per_actor_second,
     describe: ({ rates }) =>
-      rates?.steps_per_actor_second == null ? "no step actors" : `${formatRate(rates.steps_per_second)} in total`,
+      rates && rates.steps_per_actor_second == null ? "no step actors" : `${formatRate(rates?.steps_per_second)} in total`,
   },
   {
     id: "messages",
@@ -36,7 +46,16 @@ const CHARTS = [
     getValue: (point) => point.rates?.handled_per_second,
     describe: ({ rates }) => `turns ${formatRate(rates?.turns_per_second)}`,
   },
-  buildLatencyChart("mailbox_latency", "Mailbox latency", "From a message's arrival at its node to the end of its turn."),
+  {
+    id: "delay",
+    title: "Worst delay",
+    description: "The most overdue timer, message, step or commit that is still waiting.",
+    format: formatSeconds,
+    minScale: 1,
+    getValue: (point) => point.delay_seconds,
+    describe: (point) => DELAY_CAUSES[point.delay_cause] ?? "",
+  },
+  buildLatencyChart("mailbox_latency", "Mailbox latency", "For handled messages, from the arrival at the node to the end of the turn."),
   buildLatencyChart("commit_latency", "Commit latency", "From the sealing of a record to its commit on two machines."),
   {
     id: "refusal_rate",
@@ -46,15 +65,6 @@ const CHARTS = [
     minScale: 1,
     getValue: (point) => point.rates?.refusals_per_second,
     describe: ({ rates }) => `sent ${formatRate(rates?.sent_per_second)}`,
-  },
-  {
-    id: "failovers",
-    title: "Shard failovers",
-    description: "Shards that were taken over from a failed node.",
-    format: formatCount,
-    minScale: 1,
-    getValue: (point) => point.failover_count,
-    describe: () => "in total",
   },
   {
     id: "lag",

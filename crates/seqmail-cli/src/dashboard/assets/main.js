@@ -2,7 +2,8 @@
 
 import { createCharts } from "./charts.js";
 import { renderNodes } from "./nodes.js";
-import { formatCount, formatSeconds, getElement, renderTable, resizeChildren, setText } from "./view.js";
+import { renderEvents, renderVerdict } from "./verdict.js";
+import { formatAge, formatCount, formatSeconds, formatTime, getElement, renderTable, setText } from "./view.js";
 
 const REQUEST_TIMEOUT_MS = 10_000;
 const MIN_POLL_INTERVAL_MS = 250;
@@ -24,66 +25,89 @@ const SLOW_ACTOR_COLUMNS = [
     format: (entry) => (entry.is_running ? "running for " : "") + formatSeconds(entry.turn_seconds),
   },
 ];
-const REFUSAL_COLUMNS = [
-  { title: "Cause", getValue: ([cause]) => cause.replaceAll("_", " ") },
-  { title: "Sends", getValue: ([, count]) => count, format: formatCount },
+const TOTAL_COLUMNS = [
+  { title: "Counter", getValue: ([name]) => name },
+  { title: "Count", getValue: ([, count]) => count, format: formatCount },
 ];
 
 const renderCharts = createCharts(getElement("charts"));
 let pollIntervalMs = MAX_POLL_INTERVAL_MS;
+let timeline = { revision: null };
+/** When the server polled the nodes, on this page's monotonic clock. */
+let dataTime = null;
 pollServer();
+setInterval(renderAge, 500);
 
 async function pollServer() {
-  const notice = getElement("connection-error");
   try {
-    const response = await fetch("data", { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
-    if (!response.ok) throw new Error(await response.text());
+    const response = await fetchPath("data");
+    const pollTime = performance.now() - 1000 * response.headers.get("age");
     const data = await response.json();
+    if (data.timeline_revision !== timeline.revision) {
+      timeline = { ...(await (await fetchPath("events")).json()), revision: data.timeline_revision };
+    }
     pollIntervalMs = Math.min(Math.max(data.interval_seconds * 1000, MIN_POLL_INTERVAL_MS), MAX_POLL_INTERVAL_MS);
+    dataTime = pollTime;
     renderPage(data);
-    notice.hidden = true;
+    document.body.classList.remove("stale");
   } catch (error) {
-    setText(notice, `The figures below are stale. Retrying after this error: ${error.message}`);
-    notice.hidden = false;
-    renderHealth("Disconnected", "");
+    const lines = [`The figures below are stale. Retrying after this error: ${error.message}`];
+    renderVerdict({ state: "unknown", headline: "disconnected" }, lines);
+    document.body.classList.add("stale");
   }
+  renderAge();
   setTimeout(pollServer, pollIntervalMs);
 }
 
+async function fetchPath(path) {
+  const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  if (!response.ok) throw new Error(await response.text());
+  return response;
+}
+
+function renderAge() {
+  if (dataTime !== null) setText(getElement("age"), `Updated ${formatAge(performance.now() - dataTime)} ago`);
+}
+
 function renderPage(data) {
-  renderHealth(...assessHealth(data));
-  setText(getElement("application"), data.application ?? "");
-  setText(getElement("summary"), summarizeCluster(data));
-  getElement("problem-section").hidden = data.problems.length === 0;
-  const items = resizeChildren(getElement("problems"), "li", data.problems.length);
-  items.forEach((item, index) => setText(item, data.problems[index]));
-  renderCharts(data.history);
-  renderTable(getElement("blocking-voters"), VOTER_COLUMNS, data.blocking_voters, "No step is waiting.");
-  renderTable(getElement("slow-actors"), SLOW_ACTOR_COLUMNS, data.slow_actors, "No timed turn took 0.1 ms.");
-  renderTable(getElement("refusals"), REFUSAL_COLUMNS, Object.entries(data.totals.refusal_counts), "");
+  renderVerdict(data.verdict, data.finding_lines);
+  renderEvents({ ...timeline, summary: data.event_summary }, Date.parse(data.time));
+  document.body.classList.toggle("ended", data.has_ended);
+  if (data.application) setText(getElement("application"), data.application);
+  setText(getElement("summary"), data.has_ended ? "" : summarizeCluster(data));
+  renderCharts(data.points);
+  const hasAnswers = data.nodes.some((node) => node.load);
+  const renderList = (id, columns, records, emptyText) =>
+    renderTable(getElement(id), columns, records, hasAnswers ? emptyText : "Unknown: no node answers.");
+  renderList("blocking-voters", VOTER_COLUMNS, data.blocking_voters, "No step is waiting.");
+  renderList("slow-actors", SLOW_ACTOR_COLUMNS, data.slow_actors, "No timed turn took 0.1 ms.");
+  renderList("totals", TOTAL_COLUMNS, data.totals ? listTotals(data.totals) : [], "");
+  const period = data.totals && `Since the nodes started, the first at ${formatTime(data.totals.since)}.`;
+  setText(getElement("totals-period"), period ?? "");
   renderNodes(data.nodes);
 }
 
-/** Returns a label and its level. */
-function assessHealth({ is_serving, fault_count, nodes, shard_counts }) {
-  if (!is_serving) return ["Not serving", "bad"];
-  if (fault_count > 0) return ["Actor faults", "bad"];
-  const isDegraded = nodes.some((node) => !node.load) || Object.keys(shard_counts).some((state) => state !== "redundant");
-  return isDegraded ? ["Serving, degraded", "warning"] : ["Serving", "good"];
-}
-
-function renderHealth(label, level) {
-  setText(getElement("health"), label);
-  getElement("health").className = `badge ${level}`;
-  document.title = `${label} · seqmail`;
-}
-
-function summarizeCluster({ nodes, shard_counts, controller_leader }) {
-  const loads = nodes.flatMap((node) => node.load ?? []);
-  const shards = Object.entries(shard_counts).map(([state, count]) => `${formatCount(count)} ${state}`);
+function listTotals({ handled_count, step_count, failed_turn_count, failover_count, refusal_counts }) {
+  const refusals = Object.entries(refusal_counts).filter(([, count]) => count > 0);
   return [
-    `${formatCount(loads.length)} of ${formatCount(nodes.length)} nodes answer`,
-    `${formatCount(loads.reduce((sum, load) => sum + load.actor_count, 0))} actors`,
+    ["Messages handled", handled_count],
+    ["Steps", step_count],
+    ["Failed turns", failed_turn_count],
+    ["Shard failovers", failover_count],
+    ...(refusals.length > 0 ? [] : [["Refusals", 0]]),
+    ...refusals.map(([cause, count]) => [`Refusals: ${cause.replaceAll("_", " ")}`, count]),
+  ];
+}
+
+function summarizeCluster({ nodes, expected_node_count, shard_counts, controller_leader }) {
+  const loads = nodes.flatMap((node) => node.load ?? []);
+  const answers = `${formatCount(loads.length)} of ${formatCount(expected_node_count)} nodes answer`;
+  if (loads.length === 0) return answers;
+  const shards = Object.entries(shard_counts).map(([state, count]) => `${formatCount(count)} ${state}`);
+  const actorCount = formatCount(loads.reduce((sum, load) => sum + load.actor_count, 0));
+  return [
+    loads.length < expected_node_count ? `${answers}, and the figures cover only those` : answers,
+    `${actorCount} actors`,
     `shards: ${shards.join(", ") || "none"}`,
     `controller: ${controller_leader ?? "none"}`,
   ].join(" · ");

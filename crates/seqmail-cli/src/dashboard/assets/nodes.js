@@ -14,20 +14,21 @@ import {
 
 const MAX_ROW_COUNT = 25;
 /** From worst to best. */
-const LEVELS = ["bad", "warning", "good"];
+const LEVELS = ["bad", "warning", "good", "neutral"];
 
 const COLUMNS = [
   { title: "Address", getValue: (node) => node.address },
   { title: "Machine", getValue: (node) => node.machine },
   {
     title: "State",
-    getValue: (node) => node.state,
+    getValue: describeState,
     getClass: (node) => `state ${getLevel(node)}`,
     getSortKey: (node) => LEVELS.indexOf(getLevel(node)),
   },
   { title: "Shards", getValue: (node) => node.load?.shard_count, format: formatCount },
   { title: "Actors", getValue: (node) => node.load?.actor_count, format: formatCount },
   { title: "Handled/s", getValue: (node) => node.rates?.handled_per_second, format: formatNumber },
+  { title: "Delay", getValue: (node) => node.load?.delay_seconds, format: formatSeconds },
   { title: "Mailbox p99", getValue: (node) => node.rates?.mailbox_latency?.p99_seconds, format: formatSeconds },
   { title: "Commit p99", getValue: (node) => node.rates?.commit_latency?.p99_seconds, format: formatSeconds },
   { title: "Mailbox", getValue: (node) => node.load?.mailbox_count, format: formatCount },
@@ -63,20 +64,25 @@ export function renderNodes(newNodes) {
   map.classList.toggle("dense", nodes.length > 400);
   resizeChildren(map, "span", nodes.length).forEach((cell, index) => {
     const node = nodes[index];
-    Object.assign(cell, { className: getLevel(node), title: `${node.address}: ${node.state}` });
+    Object.assign(cell, { className: getLevel(node), title: `${node.address}: ${describeState(node)}` });
     cell.dataset.address = node.address;
   });
   renderRows();
 }
 
+function describeState(node) {
+  return node.load?.is_late ? `${node.state}, late` : node.state;
+}
+
 function getLevel(node) {
+  if (node.state === "drained") return "neutral";
   if (!node.load) return "bad";
-  return node.state === "up" ? "good" : "warning";
+  return node.state === "up" && !node.load.is_late ? "good" : "warning";
 }
 
 function renderRows() {
   const text = filter.value.trim().toLowerCase();
-  const isMatch = (node) => [node.address, node.machine, node.state].some((name) => name?.toLowerCase().includes(text));
+  const isMatch = (node) => [node.address, node.machine, describeState(node)].some((name) => name?.toLowerCase().includes(text));
   const matches = nodes.filter(isMatch).sort(compareNodes);
   renderTable(table, COLUMNS, matches.slice(0, MAX_ROW_COUNT), "No node matches.");
   [...table.tHead.rows[0].cells].forEach((cell, index) => {

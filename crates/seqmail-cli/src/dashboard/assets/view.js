@@ -56,6 +56,24 @@ export function formatSeconds(seconds) {
   return seconds < 1 ? `${roundToThreeDigits(seconds * 1000)} ms` : `${roundToThreeDigits(seconds)} s`;
 }
 
+export function formatAge(milliseconds) {
+  const seconds = Math.max(0, Math.floor(milliseconds / 1000));
+  if (seconds < 120) return `${seconds} s`;
+  return seconds < 7200 ? `${Math.floor(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+const TIME_FORMAT = new Intl.DateTimeFormat("en-GB", {
+  month: "short",
+  day: "numeric",
+  hour: "2-digit",
+  minute: "2-digit",
+  second: "2-digit",
+  timeZoneName: "short",
+});
+
+/** Shows an RFC 3339 time in the browser's time zone. */
+export const formatTime = (text) => TIME_FORMAT.format(new Date(text));
+
 function formatScaled(value, base, units) {
   let index = 0;
   for (; value >= base && index < units.length - 1; index += 1) value /= base;

@@ -7,8 +7,9 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use ureq::Agent;
 
-use super::{INSTALL_HINT, build_agent};
-use crate::process::ports::reserve_ports;
+use super::reserve_ports;
+
+pub const INSTALL_HINT: &str = "a test program is missing; scripts/test installs it";
 
 pub struct Browser {
     agent: Agent,
@@ -95,6 +96,10 @@ impl Browser {
         assert!(response.status().is_success(), "WebDriver command {path:?} failed: {result}");
         result["value"].take()
     }
+}
+
+pub fn build_agent() -> Agent {
+    Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
 }
 
 impl Drop for Browser {

@@ -1,11 +1,14 @@
 use std::io::{Seek, Write};
 use std::process::Command;
+use std::time::Duration;
 
 use seqmail::{App, ClusterStatus};
 
-use super::{INSTALL_HINT, TOKEN, TestDashboard, build_agent};
+use super::browser::{INSTALL_HINT, build_agent};
+use super::{TOKEN, TestDashboard};
 use crate::dashboard::token::Token;
 use crate::test_support::assert_contains;
+use crate::test_support::fixture::{Fixture, build_poll};
 
 /// Returns the metrics, which have passed `promtool`'s parser and lints.
 fn fetch_metrics(dashboard: &TestDashboard) -> String {
@@ -25,6 +28,8 @@ fn metrics_are_valid_and_name_no_actor() {
     let text = fetch_metrics(&TestDashboard::start_with_faults(200));
     let expected = [
         "\nseqmail_serving 0\n",
+        "\nseqmail_health{state=\"stalled\"} 1\n",
+        "\nseqmail_health{state=\"healthy\"} 0\n",
         "\nseqmail_suspended_actors 100\n",
         "\nseqmail_node_up{node=\"host7:1\"} 0\n",
         "\nseqmail_messages_handled_total{node=\"host5:1\"} 10000\n",
@@ -50,13 +55,27 @@ fn metrics_are_valid_without_a_cluster() {
 }
 
 #[test]
+fn a_verdict_is_not_served_once_its_poll_is_old() {
+    let mut dashboard = TestDashboard::start_with_faults(8);
+    let mut snapshot =
+        dashboard.recorder.build_snapshot(build_poll(Fixture::new(3).build_cluster()));
+    snapshot.max_age = Duration::ZERO;
+    dashboard.server.publish(Ok(snapshot.into()));
+    for path in ["data", "metrics"] {
+        let response =
+            build_agent().get(format!("http://{}/{TOKEN}/{path}", dashboard.address)).call();
+        assert_eq!(response.unwrap().status(), 503);
+    }
+}
+
+#[test]
 fn only_paths_with_the_token_are_served() {
     let dashboard = TestDashboard::start_with_faults(8);
     let other_tokens = [&TOKEN[1..], &format!("{TOKEN}0"), &TOKEN.to_uppercase(), ""];
     let refused = other_tokens.map(|token| (format!("/{token}"), 403));
     let cases = [(format!("/{TOKEN}"), 200), (String::new(), 403)].into_iter().chain(refused);
     for (root, expected) in cases {
-        for path in ["", "/", "/data", "/metrics"] {
+        for path in ["", "/", "/data", "/events", "/metrics"] {
             let request = build_agent().get(format!("http://{}{root}{path}", dashboard.address));
             let response = request.header("origin", "http://other.test").call().unwrap();
             assert_eq!(response.status(), expected, "{root}{path}");

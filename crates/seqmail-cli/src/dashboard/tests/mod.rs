@@ -6,16 +6,15 @@ use std::net::{SocketAddr, TcpListener};
 use std::time::Duration;
 
 use seqmail::{ActorFault, ActorId, App, ClusterStatus};
-use ureq::Agent;
 
 use super::server::Server;
 use super::snapshot::Recorder;
 use super::token::Token;
+use crate::process::ports::reserve_ports;
 use crate::test_support::MARKUP;
-use crate::test_support::fixture::Fixture;
+use crate::test_support::fixture::{Fixture, build_poll};
 
 const TOKEN: &str = "0123456789-test_token";
-const INSTALL_HINT: &str = "a test program is missing; scripts/test installs it";
 
 /// A server whose polls the test makes.
 struct TestDashboard {
@@ -30,7 +29,7 @@ impl TestDashboard {
         let address = listener.local_addr().unwrap();
         let mut recorder = Recorder::new(app, Duration::from_millis(250));
         let token = Token::parse(TOKEN).unwrap();
-        let server = Server::start(listener, token, recorder.build_snapshot(cluster));
+        let server = Server::start(listener, token, recorder.build_snapshot(build_poll(cluster)));
         Self { address, recorder, server: server.unwrap() }
     }
 
@@ -52,10 +51,6 @@ impl TestDashboard {
     }
 
     fn publish(&mut self, cluster: ClusterStatus) {
-        self.server.publish(Ok(self.recorder.build_snapshot(cluster).into()));
+        self.server.publish(Ok(self.recorder.build_snapshot(build_poll(cluster)).into()));
     }
-}
-
-fn build_agent() -> Agent {
-    Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
 }

@@ -3,10 +3,14 @@ use std::net::{Shutdown, SocketAddr, TcpListener, TcpStream};
 use std::thread;
 use std::time::Duration;
 
+use seqmail::events::{Event, EventKind, Location, MemberChange, MemberEvent, Recovery};
+use seqmail::metrics::{Delay, DelayCause, Severity};
+use seqmail::{ActorId, App, NodeId};
 use serde_json::json;
 
 use super::browser::Browser;
 use super::{TOKEN, TestDashboard};
+use crate::test_support::fixture::{Fixture, build_poll};
 use crate::test_support::ring::{Command, SLOW_KEY, send_command, start_ring};
 use crate::test_support::{MARKUP, assert_contains};
 use seqmail::testing::wait_until;
@@ -47,37 +51,89 @@ fn the_page_follows_a_run_through_a_crash_a_fault_and_an_outage() {
             check(&browser.get_text(selector)).then_some(())
         });
     };
-    wait_for_text("#health", &|text| text == "Serving");
+    wait_for_text("#health", &|text| text == "Healthy");
     for chart in ["step_rate", "messages", "mailbox_latency", "commit_latency", "disk"] {
         wait_for_text(&format!("#{chart} .value"), &is_positive);
     }
     wait_for_text("#slow-actors", &|text| text.contains(&format!("Module/{SLOW_KEY}")));
     send_command(&client, 0, Command::SendToUnknownGroup);
-    wait_for_text("#refusals", &|text| text.contains("invalid recipient\t1"));
+    wait_for_text("#totals", &|text| text.contains("invalid recipient\t1"));
 
     cluster.stop_node(0);
-    wait_for_text("#failovers .value", &is_positive);
+    wait_for_text("#totals tr:nth-child(4)", &is_positive);
     wait_for_text("#nodes tbody tr:first-child .state", &|text| text == "down");
-    wait_for_text("#health", &|text| text == "Serving, degraded");
+    wait_for_text("#health", &|text| text == "Degraded");
     wait_for_text("#step_rate .value", &is_positive);
 
     send_command(&client, 2, Command::Break);
-    wait_for_text("#problems", &|text| text.contains("suspended actor Module/2"));
+    wait_for_text("#findings", &|text| text.contains("uspended actor Module/2"));
+    wait_for_text("#health", &|text| text.starts_with("Stalled on Module/2 (machine-"));
     wait_for_text("#blocking-voters tr:first-child td:first-child", &|text| text == "Module/2");
     wait_for_text("#step_rate .value", &|text| text == "0 Hz");
-    assert_contains(&browser.get_text("#problems"), &["ValueError: <img src=x"]);
+    assert_contains(&browser.get_text("#findings"), &["ValueError: <img src=x"]);
 
     (1..3).for_each(|index| cluster.stop_node(index));
-    wait_for_text("#health", &|text| text == "Not serving");
+    wait_for_text("#health", &|text| text == "Stopped");
     cluster.start_all();
     wait_for_text("#summary", &|text| text.contains("3 of 3 nodes answer"));
     assert_eq!(browser.take_errors(), json!([]));
 
     drop(dashboard);
     wait_until("the page says that it is stale", || {
-        browser.get_text("#connection-error").contains("stale").then_some(())
+        browser.get_text("#findings").contains("stale").then_some(())
     });
     assert_eq!(browser.get_text("#health"), "Disconnected");
+}
+
+#[test]
+fn two_hundred_nodes_with_six_hours_of_failures_fit_one_page() {
+    let mut fixture = Fixture::new(200);
+    let cause = DelayCause::Timer { actor: ActorId { group: 1, key: 5 } };
+    let (duration, node_id) = (Duration::from_secs(21), Some(NodeId(151)));
+    fixture.get_node(150).metrics.delays =
+        vec![Delay { cause, duration, severity: Severity::Behind, node_id }];
+    let mut dashboard = TestDashboard::start(&App::new("fixture", 1), fixture.build_cluster());
+    let mut poll = build_poll(fixture.build_cluster());
+    let start_time = poll.time - Duration::from_secs(6 * 3600);
+    let build_failure = |index: u64| Event {
+        time: start_time + Duration::from_secs(30 * index),
+        location: Some(Location { machine: format!("host{index}{MARKUP}"), address: "a:1".into() }),
+        kind: EventKind::Member(MemberEvent {
+            change: MemberChange::Failed,
+            node_id: NodeId(index),
+            join_version: 1,
+            table_version: index,
+            downtime: None,
+            silence: Some(Duration::from_secs(1)),
+            recovery: Some(Recovery { shard_count: 16, outage: Some(duration), repair_time: None }),
+        }),
+        is_ongoing: false,
+    };
+    let events: Vec<_> = (0..720).map(build_failure).collect();
+    poll.history =
+        serde_json::from_value(json!({ "start_time": start_time, "events": events })).unwrap();
+    dashboard.server.publish(Ok(dashboard.recorder.build_snapshot(poll).into()));
+
+    let browser = Browser::start();
+    browser.open(&format!("http://{}/{TOKEN}/", dashboard.address));
+    wait_until("the verdict is shown", || {
+        (browser.get_text("#health") == "Behind by 21.0 s").then_some(())
+    });
+    assert_contains(&browser.get_text("#findings"), &["timer of 1/5 on host151 overdue by 21.0 s"]);
+    assert_contains(&browser.get_text("#summary"), &["200 of 200 nodes answer"]);
+    assert_contains(&browser.get_text("#age"), &["Updated ", " s ago"]);
+    assert_contains(&browser.get_text("#event-summary"), &["720 node failures, 0 stalls"]);
+    assert_eq!(browser.list_texts("#node-map span").len(), 200);
+    assert_eq!(browser.list_texts("#node-map .warning").len(), 1);
+    assert_contains(&browser.get_text("#nodes tbody tr:first-child"), &["host151:1", "\t21 s\t"]);
+    let rows = browser.list_texts("#events tbody tr");
+    assert_eq!(rows.len(), 720);
+    assert_contains(
+        &rows[719],
+        &["6.0 h ago", "host0<img src=x", "its 16 shards paused for 22.0 s"],
+    );
+    assert!(browser.list_texts("img").is_empty());
+    assert_eq!(browser.take_errors(), json!([]));
 }
 
 #[test]
@@ -91,10 +147,7 @@ fn two_thousand_nodes_can_be_sorted_and_filtered_and_their_text_stays_text() {
     assert_eq!((list_addresses().len(), &*list_addresses()[0]), (25, "host7:1"));
     assert_eq!(browser.get_text("#step_rate .value"), "10 Hz");
     assert_eq!(browser.get_text("#messages .value"), "2 G/s");
-    assert_contains(
-        &browser.get_text("#problems"),
-        &["<img src=x", "and 95 more suspended actors"],
-    );
+    assert_contains(&browser.get_text("#findings"), &["<img src=x", "and 95 more"]);
 
     browser.click("#nodes th:nth-child(6) button");
     assert_eq!(list_addresses()[0], "host2000:1");

@@ -1,0 +1,214 @@
+//! The problems that decide the verdict. A new kind of problem is one more function in `CHECKS`.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use seqmail::metrics::Severity;
+use seqmail::{ClusterStatus, NodeFailure, summarize_error};
+
+use super::report::{NodeRow, NodeState, Replica, Report, ShardState, SuspendedActor};
+use super::verdict::{Finding, Health, MAX_DETAIL_COUNT, Verdict, format_names};
+use crate::format::format_variant;
+use crate::launch::LaunchState;
+
+/// A cause precedes its effects.
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 8] = [
+    check_run_phase,
+    check_sequence_gaps,
+    check_unavailable_shards,
+    check_suspended_actors,
+    check_delays,
+    check_nodes,
+    check_controller,
+    check_redundancy,
+];
+
+/// `launch` is the latest of the run directory, if the cluster file is in one.
+pub(super) fn assess_cluster(
+    report: &Report,
+    cluster: &ClusterStatus,
+    launch: Option<&LaunchState>,
+) -> Verdict {
+    let ending =
+        launch.and_then(check_outcome).or_else(|| check_existence(report, cluster, launch));
+    Verdict::new(match ending {
+        Some(finding) => vec![finding],
+        None => CHECKS.iter().flat_map(|check| check(report, cluster)).collect(),
+    })
+}
+
+/// After an outcome the nodes are meant to be gone.
+fn check_outcome(launch: &LaunchState) -> Option<Finding> {
+    let state = launch.outcome.as_ref()?.status.get_health();
+    let text = launch.describe_outcome()?;
+    let lines: Vec<_> = text.lines().map(str::to_owned).collect();
+    let (first_line, details) = lines.split_first()?;
+    // A traceback has its cause at the end.
+    let details = &details[details.len().saturating_sub(MAX_DETAIL_COUNT)..];
+    Some(Finding::new(state, first_line).with_details(details.iter().cloned()))
+}
+
+fn check_existence(
+    report: &Report,
+    cluster: &ClusterStatus,
+    launch: Option<&LaunchState>,
+) -> Option<Finding> {
+    if let Some(LaunchState { number, is_cluster_created: false, .. }) = launch {
+        return Some(Finding::new(Health::Stopped, format!("launch {number} has not started yet")));
+    } else if report.has_answers() {
+        let text = "no reachable node belongs to a cluster; for a new cluster, run `create`";
+        return report.table_version.is_none().then(|| Finding::new(Health::Stopped, text));
+    }
+    let finding = match launch {
+        _ if may_be_running_unseen(cluster) => {
+            Finding::new(Health::Unknown, "no node is reachable")
+        }
+        None => Finding::new(Health::Stopped, "no node is reachable: each refuses connections"),
+        Some(LaunchState { number, .. }) => Finding::new(
+            Health::Failed,
+            format!(
+                "no node is reachable, and launch {number} has no outcome: its hosts were killed. \
+                 The same `launch` command continues it"
+            ),
+        ),
+    };
+    Some(finding.with_details(describe_nodes(report.nodes.iter())))
+}
+
+fn check_run_phase(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let text = match report.run_phase {
+        "paused" => "the run is paused while its final checkpoint is written",
+        "stopped" => "the run was stopped after its final checkpoint; see `continue`",
+        "restoring" => "a restore has not finished; if it was interrupted, repeat it",
+        _ => return Vec::new(),
+    };
+    vec![Finding::new(Health::Stopped, text)]
+}
+
+fn check_sequence_gaps(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let Some((first, others)) = report.sequence_gaps.split_first() else { return Vec::new() };
+    let finding = Finding::new(Health::Failed, format!("data is lost: {first}"));
+    let finding = finding.with_location(Some(first.recipient.clone()), []);
+    vec![finding.with_details(others.iter().map(ToString::to_string))]
+}
+
+fn check_unavailable_shards(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let shards = &report.unavailable_shards;
+    if shards.is_empty() {
+        return Vec::new();
+    }
+    let mut groups: BTreeMap<(ShardState, String), Vec<String>> = BTreeMap::new();
+    for entry in shards {
+        let replicas = entry.replicas.each_ref().map(format_replica).join(" and ");
+        groups.entry((entry.state, replicas)).or_default().push(entry.shard.to_string());
+    }
+    let details = groups.into_iter().map(|((state, replicas), shards)| {
+        let (state, shards) = (format_variant(&state), shards.join(", "));
+        format!("{state} shards {shards}: committed data is on {replicas}")
+    });
+    let replicas = shards.iter().flat_map(|entry| &entry.replicas);
+    let addresses: BTreeSet<_> = replicas.filter_map(|replica| replica.address.as_ref()).collect();
+    let machines = list_machines(
+        report.nodes.iter().filter(|node| is_missing(node) && addresses.contains(&node.address)),
+    );
+    let counts = format!("{} of {}", shards.len(), report.shard_counts.values().sum::<usize>());
+    let is_unconfirmed = shards.iter().all(|entry| entry.state == ShardState::Unreachable);
+    let finding = if is_unconfirmed && may_be_running_unseen(cluster) {
+        let names = format_names(&machines);
+        Finding::new(Health::Unknown, format!("{counts} shards cannot be checked without {names}"))
+    } else {
+        Finding::new(Health::Stalled, format!("{counts} shards are not serving"))
+    };
+    vec![finding.with_location(None, machines).with_details(details)]
+}
+
+fn check_suspended_actors(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let Some((first, others)) = report.suspended_actors.split_first() else { return Vec::new() };
+    let describe = |SuspendedActor { actor, error, .. }: &SuspendedActor| {
+        format!("suspended actor {actor}: {}", summarize_error(error))
+    };
+    let finding = Finding::new(Health::Stalled, describe(first));
+    let finding = finding.with_location(Some(first.actor.clone()), first.machine.clone());
+    vec![finding.with_details(others.iter().map(describe))]
+}
+
+fn check_delays(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let findings = report.delays.iter().filter_map(|delay| {
+        let state = match delay.severity {
+            Severity::Normal => return None,
+            Severity::Behind => Health::Behind,
+            Severity::Stalled => Health::Stalled,
+        };
+        let finding = Finding::new(state, &delay.text).with_seconds(delay.seconds);
+        Some(finding.with_location(delay.actor.clone(), delay.machine.clone()))
+    });
+    findings.collect()
+}
+
+fn check_nodes(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let missing = report.nodes.iter().filter(|node| is_missing(node));
+    let (count, machines) = (missing.clone().count(), list_machines(missing.clone()));
+    if count == 0 {
+        return Vec::new();
+    }
+    let expected_count = report.count_expected_nodes();
+    let verb = if count == 1 { "is" } else { "are" };
+    let text =
+        format!("{count} of {expected_count} nodes {verb} missing: {}", format_names(&machines));
+    let finding = Finding::new(Health::Degraded, text).with_location(None, machines);
+    vec![finding.with_details(describe_nodes(missing))]
+}
+
+fn check_controller(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let text = if report.controller_leader.is_none() {
+        "the controller has no leader, so no failover is possible"
+    } else if !report.is_controller_settled {
+        "a controller member is unreachable, or its membership is changing"
+    } else {
+        return Vec::new();
+    };
+    vec![Finding::new(Health::Degraded, text)]
+}
+
+fn check_redundancy(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
+    let states =
+        [(ShardState::Repairing, "being filled"), (ShardState::Lagging, "over 2 s behind")];
+    let findings = states.into_iter().filter_map(|(state, condition)| {
+        let count = report.shard_counts.get(&state)?;
+        let total_count: usize = report.shard_counts.values().sum();
+        let text = format!("the standby is {condition} for {count} of {total_count} shards");
+        Some(Finding::new(Health::Degraded, text))
+    });
+    findings.collect()
+}
+
+/// Whether a member may be cut off from this machine alone. One that refuses connections is not.
+fn may_be_running_unseen(cluster: &ClusterStatus) -> bool {
+    let members = cluster.table.iter().flat_map(|table| table.members.values());
+    let up: BTreeSet<_> = members.filter(|member| member.is_up).map(|it| &it.address).collect();
+    cluster.nodes.iter().any(|node| {
+        node.failure.as_ref().is_some_and(|failure| *failure != NodeFailure::Refused)
+            && (cluster.table.is_none() || up.contains(&node.address))
+    })
+}
+
+fn is_missing(node: &NodeRow) -> bool {
+    matches!(node.state, NodeState::Joining | NodeState::Unreachable | NodeState::Down)
+}
+
+/// A node that no table lists is named by its address.
+fn list_machines<'a>(nodes: impl Iterator<Item = &'a NodeRow>) -> Vec<String> {
+    let names = nodes.map(|node| node.machine.as_ref().unwrap_or(&node.address).clone());
+    names.collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+fn describe_nodes<'a>(nodes: impl Iterator<Item = &'a NodeRow>) -> std::vec::IntoIter<String> {
+    let describe = |NodeRow { address, failure, .. }: &NodeRow| match failure {
+        Some(failure) => format!("no answer from {address}: {failure}"),
+        None => format!("{address} answers, and the controller has not admitted it"),
+    };
+    nodes.map(describe).collect::<Vec<_>>().into_iter()
+}
+
+fn format_replica(Replica { node_id, address }: &Replica) -> String {
+    format!("{node_id} ({})", address.as_deref().unwrap_or("removed"))
+}

@@ -1,0 +1,282 @@
+//! The event history as it is shown: the nodes' events and the launches', in words.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::{Duration, SystemTime};
+
+use seqmail::events::{Event, EventHistory, EventKind, MemberChange, MemberEvent, Recovery};
+use seqmail::metrics::Severity;
+use seqmail::{ActorFault, App};
+use serde::Serialize;
+
+use super::delays::describe_delay;
+use super::report::SequenceGap;
+use super::verdict::{Health, format_names};
+use crate::format::{Timestamp, escape_controls, format_seconds, format_table};
+
+/// Equal changes of several nodes within this time are one row.
+const GROUPING_TIME: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct Timeline {
+    /// `None` if no record could be read, so that the history is unknown and not empty.
+    pub since: Option<Timestamp>,
+    pub totals: EventTotals,
+    /// Oldest first.
+    pub events: Vec<EventRow>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub(crate) struct EventTotals {
+    pub node_failure_count: u64,
+    pub stall_count: u64,
+    pub stalled_seconds: f64,
+    pub behind_seconds: f64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub(crate) struct EventRow {
+    pub time: Timestamp,
+    /// The verdict that such an event leads to.
+    pub state: Health,
+    pub machines: Vec<String>,
+    pub text: String,
+    /// The outage, stall or delay that it cost, if it has one and that is known.
+    pub seconds: Option<f64>,
+    pub is_ongoing: bool,
+}
+
+impl Timeline {
+    /// `histories` are of the run's successive clusters. `launch_rows` are in any order.
+    pub fn build<'a>(
+        histories: impl Iterator<Item = &'a EventHistory>,
+        launch_rows: &[EventRow],
+        app: &App,
+    ) -> Self {
+        let mut timeline = Self { events: launch_rows.to_vec(), ..Self::default() };
+        let mut start_times = Vec::new();
+        for history in histories {
+            start_times.extend(history.get_start_time().map(Timestamp));
+            timeline.add_events(history.get_events(), app);
+        }
+        let launch_times = launch_rows.iter().map(|row| row.time);
+        timeline.since = start_times.into_iter().min().or(launch_times.min());
+        timeline.events.sort_by_key(|row| row.time);
+        timeline
+    }
+
+    /// Returns a copy with only the last `count` events.
+    pub fn take_last(&self, count: usize) -> Self {
+        let events = self.events[self.events.len().saturating_sub(count)..].to_vec();
+        Self { since: self.since, totals: self.totals, events }
+    }
+
+    /// Leaves out `since`, which a page shows in local time.
+    pub fn describe_totals(&self) -> String {
+        let EventTotals { node_failure_count, stall_count, stalled_seconds, behind_seconds } =
+            self.totals;
+        let mut parts = vec![format_count(node_failure_count, "node failure")];
+        parts.push(match stall_count {
+            0 => format_count(0, "stall"),
+            _ => format!(
+                "{} of {}",
+                format_count(stall_count, "stall"),
+                format_seconds(stalled_seconds)
+            ),
+        });
+        parts.extend(
+            (behind_seconds > 0.0)
+                .then(|| format!("behind for {}", format_seconds(behind_seconds))),
+        );
+        parts.join(", ")
+    }
+
+    /// A heading, and a line for each event.
+    pub fn format_lines(&self, format_machines: fn(&[String]) -> String) -> Vec<String> {
+        let Some(since) = self.since else {
+            return vec!["history: unknown, because no node answered".to_owned()];
+        };
+        let format_row = |row: &EventRow| {
+            let note = if row.is_ongoing { " (ongoing)" } else { "" };
+            let machines = escape_controls(&format_machines(&row.machines));
+            let separator = if machines.is_empty() { "" } else { ": " };
+            vec![row.time.to_string(), format!("{machines}{separator}{}{note}", row.text)]
+        };
+        let rows: Vec<_> = self.events.iter().map(format_row).collect();
+        let heading = format!("history since {since}: {}", self.describe_totals());
+        [heading].into_iter().chain(format_table(&rows, usize::MAX)).collect()
+    }
+
+    fn add_events(&mut self, events: &[Event], app: &App) {
+        let mut failure_times = BTreeMap::new();
+        let is_same_group = |first: &Event, second: &Event| {
+            get_member(first).is_some()
+                && get_member(first).map(|it| it.change) == get_member(second).map(|it| it.change)
+                && second.time.duration_since(first.time).is_ok_and(|gap| gap <= GROUPING_TIME)
+        };
+        for group in events.chunk_by(is_same_group) {
+            let (state, text, cost) = match &group[0].kind {
+                EventKind::Member(first) => {
+                    self.describe_members(first.change, group, &mut failure_times)
+                }
+                EventKind::RunPhase { is_running: true, .. } => {
+                    (Health::Healthy, "the run continued".to_owned(), None)
+                }
+                EventKind::RunPhase { .. } => {
+                    (Health::Stopped, "the run stopped after a final checkpoint".to_owned(), None)
+                }
+                EventKind::Delay { worst, duration } => {
+                    let (cause, seconds) =
+                        (describe_delay(worst, None, app), duration.as_secs_f64());
+                    let time = format_seconds(seconds);
+                    if worst.severity == Severity::Stalled {
+                        self.totals.stall_count += 1;
+                        self.totals.stalled_seconds += seconds;
+                        (Health::Stalled, format!("stalled for {time}: {cause}"), Some(*duration))
+                    } else {
+                        self.totals.behind_seconds += seconds;
+                        let text = format!("behind for {time}; at worst, {cause}");
+                        (Health::Behind, text, Some(*duration))
+                    }
+                }
+                EventKind::Fault { fault, duration, node_fault_count } => {
+                    let (state, text) = describe_fault(fault, *duration, *node_fault_count, app);
+                    (state, text, Some(*duration))
+                }
+            };
+            let locations = group.iter().filter_map(|event| event.location.as_ref());
+            let machines: BTreeSet<_> = locations.map(|location| &location.machine).collect();
+            self.events.push(EventRow {
+                time: Timestamp(group[0].time),
+                state,
+                machines: machines.into_iter().cloned().collect(),
+                text: escape_controls(&text),
+                seconds: cost.map(|cost| cost.as_secs_f64()),
+                is_ongoing: group.iter().any(|event| event.is_ongoing),
+            });
+        }
+    }
+
+    /// `failure_times` has the addresses that have failed and not returned.
+    fn describe_members<'a>(
+        &mut self,
+        change: MemberChange,
+        group: &'a [Event],
+        failure_times: &mut BTreeMap<&'a str, SystemTime>,
+    ) -> (Health, String, Option<Duration>) {
+        let (mut downtime, mut recoveries, mut failure_count) = (None, Vec::new(), 0);
+        let (mut addresses, mut is_silence_known) = (Vec::new(), true);
+        for event in group {
+            let Some((member, location)) = get_member(event).zip(event.location.as_ref()) else {
+                continue;
+            };
+            let silence = member.silence.unwrap_or_default();
+            let failure_time = match change {
+                MemberChange::Failed => {
+                    let time = event.time.checked_sub(silence).unwrap_or(event.time);
+                    failure_times.insert(&location.address, time)
+                }
+                _ => failure_times.remove(&*location.address),
+            };
+            let absence = failure_time.and_then(|time| event.time.duration_since(time).ok());
+            downtime =
+                downtime.max(member.downtime).max(absence.filter(|_| !change.is_departure()));
+            let is_failure = change == MemberChange::Failed || member.recovery.is_some();
+            failure_count += u64::from(is_failure);
+            // The shards were unavailable from the node's last answer, or for at least their recovery.
+            let add_silence = |duration: Option<Duration>| Some(duration?.saturating_add(silence));
+            recoveries.extend(member.recovery.map(|it| Recovery {
+                outage: add_silence(it.outage),
+                repair_time: add_silence(it.repair_time),
+                ..it
+            }));
+            is_silence_known &= member.silence.is_some();
+            addresses.push(location.address.clone());
+        }
+        self.totals.node_failure_count += failure_count;
+        let mut text = match addresses.len() {
+            1 => format!("node {}", format_names(&addresses)),
+            count => format!("{count} nodes"),
+        };
+        text += match change {
+            MemberChange::Failed => " failed",
+            MemberChange::Removed => " stopped after a drain",
+            MemberChange::Added => " joined",
+            MemberChange::Replaced => " returned with an empty disk",
+            MemberChange::Restarted => " restarted",
+            MemberChange::Reconnected => " rejoined without a restart",
+        };
+        if let Some(downtime) = downtime {
+            text += &format!(" after {} down", format_seconds(downtime.as_secs_f64()));
+        }
+        let is_ongoing = group.iter().any(|event| event.is_ongoing);
+        text += &describe_recoveries(&recoveries, is_silence_known, is_ongoing);
+        let state = if failure_count > 0 { Health::Degraded } else { Health::Healthy };
+        (state, text, find_longest(&recoveries, |recovery| recovery.outage))
+    }
+}
+
+fn get_member(event: &Event) -> Option<&MemberEvent> {
+    match &event.kind {
+        EventKind::Member(member) => Some(member),
+        _ => None,
+    }
+}
+
+/// Returns `None` if any of the durations is unknown.
+fn find_longest(
+    recoveries: &[Recovery],
+    get_duration: fn(&Recovery) -> Option<Duration>,
+) -> Option<Duration> {
+    recoveries.iter().map(get_duration).collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
+fn describe_recoveries(
+    recoveries: &[Recovery],
+    is_silence_known: bool,
+    is_ongoing: bool,
+) -> String {
+    let shards = match recoveries {
+        [] => return String::new(),
+        [recovery] => format!("its {}", format_count(recovery.shard_count, "shard")),
+        _ => "their shards".to_owned(),
+    };
+    let format_longest = |get_duration| {
+        find_longest(recoveries, get_duration).map(|time| format_seconds(time.as_secs_f64()))
+    };
+    let bound = if is_silence_known { "" } else { "at least " };
+    match (format_longest(|it| it.outage), format_longest(|it| it.repair_time)) {
+        (Some(outage), Some(repair_time)) => format!(
+            "; {shards} paused for {bound}{outage}, and had standbys again after {repair_time}"
+        ),
+        (Some(outage), None) => format!("; {shards} paused for {bound}{outage}"),
+        (None, _) if is_ongoing => format!("; {shards} have not all recovered"),
+        (None, _) => format!("; no node saw {shards} recover"),
+    }
+}
+
+fn describe_fault(
+    fault: &ActorFault,
+    duration: Duration,
+    node_fault_count: u64,
+    app: &App,
+) -> (Health, String) {
+    let note = match node_fault_count {
+        ..=1 => String::new(),
+        count => format!(" (one of {count} faults on its node)"),
+    };
+    match fault {
+        ActorFault::Suspended { actor, error } => {
+            let (actor, time) =
+                (app.format_address(*actor), format_seconds(duration.as_secs_f64()));
+            (Health::Stalled, format!("actor {actor} suspended for {time}{note}: {error}"))
+        }
+        ActorFault::SequenceGap { .. } => {
+            let gap = SequenceGap::from_fault(fault, app).map(|gap| gap.to_string());
+            (Health::Failed, gap.unwrap_or_default() + &note)
+        }
+    }
+}
+
+fn format_count(count: u64, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
