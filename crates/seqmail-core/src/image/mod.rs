@@ -9,6 +9,7 @@ mod record;
 mod snapshot;
 mod state;
 mod steps;
+mod timers;
 mod transfer;
 mod update;
 
@@ -20,6 +21,7 @@ pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;
 pub(crate) use state::SavedState;
+pub(crate) use timers::TimerSet;
 pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};
 
@@ -27,8 +29,7 @@ use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
-use crate::prefetch::prefetch;
-use crate::turn::{StepProgress, Timer};
+use crate::turn::StepProgress;
 
 /// An actor's index in its shard. The same on every replica.
 pub(crate) type Slot = u32;
@@ -60,7 +61,7 @@ pub(crate) struct ActorImage {
     pub voters: Vec<u32>,
     /// `None` until a turn of a step actor is recorded.
     step_progress: Option<Box<StepProgress>>,
-    pub timers: Vec<Timer>,
+    pub timers: TimerSet,
     /// `None` until a turn is recorded.
     pub state: Option<SavedState>,
     /// At least the index of the last record that changed the actor.
@@ -86,7 +87,7 @@ impl ActorImage {
     pub fn prefetch_tables(&self) {
         self.inbound.prefetch();
         self.outbound.prefetch();
-        prefetch(self.timers.as_slice());
+        self.timers.prefetch();
         self.state.iter().for_each(SavedState::prefetch_header);
     }
 
@@ -116,7 +117,7 @@ impl ShardImage {
             let pair_count = actor.inbound.get_length() + actor.outbound.get_length();
             state.map_or(0, |state| state.len())
                 + patches.map_or(0, <[u8]>::len)
-                + ENTRY_BYTES * (1 + pair_count + actor.timers.len())
+                + ENTRY_BYTES * (1 + pair_count + actor.timers.get_length())
         };
         self.outbox_bytes
             + self.inbox_bytes

@@ -7,18 +7,19 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, ShardImage, Slot};
+use super::{ActorImage, ChunkId, ShardImage, Slot, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
 use crate::id::Position;
 use crate::pair::PairTable;
 use crate::prefetch::prefetch;
+use crate::turn::Timer;
 
 /// A smaller chunk is copied, so that it does not pin the much larger frame that carried it.
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
-// Each tag up to `STATE`, and `STEP_PROGRESS`, is followed by the actor's slot.
+// Each tag up to `STATE`, `STEP_PROGRESS` and `TIMER_CHANGES` is followed by the actor's slot.
 /// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
 /// empties an existing actor's pair tables.
 pub(super) const RESET_ACTOR: u8 = 0;
@@ -49,6 +50,8 @@ pub(super) const GROUP: u8 = 14;
 pub(super) const GROUP_HEADER_BYTES: usize = 5;
 /// A `StepProgress`, as `postcard`.
 pub(super) const STEP_PROGRESS: u8 = 15;
+/// A count, then changes: 0 and the id of a timer to cancel, or 1 and a timer to set, as `postcard`.
+pub(super) const TIMER_CHANGES: u8 = 16;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -204,7 +207,7 @@ impl ShardImage {
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
-                tag @ (..=STATE | STEP_PROGRESS) => {
+                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES) => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
                         if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
@@ -284,9 +287,19 @@ impl ActorImage {
             SENDS => apply_increments(&mut self.outbound, &mut self.accepted_total, reader)?,
             STEP_PROGRESS => **self.step_progress.get_or_insert_default() = reader.read_value()?,
             TIMERS => {
-                self.timers.clear();
+                self.timers = TimerSet::default();
                 for _ in 0..reader.read_varint()? {
-                    self.timers.push(reader.read_value()?);
+                    let timer: Timer = reader.read_value()?;
+                    self.timers.replace_timer(timer.id, Some(timer));
+                }
+            }
+            TIMER_CHANGES => {
+                for _ in 0..reader.read_varint()? {
+                    let (id, timer) = match reader.read_byte()? {
+                        0 => (reader.read_integer()?, None),
+                        _ => reader.read_value().map(|timer: Timer| (timer.id, Some(timer)))?,
+                    };
+                    self.timers.replace_timer(id, timer);
                 }
             }
             _ => {

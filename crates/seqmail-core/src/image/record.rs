@@ -10,11 +10,12 @@ use bytes::Bytes;
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
-    SET_INBOUND, STATE, STEP_PROGRESS, TIMERS, VOTERS, write_pairs, write_put_chunk,
+    SET_INBOUND, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_pairs, write_put_chunk,
     write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
 use super::state::IndexRange;
 use super::{ActorImage, ChunkId, PendingTransfer, ShardImage, Slot, Update};
+use crate::format::append_value;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
@@ -23,7 +24,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position};
 use crate::pair::OutboundPairs;
 use crate::prefetch::prefetch_range;
-use crate::turn::{StepProgress, Timer, TurnContext};
+use crate::turn::{StepProgress, Timer, TimerId, TurnContext};
 
 const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 
@@ -293,11 +294,25 @@ impl ShardLog {
         prefetch_range(self.operations.as_ptr_range().end, self.operations.len() - start + 64);
     }
 
-    pub fn record_timers(&mut self, slot: Slot, change: impl FnOnce(&mut Vec<Timer>)) {
+    /// `None` cancels the timer.
+    #[inline]
+    pub fn record_timers(
+        &mut self,
+        slot: Slot,
+        changes: impl Iterator<Item = (TimerId, Option<Timer>)> + Clone,
+    ) {
         self.request_commit();
         let timers = &mut self.image.modify_actor(slot).timers;
-        change(timers);
-        write_value(&mut self.operations, TIMERS, slot, timers);
+        write_tag(&mut self.operations, TIMER_CHANGES, slot);
+        self.operations.write_length(changes.clone().count());
+        for (id, timer) in changes {
+            timers.replace_timer(id, timer);
+            self.operations.push(timer.is_some().into());
+            match timer {
+                Some(timer) => append_value(&mut self.operations, &timer),
+                None => self.operations.write_varint(id.into()),
+            }
+        }
     }
 
     /// `voters` are sorted and distinct.

@@ -87,7 +87,7 @@ impl ActorImage {
                 .iter()
                 .map(|index| self.inbound.get_peer(*index as usize))
                 .collect(),
-            timers: self.timers.clone(),
+            timers: self.timers.list_timers(),
             state: state.map(SavedState::share_bytes),
             step_progress: self.step_progress.as_deref().cloned(),
         }
@@ -167,7 +167,7 @@ impl ShardLog {
             self.record_step_progress(slot, |progress, _| progress.copy_from(source));
         }
         if !record.timers.is_empty() {
-            self.record_timers(slot, |timers| timers.clone_from(&record.timers));
+            self.record_timers(slot, record.timers.iter().map(|timer| (timer.id, Some(*timer))));
         }
         if let Some(state) = &record.state {
             self.record_state(slot, state);

@@ -82,7 +82,7 @@ fn describe_image(image: &ShardImage) -> String {
             actor.accepted_total,
             actor.handled_total,
             pairs,
-            actor.timers.clone(),
+            actor.timers.list_timers(),
             state,
         )
     };
@@ -121,9 +121,10 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             context.recipients = recipients.into_iter().map(get_actor).collect();
             log.record_sends(slot, &context);
         }
-        Step::SetTimer { slot, due } => log.record_timers(slot, |timers| {
-            *timers = vec![Timer { id: 1, due, pacing: Pacing::None }]
-        }),
+        Step::SetTimer { slot, due } => {
+            let timer = Timer { id: (due % 12) as u32, due, pacing: Pacing::None };
+            log.record_timers(slot, [(timer.id, (due % 5 > 0).then_some(timer))].into_iter());
+        }
         Step::RemovePairs { slot, choice } => {
             if let Some(index) =
                 choice.checked_rem(log.image.actors[slot as usize].inbound.get_length())

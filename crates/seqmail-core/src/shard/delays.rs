@@ -47,7 +47,7 @@ impl ShardHost {
         let is_running = cell.schedule.state == TurnState::Running;
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
-        if let Some(due) = actor.timers.iter().map(|timer| timer.due).min()
+        if let Some(due) = actor.timers.find_next_due(0)
             && due < now.wall
         {
             let lateness = Duration::from_micros(now.wall - due).saturating_sub(running_time);

@@ -57,7 +57,7 @@ impl ShardHost {
             mailbox_count: cell.mailbox.get_length() as u64,
             parked_count: cell.mailbox.parked_count.into(),
             mailbox_age: received_at.map(|received_at| now.monotonic - received_at),
-            timers: actor.timers.clone(),
+            timers: actor.timers.list_timers(),
             step,
             accepted_total: actor.accepted_total,
             handled_total: actor.handled_total,

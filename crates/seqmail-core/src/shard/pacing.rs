@@ -64,11 +64,8 @@ impl<'a> Room<'a> {
 
     /// Returns the earliest timer that is due and has room.
     pub(super) fn choose_timer(self, now: WallTime, actor: &ActorImage) -> Option<Timer> {
-        let ready = actor
-            .timers
-            .iter()
-            .filter(|timer| timer.due <= now && self.allows(actor, timer.pacing));
-        ready.min_by_key(|timer| timer.due).copied()
+        let version = (self.outbox_bytes > 0).then_some(self.admission.version);
+        actor.timers.choose_timer(now, version, |pacing| self.allows(actor, pacing))
     }
 
     fn get_fingerprint(self) -> (u64, bool) {
@@ -98,14 +95,9 @@ impl ShardHost {
         waiters.next_check_at = now.monotonic + MIN_CHECK_INTERVAL;
         waiters.slots.retain(|&slot| {
             let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-            // Timers that are not due count as well, in case the clock has stepped back.
             let is_step_due = cell.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
-            let mut pacings = actor
-                .timers
-                .iter()
-                .map(|timer| timer.pacing)
-                .chain(is_step_due.then_some(Pacing::AllRecipients));
-            let is_blocked = pacings.any(|pacing| !room.allows(actor, pacing));
+            // If the clock has stepped back, the actor's turn watches its timers again.
+            let is_blocked = is_step_due || actor.timers.has_due_timer(now.wall);
             let can_run = room.choose_timer(now.wall, actor).is_some()
                 || (is_step_due && room.allows(actor, Pacing::AllRecipients));
             cell.schedule.is_waiting_for_room = is_blocked && !can_run;

@@ -5,10 +5,9 @@ use std::collections::VecDeque;
 use super::Cell;
 use super::timer_queue::TimerQueue;
 use crate::id::ActorId;
-use crate::image::Slot;
+use crate::image::{Slot, TimerSet};
 use crate::prefetch::prefetch;
 use crate::time::{Instant, WallTime};
-use crate::turn::Timer;
 
 const TIMER_PREFETCH_DISTANCE: usize = 12;
 
@@ -102,13 +101,12 @@ impl Scheduler {
     }
 
     /// Makes sure that the actor is looked at no later than its earliest timer.
-    pub fn watch_timers<'a>(
-        &mut self,
-        slot: Slot,
-        schedule: &mut Schedule,
-        timers: impl IntoIterator<Item = &'a Timer>,
-    ) {
-        if let Some(due) = timers.into_iter().map(|timer| timer.due).min()
+    pub fn watch_timers(&mut self, slot: Slot, schedule: &mut Schedule, timers: &TimerSet) {
+        self.watch_due_time(slot, schedule, timers.find_next_due(0));
+    }
+
+    pub fn watch_due_time(&mut self, slot: Slot, schedule: &mut Schedule, due: Option<WallTime>) {
+        if let Some(due) = due
             && schedule.watched_due.is_none_or(|watched| due < watched)
         {
             schedule.watched_due = Some(due);

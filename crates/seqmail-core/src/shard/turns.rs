@@ -24,6 +24,8 @@ use crate::turn::{
 
 /// Bounds a batch, so that one busy actor cannot hold a thread or its own timers for long.
 const MAX_BATCH_LENGTH: usize = 1024;
+/// An actor's due timers fire without a pause until they have filled this fraction of the outbox.
+const TIMER_BURST_DIVISOR: usize = 8;
 const MAX_ATTEMPTS: u32 = 3;
 
 /// The recent handler failures of one actor.
@@ -216,14 +218,11 @@ impl ShardHost {
         cell.schedule.is_timer_due = false;
         let timer = room.choose_timer(now, actor);
         if timer.is_none() {
-            if actor.timers.iter().any(|timer| timer.due <= now) {
+            if actor.timers.has_due_timer(now) {
                 self.room_waiters.push(slot, &mut cell.schedule, room);
             }
-            self.scheduler.watch_timers(
-                slot,
-                &mut cell.schedule,
-                actor.timers.iter().filter(|timer| timer.due > now),
-            );
+            let next_due = actor.timers.find_next_due(now.saturating_add(1));
+            self.scheduler.watch_due_time(slot, &mut cell.schedule, next_due);
         }
         timer
     }
@@ -332,17 +331,21 @@ impl ShardHost {
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
-            log.record_timers(slot, |timers| {
-                for &(id, timer) in fired.iter().chain(&turn.context.timer_changes) {
-                    timers.retain(|timer| timer.id != id);
-                    timers.extend(timer);
-                }
-            });
+            let changes = turn.context.timer_changes.iter().copied();
+            log.record_timers(slot, fired.into_iter().chain(changes.clone()));
             let timers = &log.image.actors[slot as usize].timers;
-            if timers.iter().any(|timer| timer.due <= now) {
+            // Only timers that renew themselves, or fill the outbox, wait for a round of late timers.
+            let has_set_due_timer =
+                || changes.flat_map(|(_, timer)| timer).any(|timer| timer.due <= now);
+            if !timers.has_due_timer(now) {
+                self.scheduler.watch_timers(slot, schedule, timers);
+            } else if fired.is_none()
+                || has_set_due_timer()
+                || log.get_outbox_bytes() > limits.shard_outbox_bytes / TIMER_BURST_DIVISOR
+            {
                 self.scheduler.push_late_actor(slot, schedule);
             } else {
-                self.scheduler.watch_timers(slot, schedule, timers);
+                schedule.is_timer_due = true;
             }
         }
     }
