@@ -17,8 +17,11 @@ pub fn fuzz_input_digests(input: &[u8]) {
     const FILE_NAME: &str = "1.digests";
     static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
         let directory = tempdir().unwrap();
-        let mut log = InputLog::open(directory.path(), &HashMap::new()).unwrap();
+        let mut log =
+            InputLog::open(directory.path(), &Default::default(), &HashMap::new(), false).unwrap();
         for (recipient, payload) in list_messages() {
+            let key = log.start_call(&payload);
+            log.record_value(key, &payload);
             log.record_message(recipient, &payload).unwrap();
         }
         log.sync_file().unwrap();
@@ -26,13 +29,16 @@ pub fn fuzz_input_digests(input: &[u8]) {
     });
     let header = get_header(&VALID_FILE);
     let accepted_counts = ACTORS.map(|actor| (actor, PAYLOADS.len() as u64)).into();
-    for content in [apply_edits(&parse_input(input), VALID_FILE.clone()), [header, input].concat()]
-    {
+    let edited_file = apply_edits(&parse_input(input), VALID_FILE.clone());
+    let version_1_file = [b"seqmail input digests, version 1\n", input].concat();
+    for content in [edited_file, [header, input].concat(), version_1_file] {
         let directory = tempdir().unwrap();
         fs::write(directory.path().join(FILE_NAME), &content).unwrap();
-        let result = InputLog::open(directory.path(), &accepted_counts);
+        let result = InputLog::open(directory.path(), &Default::default(), &accepted_counts, false);
         assert!(result.is_ok() || !content.starts_with(&VALID_FILE), "intact records were refused");
         let Ok(mut log) = result else { continue };
+        let key = log.start_call(PAYLOADS[0]);
+        assert!(log.find_value(key).unwrap().is_none_or(|value| value == PAYLOADS[0]));
         let [unchanged_recipient, changed_recipient] = ACTORS;
         for payload in PAYLOADS {
             log.verify_message(unchanged_recipient, payload).expect("the input is the same");

@@ -1,7 +1,7 @@
 //! `Run::send` supplies each input once, however often the hook runs.
 
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Context, Limits};
+use seqmail::{Actor, ActorId, Address, App, Context, Limits, ReplyTo};
 use seqmail_cli::{Config, Run};
 use serde::{Deserialize, Serialize};
 
@@ -23,10 +23,32 @@ impl Actor for Recorder {
     }
 }
 
+/// Adds to its total, emits the total as it was before, and replies with the new one.
+#[derive(Serialize, Deserialize)]
+struct Adder(u32);
+
+impl Actor for Adder {
+    const GROUP: u16 = 2;
+    type Message = (u32, ReplyTo<u32>);
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, &(value, reply_to): &Self::Message) {
+        context.emit(Run::INPUT_NAME, &self.0).unwrap();
+        self.0 += value;
+        context.reply(reply_to, &self.0).unwrap();
+    }
+}
+
 fn start_cluster() -> TestCluster {
     // The input does not fit, so it has to wait for room.
     let limits = Limits { shard_outbox_bytes: 4096, ..Limits::default() };
-    TestCluster::start_with_limits(App::new("input", 1).register::<Recorder>(), limits)
+    TestCluster::start_with_limits(
+        App::new("input", 1).register::<Recorder>().register::<Adder>(),
+        limits,
+    )
 }
 
 fn connect(cluster: &TestCluster) -> Run {
@@ -68,6 +90,20 @@ fn wait_is_skipped_only_before_accepted_input() {
         wait_count
     };
     assert_eq!([count_waits(), count_waits()], [3, 1]);
+}
+
+#[test]
+fn request_is_handled_once_and_every_run_gets_its_reply() {
+    let cluster = start_cluster();
+    for request_count in [2, 5, 5] {
+        let (run, mut total) = (connect(&cluster), 0);
+        for index in 1..=request_count {
+            let (previous, value) = (total, run.record(|| Ok(total + 1)).unwrap());
+            total = run.request(Address::<Adder>::new(0), |reply_to| (value, reply_to)).unwrap();
+            assert_eq!(total, 2_u32.pow(index) - 1);
+            assert_eq!(run.receive().unwrap().decode::<u32>(), Ok(previous));
+        }
+    }
 }
 
 #[test]

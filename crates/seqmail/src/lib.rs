@@ -50,8 +50,8 @@ pub use address::Address;
 pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
-    Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest, PendingSend,
-    Received, RequestError, SendFailure, run_interruptibly,
+    CallRecorder, Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest,
+    PendingSend, Received, RequestError, SendFailure, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};

@@ -38,6 +38,12 @@ impl Context<'_> {
 }
 
 impl<R: ?Sized> ReplyTo<R> {
+    /// Returns a handle that is the same in every process, to send inside an ordinary message. The
+    /// named `client` gets the reply from `Client::receive`, and it is stored until acknowledged.
+    pub fn with_number(client: ActorId, number: u64) -> Self {
+        Self::new(client, RequestId(u128::from(number).to_le_bytes()))
+    }
+
     /// Returns the address of the client that made the request.
     pub fn get_client(self) -> ActorId {
         ActorId { group: CLIENT_GROUP, key: self.client_key }
@@ -48,7 +54,8 @@ impl<R: ?Sized> ReplyTo<R> {
     }
 }
 
-/// 128 random bits for each client object, plus the number of its earlier requests.
+/// 128 random bits for each client object, plus the number of its earlier requests. Ids below 2^64
+/// are those of `ReplyTo::with_number`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct RequestId([u8; 16]);
 
@@ -56,6 +63,10 @@ impl RequestId {
     pub fn generate() -> Result<Self, getrandom::Error> {
         let mut bytes = [0; 16];
         getrandom::fill(&mut bytes).map(|()| Self(bytes))
+    }
+
+    pub fn get_number(self) -> Option<u64> {
+        u128::from_le_bytes(self.0).try_into().ok()
     }
 
     pub fn get_successor(self) -> Self {

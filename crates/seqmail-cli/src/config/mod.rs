@@ -105,6 +105,7 @@ pub(crate) struct LaunchSettings {
     pub checkpoint_interval: Interval,
     #[serde(rename = "export")]
     pub should_export: bool,
+    /// Input is always verified. False only lets a run resume that an earlier release ran that way.
     #[serde(rename = "verify_input")]
     pub should_verify_input: bool,
 }

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Launch;
 use super::history::find_latest_launch;
-use super::records::{LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Record, Status};
+use super::records::{LaunchDirectory, Outcome, Plan, Record, Status};
 use super::saved_code::RunCode;
-use super::shared_file::{create_directory, read_record, replace_text};
+use super::shared_file::{read_record, replace_text};
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -116,9 +116,6 @@ impl CodeArguments {
             );
         } else if first_host == host || is_created {
             code.save(program.app.get_code())?;
-        }
-        if first_host == host {
-            write_code_history(launch, plan)?;
         }
         Ok(code)
     }
@@ -228,7 +225,7 @@ fn list_earlier_code(
 }
 
 /// Keeps with the results which code has produced them.
-fn write_code_history(launch: &LaunchDirectory, plan: &Plan) -> Result<()> {
+pub fn write_code_history(launch: &LaunchDirectory, plan: &Plan, directory: &Path) -> Result<()> {
     let mut launches = list_earlier_code(launch, plan)?;
     launches.reverse();
     launches.extend(launch.read::<CodeRecord>()?.map(|record| (launch.clone(), record.version)));
@@ -241,7 +238,5 @@ fn write_code_history(launch: &LaunchDirectory, plan: &Plan) -> Result<()> {
         }
         text += "\n";
     }
-    let directory = launch.run_directory.join(RESULTS_DIRECTORY_NAME);
-    create_directory(&directory)?;
     replace_text(&directory.join("code.txt"), &text)
 }

@@ -1,9 +1,12 @@
 //! The driver: a process that creates the cluster, calls the hooks and publishes the outcome.
 //!
-//! Every step can be repeated by the next driver, from any point at which this one dies.
+//! Every step can be repeated by the next driver, from any point at which this one dies. Write to
+//! the run directory only through `launch.directory`, whose writer fails once this one is replaced.
+
+pub(super) mod fence;
+pub(super) mod results_directory;
 
 use std::any::Any;
-use std::os::unix::fs::symlink;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -12,19 +15,17 @@ use std::{fs, thread};
 use anyhow::{Context, Result, anyhow};
 use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
 
+use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
+use self::results_directory::ResultsDirectory;
 use super::Launch;
-use super::code::{check_own_code, get_code_record_path};
+use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::lease::Terms;
-use super::monitor::{Monitor, describe_faults, spawn_final_task};
-use super::output_log::store_outputs;
+use super::monitor::{Monitor, describe_faults, spawn_final_task, start_checkpoints};
+use super::output_log::OutputStore;
 use super::parameters::record_parameters;
-use super::records::{
-    CLUSTER_FILE_NAME, Created, INPUT_DIRECTORY_NAME, LaunchDirectory, Outcome,
-    RESULTS_DIRECTORY_NAME, Status, StopRequest,
-};
+use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
-use super::shared_file::create_directory;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -39,12 +40,17 @@ pub struct DriveArguments {
 
 impl DriveArguments {
     pub(crate) fn run(self, program: &Program) -> Result<()> {
-        let directory = LaunchDirectory::new(&self.run_directory, self.launch);
+        let mut directory = LaunchDirectory::new(&self.run_directory, self.launch);
         let terms = Terms::open(&directory)?;
+        if !acquire_files(&mut directory, &terms, self.term)? {
+            return Ok(());
+        }
+        let results = ResultsDirectory::new(&directory, self.term);
         let plan = directory.read()?.context("the launch has no plan")?;
         let launch =
             Launch { config: Config::load(&directory.get_config_path())?, directory, plan };
         let cluster = ClusterFile::load(&launch.get_cluster_launch().get_cluster_path())?;
+        install_client_fence(launch.get_cluster_launch(), &cluster)?;
         let client = Client::connect_anonymous(&cluster)?;
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
         let driver = Arc::new(Driver {
@@ -52,6 +58,7 @@ impl DriveArguments {
             app: program.app.clone(),
             cluster,
             client,
+            results,
             terms,
             term: self.term,
             ending: Mutex::default(),
@@ -68,6 +75,7 @@ pub struct Driver {
     pub app: App,
     pub cluster: ClusterFile,
     pub client: Client,
+    results: ResultsDirectory,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -112,21 +120,25 @@ impl Driver {
         self.link_cluster_file()?;
         Monitor::start(self.clone())?;
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
-        let guard = self.lock_ending();
+        // Ending that stop also voids a request of that driver to end it later.
+        self.client.continue_run()?;
+        let timeout = config.get_launch_settings().client_timeout.0;
         if let Some(request) = directory.read()? {
-            drop(guard);
             return self.stop(request);
         }
-        self.client.continue_run()?;
-        drop(guard);
+        start_checkpoints(self.clone())?;
+        fence_earlier_clients(
+            &self.launch.get_cluster_launch(),
+            &self.cluster,
+            &self.app,
+            timeout,
+        )?;
+        self.take_over_results()?;
 
-        let results_directory = directory.run_directory.join(RESULTS_DIRECTORY_NAME);
-        create_directory(&results_directory)?;
-        let run = Run::connect(&self.cluster, &self.app, config.clone(), results_directory)?;
+        let run =
+            Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
         record_parameters(&run, program.seed)?;
-        if config.get_launch_settings().should_verify_input {
-            run.open_input_log(&directory.run_directory.join(INPUT_DIRECTORY_NAME))?;
-        }
+        run.open_input_log(directory)?;
         self.start_storing_outputs()?;
         if let Some(supply_input) = &program.input_hook {
             supply_input(&run).context("the input hook failed")?;
@@ -145,7 +157,12 @@ impl Driver {
         if let Some(write_results) = &program.results_hook {
             write_results(&run).context("the results hook failed")?;
         }
-        self.finish(run.get_results_directory())
+        self.finish()
+    }
+
+    fn take_over_results(&self) -> Result<()> {
+        self.results.take_over()?;
+        write_code_history(&self.launch.directory, &self.launch.plan, &self.results.path)
     }
 
     fn start_storing_outputs(self: &Arc<Self>) -> Result<()> {
@@ -153,8 +170,9 @@ impl Driver {
         let client =
             Client::connect_with_timeout(&self.cluster, &self.app, Run::RESULTS_NAME, timeout)?;
         spawn_final_task("seqmail-outputs", self.clone(), move |driver| {
-            let directory = driver.launch.directory.get_output_directory();
-            store_outputs(&client, &directory, driver.get_client_backlog_bytes()?)
+            let Launch { directory, config, .. } = &driver.launch;
+            OutputStore::new(directory.get_output_directory(), directory.writer.clone(), config)?
+                .store_outputs(&client)
                 .context("cannot store the outputs")
         })
     }
@@ -183,17 +201,14 @@ impl Driver {
 
     /// Gives the other subcommands a path that stays the same across launches.
     fn link_cluster_file(&self) -> Result<()> {
-        let run_directory = &self.launch.directory.run_directory;
+        let LaunchDirectory { run_directory, writer, .. } = &self.launch.directory;
         let target = self.launch.get_cluster_launch().get_cluster_path();
-        let target = target.strip_prefix(run_directory)?;
-        let link = tempfile::Builder::new().make_in(run_directory, |path| symlink(target, path));
         let path = run_directory.join(CLUSTER_FILE_NAME);
-        link.and_then(|link| fs::rename(link.path(), &path))
-            .with_context(|| format!("cannot create {}", path.display()))
+        writer.replace_symlink(&path, target.strip_prefix(run_directory)?)
     }
 
     /// The audit and the export read the final checkpoint, so they describe the same cut.
-    fn finish(&self, results_directory: &Path) -> Result<()> {
+    fn finish(&self) -> Result<()> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -211,11 +226,11 @@ impl Driver {
             if self.launch.config.get_launch_settings().should_export {
                 let output_directory = self.launch.directory.get_output_directory();
                 let run = SavedRun { checkpoint, output_directory };
-                replace_export(&run, &self.app, &results_directory.join("export"))?;
+                replace_export(&run, &self.app, &self.results.path.join("export"))?;
             }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",
-                results_directory.display()
+                self.results.get_published_path().display()
             );
             Ok(Outcome { status: Status::Finished, message, is_cluster_needed: false })
         })
@@ -225,11 +240,29 @@ impl Driver {
     fn end_launch(&self, build_outcome: impl FnOnce(Checkpoint) -> Result<Outcome>) -> Result<()> {
         let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
         if directory.read::<Outcome>()?.is_none() {
-            let checkpoint =
-                self.client.write_checkpoint_and_stop(directory.get_checkpoint_directory());
-            directory.publish(&build_outcome(checkpoint.context("cannot write a checkpoint")?)?)?;
+            let checkpoint = self
+                .write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
+                .context("cannot write a checkpoint")?;
+            let outcome = build_outcome(checkpoint)?;
+            self.take_over_results()?;
+            self.results.publish()?;
+            directory.publish(&outcome)?;
+            if let Err(error) = self.results.remove_copy() {
+                tracing::warn!("{error:#}");
+            }
         }
         Ok(())
+    }
+
+    /// `write` gets a staging directory, so that a replaced driver cannot add an older cut.
+    pub fn write_checkpoint(
+        &self,
+        write: impl FnOnce(&Client, &Path) -> Result<Checkpoint, CheckpointError>,
+    ) -> Result<Checkpoint> {
+        let directory = &self.launch.directory;
+        let target = directory.get_checkpoint_directory();
+        let staging = directory.writer.create_temporary_directory(&target)?;
+        Ok(write(&self.client, staging.path())?.link_into(&target)?)
     }
 
     pub fn lock_ending(&self) -> MutexGuard<'_, ()> {

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use seqmail::Checkpoint;
 
+use super::driver::fence::{DriverId, revoke_earlier_drivers};
 use super::records::{
     CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Status,
 };
@@ -79,6 +80,8 @@ pub fn describe_abandoning(launch: &LaunchDirectory) -> String {
 
 fn publish_plan(request: &Request, number: u32, cluster_launch: u32) -> Result<Plan> {
     let launch = LaunchDirectory::new(request.run_directory, number);
+    // No driver of an earlier launch may add or remove a checkpoint after the choice.
+    revoke_earlier_drivers(request.run_directory, DriverId { launch: number, term: 0 })?;
     let checkpoint = Checkpoint::find_newest(launch.get_checkpoint_directory())?;
     let checkpoint = checkpoint.and_then(|file| Some(file.get_path().file_name()?.into()));
     create_directory(&launch.get_path())?;

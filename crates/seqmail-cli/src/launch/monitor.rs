@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fs, process, thread};
+use std::{process, thread};
 
 use anyhow::{Result, ensure};
 use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
@@ -32,8 +32,7 @@ impl Monitor {
         client.set_timeout(STATUS_INTERVAL * 5);
         let (fault_times, serving_time) = (BTreeMap::new(), Instant::now());
         let monitor = Self { driver: driver.clone(), client, fault_times, serving_time };
-        spawn_final_task("seqmail-monitor", driver.clone(), move |_| monitor.watch_cluster())?;
-        spawn_final_task("seqmail-checkpoints", driver, write_checkpoints)
+        spawn_final_task("seqmail-monitor", driver, move |_| monitor.watch_cluster())
     }
 
     fn watch_cluster(mut self) -> Result<()> {
@@ -94,6 +93,10 @@ impl Monitor {
 
 const STATUS_INTERVAL: Duration = Duration::from_secs(1);
 
+pub fn start_checkpoints(driver: Arc<Driver>) -> Result<()> {
+    spawn_final_task("seqmail-checkpoints", driver, write_checkpoints)
+}
+
 /// Writes the periodic checkpoints until the last one is requested.
 fn write_checkpoints(driver: &Driver) -> Result<()> {
     let Launch { directory, config, .. } = &driver.launch;
@@ -119,10 +122,10 @@ fn replace_checkpoint(driver: &Driver, latest: &mut Option<Checkpoint>) -> Resul
     if driver.launch.directory.read::<Outcome>()?.is_some() {
         return Ok(());
     }
-    let checkpoint =
-        driver.client.write_checkpoint(driver.launch.directory.get_checkpoint_directory())?;
+    let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
     tracing::info!("wrote {}", checkpoint.get_path().display());
-    latest.replace(checkpoint).map_or(Ok(()), |older| Ok(fs::remove_file(older.get_path())?))
+    let writer = &driver.launch.directory.writer;
+    latest.replace(checkpoint).map_or(Ok(()), |older| writer.remove_entry(older.get_path()))
 }
 
 /// Exits the process when `task` returns.

@@ -14,33 +14,61 @@ use anyhow::Result;
 use crc_fast::crc32_iscsi;
 use seqmail::{ActorId, Client, Received};
 
-use super::shared_file::{create_directory, replace_bytes};
+use super::shared_file::{Writer, create_directory};
+use crate::Config;
 
-/// Receives, stores and acknowledges outputs until an error. Those that do not fill a file stay in
-/// the cluster.
-pub fn store_outputs(client: &Client, directory: &Path, backlog_bytes: usize) -> Result<()> {
-    let file_bytes = (backlog_bytes / 16).clamp(1, MAX_FILE_BYTES);
-    loop {
-        let (mut outputs, mut byte_count) = (Vec::new(), 0);
-        while byte_count < file_bytes {
+/// Outputs that do not fill a file stay in the cluster.
+pub struct OutputStore {
+    directory: PathBuf,
+    writer: Writer,
+    file_bytes: usize,
+    outputs: Vec<Received>,
+    byte_count: usize,
+}
+
+impl OutputStore {
+    pub fn new(directory: PathBuf, writer: Writer, config: &Config) -> Result<Self> {
+        let backlog_bytes = config.build_node_options(PathBuf::new())?.limits.client_backlog_bytes;
+        let file_bytes = (backlog_bytes / 16).clamp(1, MAX_FILE_BYTES);
+        Ok(Self { directory, writer, file_bytes, outputs: Vec::new(), byte_count: 0 })
+    }
+
+    pub fn get_directory(&self) -> &Path {
+        &self.directory
+    }
+
+    /// Receives, stores and acknowledges outputs until an error.
+    pub fn store_outputs(mut self, client: &Client) -> Result<()> {
+        loop {
             if let Some(output) = client.receive_timeout(Duration::from_secs(60))? {
-                byte_count += output.payload.len() + OUTPUT_OVERHEAD_BYTES;
-                outputs.push(output);
+                self.add_output(client, output)?;
             }
         }
-        create_directory(directory)?;
-        replace_bytes(&build_path(directory, outputs[0].number), &encode_file(&outputs)?)?;
-        client.start_acknowledge(outputs[outputs.len() - 1].number)?;
+    }
+
+    /// `output` must be the next one of `client`.
+    pub fn add_output(&mut self, client: &Client, output: Received) -> Result<()> {
+        let last_number = output.number;
+        self.byte_count += output.payload.len() + OUTPUT_OVERHEAD_BYTES;
+        self.outputs.push(output);
+        if self.byte_count >= self.file_bytes {
+            let path = build_path(&self.directory, self.outputs[0].number);
+            create_directory(&self.directory)?;
+            self.writer.replace_bytes(&path, &encode_file(&self.outputs)?)?;
+            (self.outputs, self.byte_count) = (Vec::new(), 0);
+            client.start_acknowledge(last_number)?;
+        }
+        Ok(())
     }
 }
 
 /// Iterates from output 1, and ends with an error at the first file that is missing.
-pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Received>> {
-    let (mut outputs, mut number) = (Vec::new().into_iter(), 0);
+pub fn read_outputs(directory: &Path) -> impl Iterator<Item = io::Result<Received>> + use<> {
+    let (directory, mut outputs, mut number) = (directory.to_owned(), Vec::new().into_iter(), 0);
     std::iter::from_fn(move || {
         number += 1;
         if outputs.len() == 0 {
-            let path = build_path(directory, number);
+            let path = build_path(&directory, number);
             match fs::read(&path).and_then(|bytes| decode_file(&bytes)) {
                 Ok(file_outputs) => outputs = file_outputs.into_iter(),
                 Err(error) => {

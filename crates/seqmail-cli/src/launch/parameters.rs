@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Result, bail};
 
-use super::records::RESULTS_DIRECTORY_NAME;
+use super::driver::results_directory::find_results;
 use super::run::Run;
 use super::shared_file::{publish_text, read_text, replace_text};
 use crate::Config;
@@ -21,7 +21,7 @@ pub fn record_parameters(run: &Run, seed: Option<u64>) -> Result<()> {
 
 /// Call it before a node starts. An actor that runs with another seed would keep its stream.
 pub fn check_seed(run_directory: &Path, seed: Option<u64>) -> Result<()> {
-    let path = run_directory.join(RESULTS_DIRECTORY_NAME).join(SEED_FILE_NAME);
+    let path = find_results(run_directory)?.join(SEED_FILE_NAME);
     if let Some(seed) = seed
         && read_text(&path)?.is_some_and(|text| text.trim() != seed.to_string())
     {

@@ -6,13 +6,15 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::shared_file::{publish_record, read_record};
+use super::shared_file::{Writer, read_record};
 
 /// One start of the run on a set of hosts: the subdirectory `launch-NUMBER` of the run directory.
 #[derive(Clone, Debug)]
 pub struct LaunchDirectory {
     pub run_directory: PathBuf,
     pub number: u32,
+    /// In a driver, it fails once the driver has been replaced.
+    pub writer: Writer,
 }
 
 /// A file of a launch that is written once.
@@ -63,7 +65,7 @@ impl LaunchDirectory {
     pub const PREFIX: &str = "launch-";
 
     pub fn new(run_directory: &Path, number: u32) -> Self {
-        Self { run_directory: run_directory.to_owned(), number }
+        Self { run_directory: run_directory.to_owned(), number, writer: Writer::default() }
     }
 
     pub fn get_path(&self) -> PathBuf {
@@ -82,12 +84,16 @@ impl LaunchDirectory {
         self.run_directory.join("checkpoints")
     }
 
+    pub fn get_input_directory(&self) -> PathBuf {
+        self.run_directory.join("input-digests")
+    }
+
     pub fn get_output_directory(&self) -> PathBuf {
         self.run_directory.join("outputs")
     }
 
     pub fn get_cluster_launch(&self, plan: &Plan) -> Self {
-        Self::new(&self.run_directory, plan.cluster_launch)
+        Self { number: plan.cluster_launch, ..self.clone() }
     }
 
     pub fn read<T: Record>(&self) -> Result<Option<T>> {
@@ -96,7 +102,7 @@ impl LaunchDirectory {
 
     /// Returns the record that counts: `record`, unless another was published first.
     pub fn publish<T: Record>(&self, record: &T) -> Result<T> {
-        publish_record(&self.get_path().join(T::FILE_NAME), record)?;
+        self.writer.publish_record(&self.get_path().join(T::FILE_NAME), record)?;
         self.read()?.with_context(|| format!("{} has been removed", self.get_path().display()))
     }
 
@@ -126,7 +132,6 @@ impl Status {
 }
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
-pub const INPUT_DIRECTORY_NAME: &str = "input-digests";
 pub const RESULTS_DIRECTORY_NAME: &str = "results";
 
 impl Record for Plan {

@@ -6,34 +6,103 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
-use std::path::Path;
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::NamedTempFile;
+use tempfile::{NamedTempFile, TempDir};
 
-/// Returns false, and changes nothing, if `path` exists.
-pub fn publish_record(path: &Path, record: &impl Serialize) -> Result<bool> {
-    let file = RecordFile { format_version: FORMAT_VERSION, record };
-    publish_text(path, &(serde_json::to_string_pretty(&file)? + "\n"))
+/// Writes each file under a temporary name, and then links or renames it.
+#[derive(Clone, Debug, Default)]
+pub struct Writer {
+    /// Where the temporary files are, by default next to their targets. Every write fails once this
+    /// directory is gone, which fences a driver.
+    pub staging_directory: Option<PathBuf>,
 }
 
-pub fn publish_text(path: &Path, text: &str) -> Result<bool> {
-    match write_file(path, text.as_bytes(), |file| Ok(file.persist_noclobber(path)?)) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
-        result => result.map(|()| true).with_context(|| format!("cannot write {}", path.display())),
+impl Writer {
+    /// Returns false, and changes nothing, if `path` exists.
+    pub fn publish_record(&self, path: &Path, record: &impl Serialize) -> Result<bool> {
+        let file = RecordFile { format_version: FORMAT_VERSION, record };
+        self.publish_bytes(path, (serde_json::to_string_pretty(&file)? + "\n").as_bytes())
+    }
+
+    pub fn publish_bytes(&self, path: &Path, bytes: &[u8]) -> Result<bool> {
+        match self.write_file(path, bytes, |file| Ok(file.persist_noclobber(path)?)) {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+            result => result.map(|()| true).with_context(|| describe_write(path)),
+        }
+    }
+
+    pub fn replace_bytes(&self, path: &Path, bytes: &[u8]) -> Result<()> {
+        self.write_file(path, bytes, |file| Ok(file.persist(path)?))
+            .with_context(|| describe_write(path))
+    }
+
+    pub fn replace_symlink(&self, path: &Path, target: &Path) -> Result<()> {
+        let create = |link: &Path| symlink(target, link);
+        (tempfile::Builder::new().make_in(self.get_staging_directory(path), create))
+            .and_then(|link| Ok(link.persist(path)?))
+            .and_then(|()| sync_parent(path))
+            .with_context(|| describe_write(path))
+    }
+
+    /// Removes a file, a link or a directory in one step, if it exists.
+    pub fn remove_entry(&self, path: &Path) -> Result<()> {
+        let remove = || {
+            let directory = self.create_temporary_directory(path)?;
+            match fs::rename(path, directory.path().join("removed")) {
+                Err(_) if !path.is_symlink() && !path.try_exists()? => Ok(()),
+                result => result,
+            }
+        };
+        remove().with_context(|| format!("cannot remove {}", path.display()))
+    }
+
+    /// Fails once the staging directory is gone. It writes, because a lookup may be cached.
+    pub fn check_staging_directory(&self) -> Result<()> {
+        let Some(directory) = &self.staging_directory else { return Ok(()) };
+        NamedTempFile::new_in(directory).map(drop).with_context(|| describe_write(directory))
+    }
+
+    /// Returns a directory whose entries can be linked or renamed to `target`.
+    pub fn create_temporary_directory(&self, target: &Path) -> io::Result<TempDir> {
+        TempDir::new_in(self.get_staging_directory(target))
+    }
+
+    fn write_file(
+        &self,
+        path: &Path,
+        bytes: &[u8],
+        persist: impl FnOnce(NamedTempFile) -> io::Result<File>,
+    ) -> io::Result<()> {
+        // The umask applies, as for any file.
+        let mut file = (tempfile::Builder::new().permissions(Permissions::from_mode(0o666)))
+            .tempfile_in(self.get_staging_directory(path))?;
+        file.write_all(bytes)?;
+        file.as_file().sync_all()?;
+        persist(file)?;
+        sync_parent(path)
+    }
+
+    fn get_staging_directory<'a>(&'a self, target: &'a Path) -> &'a Path {
+        self.staging_directory.as_deref().unwrap_or(get_parent(target))
     }
 }
 
-pub fn replace_text(path: &Path, text: &str) -> Result<()> {
-    replace_bytes(path, text.as_bytes())
+/// Returns false, and changes nothing, if `path` exists.
+pub fn publish_record(path: &Path, record: &impl Serialize) -> Result<bool> {
+    Writer::default().publish_record(path, record)
 }
 
-pub fn replace_bytes(path: &Path, bytes: &[u8]) -> Result<()> {
-    write_file(path, bytes, |file| Ok(file.persist(path)?))
-        .with_context(|| format!("cannot write {}", path.display()))
+pub fn publish_text(path: &Path, text: &str) -> Result<bool> {
+    Writer::default().publish_bytes(path, text.as_bytes())
+}
+
+pub fn replace_text(path: &Path, text: &str) -> Result<()> {
+    Writer::default().replace_bytes(path, text.as_bytes())
 }
 
 pub fn read_record<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
@@ -72,7 +141,7 @@ pub fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<BTre
 }
 
 pub fn create_directory(path: &Path) -> Result<()> {
-    (fs::create_dir_all(path).and_then(|()| File::open(get_parent(path))?.sync_all()))
+    (fs::create_dir_all(path).and_then(|()| sync_parent(path)))
         .with_context(|| format!("cannot create directory {}", path.display()))
 }
 
@@ -98,19 +167,12 @@ struct RecordFile<T> {
     record: T,
 }
 
-fn write_file(
-    path: &Path,
-    bytes: &[u8],
-    persist: impl FnOnce(NamedTempFile) -> io::Result<File>,
-) -> io::Result<()> {
-    // The umask applies, as for any file.
-    let permissions = Permissions::from_mode(0o666);
-    let mut file =
-        tempfile::Builder::new().permissions(permissions).tempfile_in(get_parent(path))?;
-    file.write_all(bytes)?;
-    file.as_file().sync_all()?;
-    persist(file)?;
+pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(get_parent(path))?.sync_all()
+}
+
+fn describe_write(path: &Path) -> String {
+    format!("cannot write {}", path.display())
 }
 
 fn get_parent(path: &Path) -> &Path {

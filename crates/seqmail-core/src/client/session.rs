@@ -10,7 +10,9 @@ use bytes::Bytes;
 use super::links::Links;
 use super::routing::{Route, Routing};
 use super::send_queue::SendQueue;
-use super::{Event, IncomingMessage, REDIRECT_DELAY, SLOW_THRESHOLD, SendId, SessionError};
+use super::{
+    ClientCore, Event, IncomingMessage, REDIRECT_DELAY, SLOW_THRESHOLD, SendId, SessionError,
+};
 use crate::format::DecodeError;
 use crate::format::client::{Request, Response, SessionId};
 use crate::format::codec::Reader;
@@ -21,11 +23,14 @@ use crate::turn::SendError;
 
 pub(super) struct Session {
     pub sends: SendQueue,
+    is_approval_required: bool,
     name: String,
     actor: ActorId,
     instance: u64,
     attempt: u64,
     predecessor: Option<SessionId>,
+    /// The holder of the name, until it may become the `predecessor`.
+    unapproved_predecessor: Option<SessionId>,
     binding: Option<Binding>,
     has_opened: bool,
     has_failed: bool,
@@ -50,15 +55,34 @@ enum Phase {
     Open { is_consuming: bool },
 }
 
+impl ClientCore {
+    /// Makes the client wait for [`ClientCore::approve_takeover`] before it fences another client.
+    pub fn require_takeover_approval(&mut self) {
+        self.session.iter_mut().for_each(|session| session.is_approval_required = true);
+    }
+
+    pub fn is_takeover_pending(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.unapproved_predecessor.is_some())
+    }
+
+    /// Applies only to the session that held the name before this call.
+    pub fn approve_takeover(&mut self) {
+        self.session.iter_mut().for_each(Session::approve_takeover);
+        self.needs_flush = true;
+    }
+}
+
 impl Session {
     pub fn new(name: String, instance: u64, now: Instant) -> Self {
         Self {
             sends: SendQueue::new(),
+            is_approval_required: false,
             actor: ActorId::for_client(&name),
             name,
             instance,
             attempt: 0,
             predecessor: None,
+            unapproved_predecessor: None,
             binding: None,
             has_opened: false,
             has_failed: false,
@@ -94,6 +118,10 @@ impl Session {
         let previous_target = self.consume_target;
         self.consume_target = previous_target.max(count.min(self.received_count));
         self.consume_target > previous_target
+    }
+
+    fn approve_takeover(&mut self) {
+        self.predecessor = self.unapproved_predecessor.take().or(self.predecessor);
     }
 
     pub fn has_failed(&self) -> bool {
@@ -135,7 +163,9 @@ impl Session {
         }
         let Some(Binding { connection, phase, .. }) = &mut self.binding else { return };
         match phase {
-            Phase::Unopened { open_time } if links.now >= *open_time => {
+            Phase::Unopened { open_time }
+                if links.now >= *open_time && self.unapproved_predecessor.is_none() =>
+            {
                 *phase = Phase::Opening;
                 self.attempt += 1;
                 let request = Request::OpenSession {
@@ -200,8 +230,11 @@ impl Session {
                 *phase = Phase::Unopened { open_time: now + REDIRECT_DELAY };
             }
             (Response::SessionHeld { holder, .. }, Phase::Opening) => {
-                self.predecessor = Some(holder);
+                self.unapproved_predecessor = Some(holder);
                 binding.phase = Phase::Unopened { open_time: now };
+                if !self.is_approval_required {
+                    self.approve_takeover();
+                }
             }
             (Response::SessionFenced { .. }, _) => {
                 self.fail(SessionError::Fenced { name: self.name.clone() }, links, events);

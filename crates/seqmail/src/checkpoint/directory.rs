@@ -23,8 +23,7 @@ pub(crate) struct PendingCheckpoint {
 impl PendingCheckpoint {
     /// Takes the next number now, so that numbers follow the order of the cuts.
     pub fn create(directory: &Path, manifest: Manifest) -> io::Result<Self> {
-        let last_number = list_files(directory)?.into_iter().map(|(number, _)| number).max();
-        let mut number = last_number.unwrap_or(0);
+        let mut number = find_last_number(directory)?;
         let file = loop {
             number += 1;
             let name = format!("{PREFIX}{number:06}.{PARTIAL_EXTENSION}");
@@ -33,7 +32,7 @@ impl PendingCheckpoint {
                 result => break result.with_path("write to directory", directory)?,
             }
         };
-        let path = directory.join(format!("{PREFIX}{number:06}.{EXTENSION}"));
+        let path = build_path(directory, number);
         let writer = CheckpointWriter::new(BufWriter::new(file), &manifest);
         Ok(Self {
             writer: writer.with_path("write", &path)?,
@@ -59,6 +58,22 @@ impl PendingCheckpoint {
     }
 }
 
+impl Checkpoint {
+    /// Adds this file to `directory` as its newest checkpoint, by a hard link.
+    pub fn link_into(&self, directory: &Path) -> io::Result<Self> {
+        create_directory(directory)?;
+        loop {
+            let path = build_path(directory, find_last_number(directory)? + 1);
+            match fs::hard_link(&self.path, &path) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+                result => result.with_path("write", &path)?,
+            }
+            sync_path(directory)?;
+            return Ok(Self { path, manifest: self.manifest.clone() });
+        }
+    }
+}
+
 /// Creates `directory`, and fails if it cannot be written, before the cluster is disturbed.
 pub(crate) fn prepare_directory(directory: &Path) -> io::Result<()> {
     create_directory(directory)?;
@@ -73,6 +88,14 @@ pub(super) fn find_newest_file(directory: &Path) -> io::Result<Option<PathBuf>> 
     let complete =
         files.into_iter().filter(|(_, path)| path.extension() == Some(EXTENSION.as_ref()));
     Ok(complete.max().map(|(_, path)| path))
+}
+
+fn build_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{PREFIX}{number:06}.{EXTENSION}"))
+}
+
+fn find_last_number(directory: &Path) -> io::Result<u64> {
+    Ok(list_files(directory)?.into_iter().map(|(number, _)| number).max().unwrap_or(0))
 }
 
 /// Returns the numbered files, partial ones included.

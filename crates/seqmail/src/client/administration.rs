@@ -30,6 +30,7 @@ impl Client {
 
     /// Lets a suspended actor run again, starting with the message on which it failed.
     pub fn resume(&self, actor: impl Into<ActorId>) -> Result<(), ClientError> {
+        self.check_fence()?;
         let deadline = self.shared.start_deadline("resume");
         self.shared.start_operation(|core| core.resume(actor.into())).wait(deadline)?;
         Ok(())
@@ -81,6 +82,7 @@ impl Client {
         administration: Administration,
         deadline: Deadline,
     ) -> Result<(), ClientError> {
+        self.check_fence()?;
         let operation = self.shared.start_operation(|core| core.administer(administration));
         operation
             .wait_with(deadline, |core| describe_controller(core, &self.shared.seed_addresses))?;

@@ -119,6 +119,7 @@ impl Client {
         directory: &Path,
         kind: SnapshotKind,
     ) -> Result<Checkpoint, CheckpointError> {
+        self.check_fence()?;
         prepare_directory(directory)?;
         let mut reader = self.start_snapshot("write_checkpoint", kind);
         let (mut pending, mut published) = (None, None);
@@ -126,6 +127,7 @@ impl Client {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
                     drop(pending.take());
+                    self.check_fence()?;
                     let manifest = build_manifest(description, shard_map)?;
                     pending = Some(PendingCheckpoint::create(directory, manifest)?);
                 }
@@ -133,6 +135,7 @@ impl Client {
                     pending.as_mut().expect(STARTED_FIRST).write_records(&records)?
                 }
                 SnapshotStep::Complete => {
+                    self.check_fence()?;
                     let checkpoint = pending.take().expect(STARTED_FIRST).publish()?;
                     if kind != SnapshotKind::Final {
                         return Ok(checkpoint);

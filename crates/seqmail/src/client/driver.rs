@@ -16,6 +16,7 @@ use seqmail_core::client::{
 use seqmail_core::time;
 
 use super::diagnosis::describe_shards;
+use super::fence::{Fence, find_fence};
 use super::inbox::Inbox;
 use super::request::Replies;
 use super::send::SendSlot;
@@ -27,6 +28,7 @@ use crate::{ActorId, ClusterFile};
 pub(super) struct Shared {
     pub seed_addresses: Vec<String>,
     pub actor: Option<ActorId>,
+    pub fence: Option<Fence>,
     state: Mutex<State>,
     /// Notified after each batch of events.
     changed: Condvar,
@@ -79,8 +81,13 @@ pub(super) fn start_driver(
         instance: getrandom::u64()?,
         seed_addresses: seed_addresses.clone(),
     };
+    let (mut core, fence) =
+        (ClientCore::new(config, time::Instant::default()), find_fence(cluster));
+    if fence.is_some() {
+        core.require_takeover_approval();
+    }
     let state = State {
-        core: ClientCore::new(config, time::Instant::default()),
+        core,
         timeout: Client::DEFAULT_TIMEOUT,
         backpressure_timeout: Client::DEFAULT_BACKPRESSURE_TIMEOUT,
         pending_sends: FxHashMap::default(),
@@ -95,6 +102,7 @@ pub(super) fn start_driver(
     let shared = Arc::new(Shared {
         seed_addresses,
         actor: name.map(ActorId::for_client),
+        fence,
         state: Mutex::new(state),
         changed: Condvar::new(),
         waker: transport.get_waker(),
@@ -255,7 +263,8 @@ impl Shared {
                 state.core.handle_network_event(event);
             }
             state.core.flush();
-            let mut has_changed = state.core.get_mismatch().is_some();
+            let mut has_changed =
+                state.core.get_mismatch().is_some() || state.core.is_takeover_pending();
             while let Some(output) = state.core.poll_output() {
                 match output {
                     Output::Network(command) => commands.push(command),

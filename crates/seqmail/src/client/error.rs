@@ -29,6 +29,12 @@ pub enum ClientError {
     Anonymous,
     #[error("this client cannot send: {0}")]
     SendsDisabled(&'static str),
+    /// See [`Client::set_process_fence`](crate::Client::set_process_fence).
+    #[error("{0}")]
+    Replaced(String),
+    /// From a [`CallRecorder`](crate::CallRecorder).
+    #[error("{0}")]
+    Recording(String),
     #[error("data of actor {actor}: {error}")]
     Decode { actor: ActorId, error: CodecError },
     #[error("cannot acknowledge message {number}: it has not been received")]

@@ -26,6 +26,13 @@ impl Received {
     pub fn decode<M: Payload + ?Sized>(&self) -> Result<M::Decoded<'_>, CodecError> {
         M::decode(&self.payload)
     }
+
+    /// If this is the reply to a [`ReplyTo::with_number`](crate::ReplyTo::with_number), returns that
+    /// number and the message without its header.
+    pub fn split_numbered_reply(&self) -> Option<(u64, Self)> {
+        let (request_id, body) = split_reply(&self.payload)?;
+        Some((request_id.get_number()?, Self { payload: self.payload.slice_ref(body), ..*self }))
+    }
 }
 
 impl Client {
@@ -113,7 +120,9 @@ impl Inbox {
     pub fn push(&mut self, message: IncomingMessage, replies: &mut Replies) {
         let IncomingMessage { number, sender, payload } = message;
         self.last_number = number;
-        if let Some((request_id, body)) = split_reply(&payload) {
+        if let Some((request_id, body)) = split_reply(&payload)
+            && request_id.get_number().is_none()
+        {
             let payload = payload.slice_ref(body);
             replies.handle_reply(request_id, Received { number, sender, payload });
         } else {

@@ -6,11 +6,13 @@ mod checkpoint;
 mod diagnosis;
 mod driver;
 mod error;
+mod fence;
 mod graph;
 mod inbox;
 mod interrupt;
 mod metis;
 mod partition;
+mod recorder;
 mod request;
 mod restore;
 mod send;
@@ -32,6 +34,7 @@ pub use self::graph::GraphError;
 pub(crate) use self::graph::{MAX_EDGE_COUNT, MAX_KEY};
 pub use self::inbox::Received;
 pub use self::interrupt::run_interruptibly;
+pub use self::recorder::CallRecorder;
 pub use self::request::PendingRequest;
 pub use self::send::PendingSend;
 pub use self::status::{ClusterStatus, NodeReport};
@@ -51,6 +54,7 @@ pub struct Client {
     name: Option<String>,
     /// See [`Client::disable_sends`].
     disabled_send_reason: Option<&'static str>,
+    recorder: Option<Arc<dyn CallRecorder>>,
 }
 
 impl Client {
@@ -75,10 +79,10 @@ impl Client {
         if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
             return Err(ClientError::NameLength { length: name.len(), limit: MAX_NAME_BYTES });
         }
+        fence::check_fence(fence::find_fence(cluster).as_ref(), Some(name))?;
         let client = Self::start(cluster, Some(app.get_identity()), Some(name))?;
         client.set_timeout(timeout);
-        let deadline = client.shared.start_deadline("connect");
-        client.shared.wait_on_session(deadline, |state| state.is_open.then_some(()))?;
+        client.wait_for_session(client.shared.start_deadline("connect"))?;
         Ok(client)
     }
 
@@ -180,10 +184,11 @@ impl Client {
             driver: Some(driver),
             name: name.map(str::to_owned),
             disabled_send_reason: None,
+            recorder: None,
         })
     }
 
-    fn read_values(
+    fn fetch_values(
         &self,
         actors: Vec<ActorId>,
         kind: ReadKind,

@@ -59,7 +59,11 @@ impl Client {
         let request_id = self.shared.lock().replies.register_request();
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
-        let send = self.queue_message(recipient, message.borrow());
+        let send = match self.recorder.as_ref().map_or(Ok(()), |recorder| recorder.check_request())
+        {
+            Ok(()) => self.queue_message(recipient, message.borrow()),
+            Err(error) => PendingSend::fail(error),
+        };
         PendingRequest {
             shared: self.shared.clone(),
             recipient,

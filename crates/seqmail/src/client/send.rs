@@ -54,7 +54,7 @@ impl Client {
     ) -> PendingSend {
         match self.check_sends_enabled() {
             Ok(()) => self.queue_message(recipient, message),
-            Err(error) => PendingSend(Err(Box::new(error))),
+            Err(error) => PendingSend::fail(error),
         }
     }
 
@@ -104,6 +104,10 @@ impl PendingSend {
     /// Whether the outcome has arrived, so that `wait` does not block.
     pub fn is_resolved(&self) -> bool {
         self.0.as_ref().map_or(true, |send| send.slot.outcome.get().is_some())
+    }
+
+    pub(super) fn fail(error: ClientError) -> Self {
+        Self(Err(Box::new(error)))
     }
 
     pub(super) fn wait_until(&self, deadline: Deadline) -> Result<(), SendFailure> {

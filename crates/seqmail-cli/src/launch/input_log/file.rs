@@ -1,0 +1,121 @@
+//! The format of one driver's input log.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use crc_fast::crc32_iscsi;
+use seqmail::ActorId;
+use serde::{Deserialize, Serialize};
+
+pub const HEADER: &[u8] = b"seqmail input digests, version 2\n";
+const VERSION_1_HEADER: &[u8] = b"seqmail input digests, version 1\n";
+
+/// Stored as its length, its checksum and its `postcard` encoding.
+#[derive(Serialize, Deserialize)]
+pub enum Entry<'a> {
+    Digest(ActorId, Prefix),
+    Value(ValueKey, &'a [u8]),
+    /// The valid length of the previous file, whose values later input may depend on.
+    Predecessor {
+        number: u32,
+        byte_count: u64,
+    },
+    /// That many messages were accepted under `verify_input = false`, which stored no digests.
+    Unverified(ActorId, u64),
+}
+
+/// The first `count` messages to one recipient.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prefix {
+    pub count: u64,
+    pub digest: u32,
+}
+
+/// Identifies a call in a way that other calls, such as timed progress reports, do not change.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ValueKey {
+    /// The input messages before the call.
+    pub message_count: u64,
+    pub argument_digest: u64,
+    /// The earlier calls with the same `message_count` and `argument_digest`.
+    pub repeat_count: u64,
+}
+
+impl Entry<'_> {
+    pub fn append_to(&self, buffer: &mut Vec<u8>) {
+        let start = buffer.len();
+        buffer.extend([0; FRAME_HEADER_BYTES]);
+        postcard::to_io(self, &mut *buffer).expect("a vector has room");
+        let (header, body) = buffer[start..].split_at_mut(FRAME_HEADER_BYTES);
+        header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());
+        header[4..].copy_from_slice(&crc32_iscsi(body).to_le_bytes());
+    }
+}
+
+/// Visits each entry with its offset, and returns the valid length. It stops at the first invalid
+/// entry, because a power loss can tear the end of the file, whose messages were never sent.
+pub fn read_entries(path: &Path, mut visit: impl FnMut(u64, Entry)) -> Result<u64> {
+    let mut read = || {
+        let mut reader = BufReader::new(File::open(path)?);
+        let (mut header, mut body) = (Vec::new(), Vec::new());
+        reader.by_ref().take(HEADER.len() as u64).read_to_end(&mut header)?;
+        let mut offset = HEADER.len() as u64;
+        if header == VERSION_1_HEADER {
+            reader.read_to_end(&mut body)?;
+            visit_version_1_records(&body, |entry| visit(0, entry));
+            return Ok(offset);
+        }
+        ensure!(header == HEADER, "expected the header \"{}\"", HEADER.escape_ascii());
+        while let Some(entry) = read_entry(&mut reader, &mut body)? {
+            visit(offset, entry);
+            offset += (FRAME_HEADER_BYTES + body.len()) as u64;
+        }
+        // The next file will depend on this length, and the writer may have died before its sync.
+        reader.get_ref().sync_data()?;
+        Ok(offset)
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_value(path: &Path, offset: u64) -> Result<Vec<u8>> {
+    let read = || {
+        let mut file = File::open(path)?;
+        file.seek(SeekFrom::Start(offset))?;
+        match read_entry(&mut BufReader::new(file), &mut Vec::new())? {
+            Some(Entry::Value(_, value)) => Ok(value.to_vec()),
+            _ => anyhow::bail!("the value at offset {offset} is damaged"),
+        }
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+const FRAME_HEADER_BYTES: usize = 8;
+
+fn read_entry<'a>(
+    reader: &mut impl BufRead,
+    body: &'a mut Vec<u8>,
+) -> io::Result<Option<Entry<'a>>> {
+    let mut header = [[0; 4]; 2];
+    match reader.read_exact(header.as_flattened_mut()) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(None),
+        result => result?,
+    }
+    let [length, checksum] = header.map(u32::from_le_bytes);
+    body.clear();
+    reader.take(length.into()).read_to_end(body)?;
+    let is_valid = body.len() == length as usize && crc32_iscsi(body) == checksum;
+    Ok(postcard::from_bytes(body).ok().filter(|_| is_valid))
+}
+
+/// Each is a recipient, a prefix and the checksum of both.
+fn visit_version_1_records(mut bytes: &[u8], mut visit: impl FnMut(Entry)) {
+    while let Ok(((recipient, prefix), rest)) = postcard::take_from_bytes(bytes)
+        && let Ok((checksum, next)) = postcard::take_from_bytes::<u32>(rest)
+        && checksum == crc32_iscsi(&bytes[..bytes.len() - rest.len()])
+    {
+        visit(Entry::Digest(recipient, prefix));
+        bytes = next;
+    }
+}

@@ -1,0 +1,138 @@
+//! Sends the input hook's messages, and skips those that an earlier driver has had accepted.
+
+use std::collections::{HashMap, VecDeque};
+use std::mem;
+use std::sync::{Arc, mpsc};
+
+use anyhow::{Result, anyhow, bail};
+use seqmail::{ActorId, Client, PendingSend};
+
+use super::recorder::Recorder;
+
+pub struct Input {
+    client: Arc<Client>,
+    recorder: Arc<Recorder>,
+    /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
+    pub skip_counts: HashMap<ActorId, u64>,
+    pending_sends: VecDeque<(ActorId, PendingSend)>,
+    /// They wait for the sync of their digests, so that every accepted message has one.
+    held_messages: Vec<(ActorId, Vec<u8>)>,
+    held_bytes: usize,
+    /// Wakes the thread that sends `held_messages`.
+    pub hold_notifier: Option<mpsc::Sender<()>>,
+    /// Fails every later send, because one after a refusal would take the refused one's number.
+    error: Option<String>,
+}
+
+impl Input {
+    pub fn new(
+        client: Arc<Client>,
+        recorder: Arc<Recorder>,
+        accepted_counts: Vec<(ActorId, u64)>,
+    ) -> Self {
+        Self {
+            client,
+            recorder,
+            skip_counts: accepted_counts.into_iter().filter(|(_, count)| *count > 0).collect(),
+            pending_sends: VecDeque::new(),
+            held_messages: Vec::new(),
+            held_bytes: 0,
+            hold_notifier: None,
+            error: None,
+        }
+    }
+
+    pub fn send_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+        self.settle_sends(PendingSend::is_resolved)?;
+        let result = match self.skip_counts.get_mut(&recipient) {
+            None => self.send_new_payload(recipient, payload),
+            Some(skip_count) => {
+                *skip_count -= 1;
+                if *skip_count == 0 {
+                    self.skip_counts.remove(&recipient);
+                }
+                let mut log = self.recorder.lock_log();
+                log.as_mut().map_or(Ok(()), |log| log.verify_message(recipient, payload))
+            }
+        };
+        result.inspect_err(|error| self.error = Some(format!("{error:#}")))
+    }
+
+    pub fn send_held_messages(&mut self) {
+        self.held_bytes = 0;
+        let messages = mem::take(&mut self.held_messages);
+        if messages.is_empty() || self.error.is_some() {
+            return;
+        }
+        match self.recorder.sync_log() {
+            Ok(()) => messages
+                .iter()
+                .for_each(|(recipient, payload)| self.start_send(*recipient, payload)),
+            Err(error) => self.error = Some(format!("{error:#}")),
+        }
+    }
+
+    /// Waits until all input so far is accepted.
+    pub fn flush_sends(&mut self) -> Result<()> {
+        self.send_held_messages();
+        self.settle_sends(|_| true)
+    }
+
+    /// Like `flush_sends`, but it does not wait for room.
+    pub fn poll_sends(&mut self) -> Result<()> {
+        self.send_held_messages();
+        self.settle_sends(PendingSend::is_resolved)
+    }
+
+    pub fn close(&mut self) -> Result<()> {
+        self.flush_sends()?;
+        self.error = Some("only the input hook can send input".to_owned());
+        match self.skip_counts.iter().min() {
+            Some((recipient, count)) => bail!(
+                "the input hook sent actor {recipient} {count} fewer messages than it did before; \
+                 it must send the same sequence each time that it runs"
+            ),
+            None => Ok(()),
+        }
+    }
+
+    fn send_new_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+        let mut guard = self.recorder.lock_log();
+        let Some((log, notifier)) = guard.as_mut().zip(self.hold_notifier.as_ref()) else {
+            drop(guard);
+            self.start_send(recipient, payload);
+            return Ok(());
+        };
+        log.record_message(recipient, payload)?;
+        let log_bytes = log.get_unsynced_bytes();
+        drop(guard);
+        if self.held_messages.is_empty() {
+            notifier.send(())?;
+        }
+        self.held_messages.push((recipient, payload.to_vec()));
+        self.held_bytes += payload.len();
+        if self.held_bytes + log_bytes >= MAX_HELD_BYTES {
+            self.send_held_messages();
+        }
+        Ok(())
+    }
+
+    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) {
+        self.pending_sends.push_back((recipient, self.client.start_send_to(recipient, payload)));
+    }
+
+    fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
+        while self.error.is_none()
+            && let Some((recipient, send)) = self.pending_sends.front()
+            && should_wait(send)
+        {
+            let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
+            self.error = send.wait().err().map(describe);
+            self.pending_sends.pop_front();
+        }
+        self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
+    }
+}
+
+/// Messages share one sync of their digests, up to this limit.
+const MAX_HELD_BYTES: usize = 4 << 20;

@@ -1,0 +1,244 @@
+//! What the application's hooks get: a client, the configuration, and exactly-once input.
+
+mod inbox;
+mod input;
+mod recorder;
+
+use std::borrow::Borrow;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Received, ReplyTo};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::inbox::Inbox;
+use self::input::Input;
+use self::recorder::{Recorder, check_not_skippable, run_skippable};
+use super::input_log::InputLog;
+use super::output_log::OutputStore;
+use super::records::LaunchDirectory;
+use super::shared_file::Writer;
+use crate::Config;
+
+/// A connection to a launched run. Clones share it.
+#[derive(Clone)]
+pub struct Run(Arc<Shared>);
+
+impl Run {
+    /// The name of [`Run::get_client`], for `Context::emit`.
+    pub const CLIENT_NAME: &str = "launch";
+    /// The client name, for `Context::emit`, whose outputs `launch` stores and exports in any amount.
+    pub const RESULTS_NAME: &str = "launch-results";
+    /// The sender of the input, and the client name, for `Context::emit`, of [`Run::receive`].
+    pub const INPUT_NAME: &str = "launch-input";
+
+    /// Fences any earlier `Run` of the cluster. `launch` calls it, and so can a test of the hooks.
+    pub fn connect(
+        cluster: &ClusterFile,
+        app: &App,
+        config: Config,
+        results_directory: PathBuf,
+    ) -> Result<Self> {
+        let timeout = config.get_launch_settings().client_timeout.0.min(INPUT_TIMEOUT);
+        let connect = |name| Client::connect_with_timeout(cluster, app, name, timeout);
+        let (mut client, input_client) = (connect(Self::CLIENT_NAME)?, connect(Self::INPUT_NAME)?);
+        client.disable_sends("a hook can run again and would repeat the message; use run.send");
+        let counts = input_client.get_pair_counts(input_client.get_id().expect("it is named"))?;
+        input_client.set_timeout(INPUT_TIMEOUT);
+        input_client.set_backpressure_timeout(INPUT_TIMEOUT);
+        let (input_client, recorder) = (Arc::new(input_client), Arc::<Recorder>::default());
+        client.set_recorder(recorder.clone());
+        // A test of the hooks has no run directory.
+        let store =
+            OutputStore::new(results_directory.join(".received"), Writer::default(), &config)?;
+        Ok(Self(Arc::new(Shared {
+            client: Arc::new(client),
+            config,
+            results_directory,
+            input: Mutex::new(Input::new(input_client.clone(), recorder.clone(), counts.accepted)),
+            inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
+            recorder,
+            request_count: AtomicU64::new(0),
+        })))
+    }
+
+    /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
+    /// be repeated when a hook runs again.
+    ///
+    /// In the input hook, each read is recorded as by [`Run::record`], and requests are refused
+    /// outside `record` and `wait_until`: use [`Run::request`].
+    pub fn get_client(&self) -> &Arc<Client> {
+        &self.0.client
+    }
+
+    pub fn get_config(&self) -> &Config {
+        &self.0.config
+    }
+
+    /// Returns this driver's directory, which starts with the files of the previous driver and
+    /// becomes `results` in the run directory. Its path differs for each driver.
+    pub fn get_results_directory(&self) -> &Path {
+        &self.0.results_directory
+    }
+
+    /// Supplies one input message, exactly once in the life of the run.
+    ///
+    /// The input hook runs again from its start after a failure or a checkpoint. It must send each
+    /// recipient the same sequence every time, and those that were accepted before are skipped.
+    /// Sends are pipelined and wait for room, so an error may concern an earlier message.
+    pub fn send<A: Actor>(&self, recipient: Address<A>, message: &A::Message) -> Result<()> {
+        self.send_to(recipient.into(), message)
+    }
+
+    /// Like [`Run::send`]. The message type is not checked.
+    pub fn send_to<M: Payload + ?Sized>(&self, recipient: ActorId, message: &M) -> Result<()> {
+        check_not_skippable()?;
+        message.encode_with(|payload| self.lock_input().send_payload(recipient, payload))?
+    }
+
+    /// Like `Client::request`, as input: the actor handles the request exactly once, in order with
+    /// [`Run::send`], and a hook that runs again gets the same reply. It has no timeout.
+    pub fn request<A: Actor, R: Serialize + DeserializeOwned, M: Borrow<A::Message>>(
+        &self,
+        recipient: Address<A>,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> Result<R> {
+        let reply = self.request_to::<A::Message, R, M>(recipient.into(), build_message)?;
+        Ok(reply.decode::<R>()?)
+    }
+
+    /// Like [`Run::request`], but returns the encoded reply. The message type `P` is not checked.
+    pub fn request_to<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> Result<Received> {
+        check_not_skippable()?;
+        let number = self.0.request_count.fetch_add(1, Ordering::Relaxed);
+        let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
+        self.send_to(recipient, build_message(reply_to).borrow())?;
+        self.wait_for_message(|inbox| inbox.replies.remove(&number))
+    }
+
+    /// For the input hook: waits for the next output to [`Run::INPUT_NAME`]. A hook that runs again
+    /// gets the same outputs in the same order, so its input may depend on them.
+    pub fn receive(&self) -> Result<Received> {
+        check_not_skippable()?;
+        self.wait_for_message(|inbox| inbox.outputs.pop_front())
+    }
+
+    /// For the input hook: returns the result of `compute`, which may vary, as a sensor's does. If
+    /// an earlier run of the hook has sent input after this point, it returns that run's result.
+    pub fn record<T: Serialize + DeserializeOwned>(
+        &self,
+        compute: impl FnOnce() -> Result<T>,
+    ) -> Result<T> {
+        let encode = || Ok(compute()?.encode_with(<[u8]>::to_vec)?);
+        Ok(T::decode(&self.record_bytes(encode)?)?)
+    }
+
+    /// Like [`Run::record`], for a value that is already encoded.
+    pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
+        self.0.recorder.record_call(&[], compute)?
+    }
+
+    /// For the input hook: waits until the input so far is accepted, and then until `condition`
+    /// holds. Returns at once if an earlier run of the hook has sent input after this point.
+    pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        let mut input = self.lock_input();
+        input.flush_sends()?;
+        let has_passed = !input.skip_counts.is_empty();
+        drop(input);
+        if has_passed { Ok(()) } else { run_skippable(|| poll_until(condition)) }
+    }
+
+    /// Waits until all input is accepted. No more can be sent.
+    pub fn close_input(&self) -> Result<()> {
+        self.0.recorder.is_closed.store(true, Ordering::Relaxed);
+        self.lock_input().close()
+    }
+
+    /// Has the hook's calls recorded, and the skipped messages verified. Call it before the hook.
+    pub(super) fn open_input_log(&self, launch: &LaunchDirectory) -> Result<()> {
+        let (mut input, config) = (self.lock_input(), self.get_config());
+        let may_lack_digests = !config.get_launch_settings().should_verify_input;
+        let directory = launch.get_input_directory();
+        let log = InputLog::open(&directory, &launch.writer, &input.skip_counts, may_lack_digests)?;
+        *self.0.recorder.lock_log() = Some(log);
+        let store = OutputStore::new(directory.join("received"), launch.writer.clone(), config)?;
+        self.lock_inbox().set_store(store);
+        let (notifier, notifications) = mpsc::channel();
+        input.hold_notifier = Some(notifier);
+        // The hook may not call again for a long time.
+        let shared = Arc::downgrade(&self.0);
+        thread::Builder::new().name("input-sync".to_owned()).spawn(move || {
+            while notifications.recv().is_ok() {
+                thread::sleep(MAX_HOLD_TIME);
+                notifications.try_iter().for_each(drop);
+                if let Some(run) = shared.upgrade().map(Self) {
+                    run.lock_input().send_held_messages();
+                }
+            }
+        })?;
+        Ok(())
+    }
+
+    /// Meaningful before the first send.
+    pub(super) fn has_earlier_input(&self) -> bool {
+        !self.lock_input().skip_counts.is_empty()
+    }
+
+    fn wait_for_message(
+        &self,
+        mut take: impl FnMut(&mut Inbox) -> Option<Received>,
+    ) -> Result<Received> {
+        loop {
+            // The message may depend on input that is held, or that has been refused.
+            self.lock_input().poll_sends()?;
+            let mut inbox = self.lock_inbox();
+            match take(&mut inbox) {
+                Some(message) => return Ok(message),
+                None => inbox.poll_message(RECEIVE_INTERVAL)?,
+            }
+        }
+    }
+
+    fn lock_inbox(&self) -> MutexGuard<'_, Inbox> {
+        self.0.inbox.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn lock_input(&self) -> MutexGuard<'_, Input> {
+        self.0.input.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+/// Polls less often as the wait goes on, so that a long run does not pay for a short one's latency.
+pub(super) fn poll_until(mut condition: impl FnMut() -> Result<bool>) -> Result<()> {
+    let mut delay = Duration::from_millis(1);
+    while !condition()? {
+        thread::sleep(delay);
+        delay = delay.mul_f32(1.25).min(Duration::from_secs(1));
+    }
+    Ok(())
+}
+
+/// Input waits for as long as the actors need. The driver's monitor detects a lost cluster.
+const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+/// The messages of this long share one sync of their digests.
+const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
+const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
+
+struct Shared {
+    client: Arc<Client>,
+    config: Config,
+    results_directory: PathBuf,
+    input: Mutex<Input>,
+    inbox: Mutex<Inbox>,
+    recorder: Arc<Recorder>,
+    request_count: AtomicU64,
+}

@@ -1,0 +1,56 @@
+//! Stops the clients of a process that another process has replaced.
+//!
+//! Taking a name and changing the run's phase are compare-and-swap operations. The check runs
+//! between the read and the swap, so a process that is paused after its check cannot undo what its
+//! successor has done since.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
+
+use super::driver::Deadline;
+use super::{Client, ClientError};
+use crate::ClusterFile;
+
+/// Fails once the process has been replaced. It gets the name that a client is about to take.
+type FenceCheck = dyn Fn(Option<&str>) -> Result<(), String> + Send + Sync;
+
+#[derive(Clone)]
+pub(super) struct Fence(Arc<FenceCheck>);
+
+/// By cluster id. It is process-wide, because the application's code can connect its own clients.
+static FENCES: Mutex<BTreeMap<u64, Fence>> = Mutex::new(BTreeMap::new());
+
+impl Client {
+    /// Makes each later client of `cluster` in this process call `check` before it takes a name,
+    /// administers the cluster or writes a checkpoint. An error of `check` fails that call with
+    /// [`ClientError::Replaced`]. `launch` sets it in its driver.
+    pub fn set_process_fence(
+        cluster: &ClusterFile,
+        check: impl Fn(Option<&str>) -> Result<(), String> + Send + Sync + 'static,
+    ) {
+        let mut fences = FENCES.lock().unwrap_or_else(PoisonError::into_inner);
+        fences.insert(cluster.get_cluster_id(), Fence(Arc::new(check)));
+    }
+
+    pub(super) fn check_fence(&self) -> Result<(), ClientError> {
+        check_fence(self.shared.fence.as_ref(), None)
+    }
+
+    pub(super) fn wait_for_session(&self, deadline: Deadline) -> Result<(), ClientError> {
+        while !self.shared.wait_on_session(deadline, |state| {
+            (state.is_open || state.core.is_takeover_pending()).then_some(state.is_open)
+        })? {
+            self.check_fence()?;
+            self.shared.update(self.shared.lock(), |state| state.core.approve_takeover());
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn check_fence(fence: Option<&Fence>, name: Option<&str>) -> Result<(), ClientError> {
+    fence.map_or(Ok(()), |Fence(check)| check(name).map_err(ClientError::Replaced))
+}
+
+pub(super) fn find_fence(cluster: &ClusterFile) -> Option<Fence> {
+    FENCES.lock().unwrap_or_else(PoisonError::into_inner).get(&cluster.get_cluster_id()).cloned()
+}
