@@ -12,7 +12,7 @@ from typing import Any
 
 import numpy as np
 
-from seqmail import Address, App, Array, Batch, Context, RefusedError, ReplyTo, Timer
+from seqmail import Address, App, Array, Batch, Context, RefusedError, ReplyTo, Timer, declare_cache
 
 Json = dict[str, Any]
 
@@ -204,6 +204,7 @@ _MIN_FAILURE_INTERVAL_SECONDS = 5
 _WORD_MASK = 2**64 - 1
 
 _next_failure_time = 0.0
+declare_cache("_next_failure_time")
 
 
 def _inject_failure() -> None:

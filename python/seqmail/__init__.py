@@ -16,6 +16,7 @@ from seqmail._errors import (
     UnknownOutcomeError,
 )
 from seqmail._formats import Array
+from seqmail._global_scan import declare_cache
 from seqmail._native import (
     VERSION,
     Address,
@@ -55,4 +56,5 @@ __all__ = [
     "Timer",
     "Topology",
     "UnknownOutcomeError",
+    "declare_cache",
 ]

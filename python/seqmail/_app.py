@@ -1,5 +1,6 @@
 """An application: plain classes, registered as actor types."""
 
+import atexit
 import dataclasses
 import inspect
 import sys
@@ -11,8 +12,10 @@ from seqmail import _native
 from seqmail._code import build_saved_code_command, freeze_code
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
+from seqmail._handler_process import prepare_handler_process
 from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
+from seqmail._user_code import application_packages
 
 ActorClass = TypeVar("ActorClass", bound=type)
 Hook = TypeVar("Hook", bound=Callable[[_native.Run], object])
@@ -25,6 +28,10 @@ _HANDLER_PARAMETERS = {
     "handle_step": ("context", "votes"),
     "handle_timer": ("context", "timer"),
 }
+
+_PYTHON_HELP = """
+Python commands:
+  check-reloads  Run the model with and without reloads, and show the first difference"""
 
 
 class App:
@@ -69,7 +76,7 @@ class App:
             vote: The same for the votes of a class with `handle_step`.
             voter_groups: The groups that may vote, by default its own. They can send it only votes.
             placement: With "graph", sends are refused until a client has called `place_graph`.
-            verify_every_save: Load each saved state again before it commits, not only the first.
+            verify_every_save: Load each saved state again before it commits, not only some.
         """
         _check_integer("group", group, 1, 65535)
         _check_format("message", message)
@@ -106,8 +113,17 @@ class App:
         """Runs the subcommand on the command line, and exits with its status."""
         fix_hash_seed(sys.argv[1:])
         application = self._freeze()
+        if sys.argv[1:2] == ["check-reloads"]:
+            # Every other subcommand would start slower with its imports.
+            from seqmail._reload_check import check_reloads
+
+            sys.exit(check_reloads(sys.argv[2:]))
+        if sys.argv[1:] in (["--help"], ["-h"], ["help"]):
+            atexit.register(print, _PYTHON_HELP)
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
         code, commands = self._find_code(), (get_own_command(), build_saved_code_command())
+        if sys.argv[1:2] == ["node"]:
+            prepare_handler_process()
         tune_for_handlers()
         run_command(lambda: application.run(self._hooks, code, *commands, arguments))
 
@@ -132,6 +148,7 @@ class App:
             raise ValueError(f"{name} already has group {earlier_group}, so it cannot have {group}")
         setattr(actor_class, "_seqmail_group", (actor_class, group))  # noqa: B010
         self._types.append(new_type)
+        application_packages.add(actor_class.__module__.partition(".")[0])
         if actor_class.__module__ == "__main__":
             publish_main_module()
 

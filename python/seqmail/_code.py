@@ -2,13 +2,11 @@
 
 import ast
 import contextlib
-import functools
 import importlib.util
 import json
 import multiprocessing.spawn
 import pkgutil
 import sys
-import sysconfig
 import tempfile
 import warnings
 from collections.abc import Iterable, Iterator
@@ -20,6 +18,7 @@ from typing import Any
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
+from seqmail._user_code import get_root, is_library_root
 
 # Stands for an import whose module name is computed.
 _ANY_MODULE = "*"
@@ -132,7 +131,7 @@ class _Collector:
         self._specs[name] = None
         parent_name = name.rpartition(".")[0]
         if name == _ANY_MODULE:
-            roots = [root for root in sys.path if not _is_library_root(Path(root).absolute())]
+            roots = [root for root in sys.path if not is_library_root(Path(root).absolute())]
             for module in pkgutil.iter_modules(roots):
                 self._add_name(module.name)
         elif not parent_name:
@@ -170,7 +169,7 @@ class _Collector:
             spec.has_location
             and str(spec.origin).endswith(_SUFFIXES)
             and package != "seqmail"
-            and (package in self._application_packages or not _is_library_root(_get_root(spec)))
+            and (package in self._application_packages or not is_library_root(_get_root(spec)))
             and Path(str(spec.origin)).is_file()
         )
 
@@ -204,20 +203,7 @@ def _find_submodule(name: str, locations: list[str]) -> ModuleSpec | None:
 
 
 def _get_root(spec: ModuleSpec) -> Path:
-    """Returns the directory that holds the module's top-level package."""
-    parents = Path(str(spec.origin)).absolute().parents
-    depth = spec.name.count(".") + (spec.submodule_search_locations is not None)
-    return parents[min(depth, len(parents) - 1)]
-
-
-@functools.cache
-def _is_library_root(directory: Path) -> bool:
-    """Whether the directory belongs to the interpreter, or an installer has filled it."""
-    return (
-        directory.resolve().is_relative_to(Path(sysconfig.get_path("stdlib")).resolve())
-        or not {"site-packages", "dist-packages"}.isdisjoint(directory.parts)
-        or any(directory.glob("*.dist-info"))
-    )
+    return get_root(spec.name, str(spec.origin), spec.submodule_search_locations is not None)
 
 
 def _list_imports(source: bytes, package: str) -> Iterator[str]:

@@ -8,6 +8,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from seqmail._app import ActorType, App, Hooks
+from seqmail._streams import Streams
 
 __all__ = [
     "VERSION",
@@ -26,8 +27,13 @@ __all__ = [
     "Timer",
     "Topology",
     "apply_set_layout",
+    "call_with_streams",
+    "clear_streams",
     "create_view",
+    "decode_state",
     "encode_set_layout",
+    "encode_state",
+    "get_streams",
     "run_vote_mesh",
 ]
 
@@ -62,6 +68,10 @@ class Address:
 
 @final
 class Batch:
+    def __new__(
+        cls, values: Any, senders: Sequence[Sequence[Address]], row_ends: Sequence[int] | None
+    ) -> Self: ...
+    def __getnewargs__(self) -> tuple[Any, list[list[Address]], list[int] | None]: ...
     @property
     def values(self) -> Any: ...
     @property
@@ -255,4 +265,11 @@ def create_view(
     axes: Sequence[tuple[int, int]],
     is_writeable: bool,
 ) -> NDArray[Any]: ...
+def encode_state(
+    actor: object, generator: np.random.Generator | None, streams: Streams | None
+) -> bytes: ...
+def decode_state(actor_class: type, saved_state: bytes) -> tuple[Any, Any, Any]: ...
+def get_streams() -> Streams | None: ...
+def call_with_streams(streams: Streams | None, function: Callable[[], _T]) -> _T: ...
+def clear_streams() -> None: ...
 def run_vote_mesh(command: _Command, arguments: Sequence[str]) -> int: ...

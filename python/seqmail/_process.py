@@ -58,7 +58,7 @@ def fix_hash_seed(subcommand: list[str]) -> None:
     if os.environ.get("PYTHONHASHSEED"):
         return
     os.environ["PYTHONHASHSEED"] = "0"
-    if subcommand[:1] == ["node"]:
+    if subcommand[:1] in (["node"], ["check-reloads"]):
         sys.stdout.flush()
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
 

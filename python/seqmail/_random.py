@@ -13,8 +13,9 @@ def create_generator(seed: int, group: int, key: int) -> np.random.Generator:
     return np.random.Generator(np.random.PCG64(np.random.SeedSequence(seed, spawn_key=spawn_key)))
 
 
-def get_generator_state(bit_generator: Any) -> GeneratorState:
+def get_generator_state(generator: Any) -> GeneratorState:
     """Returns built-in values, which pickle several times faster than the generator."""
+    bit_generator = generator.bit_generator
     seeds = bit_generator.seed_seq
     return seeds.entropy, seeds.spawn_key, seeds.n_children_spawned, bit_generator.state
 

@@ -3,6 +3,7 @@
 Saved states name the `restore_` and `fill_` functions, so those keep their names and signatures.
 """
 
+import functools
 import operator
 import sys
 from typing import Any
@@ -11,25 +12,53 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._errors import StateError
+from seqmail._global_values import is_generator, is_instance_of_library
+from seqmail._instances import Reducer, choose_instance_reducer
 from seqmail._native import create_view
 from seqmail._sets import reduce_set_subclass
+from seqmail._streams import is_stream_proxy, reduce_global_generator
+
+_TENSOR_HOOK_NAMES = "_backward_hooks", "_post_accumulate_grad_hooks"
+
+_reducers: dict[type, Reducer | None] = {}
 
 
 def reduce_special_object(value: Any) -> Any:
     """A `reducer_override`. Plain arrays without objects never reach it."""
+    try:
+        reducer = _reducers[type(value)]
+    except KeyError:
+        reducer = choose_instance_reducer(type(value), _choose_reducer(value))
+        _reducers[type(value)] = reducer
+    return reducer(value) if reducer else NotImplemented
+
+
+def list_tensor_hooks(value: Any) -> dict[str, Any]:
+    """Returns each of a tensor's dictionaries of hooks by its attribute name."""
+    names = _TENSOR_HOOK_NAMES if is_instance_of_library(value, "torch", "Tensor") else ()
+    return {name: hooks for name in names if (hooks := getattr(value, name)) is not None}
+
+
+def _choose_reducer(value: Any) -> Reducer | None:
     if isinstance(value, np.ndarray):
-        return _reduce_object_array(value) if type(value) is np.ndarray else _reduce_subclass(value)
-    if isinstance(value, np.void) and value.base is not None:
-        return operator.getitem, (np.asarray(value), ())
+        return _reduce_object_array if type(value) is np.ndarray else _reduce_subclass
+    if isinstance(value, np.void):
+        return _reduce_record
     if isinstance(value, (set, frozenset)):
-        return reduce_set_subclass(value)
-    torch = sys.modules.get("torch")
-    if torch is not None and isinstance(value, torch.Tensor):
-        return _reduce_tensor(torch, value)
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(value, pandas.DataFrame | pandas.Series):
-        return _reduce_table(pandas, value)
-    return NotImplemented
+        return reduce_set_subclass
+    if is_generator(value) or is_stream_proxy(value):
+        return reduce_global_generator
+    if is_instance_of_library(value, "torch", "Tensor"):
+        return functools.partial(_reduce_tensor, sys.modules["torch"])
+    if is_instance_of_library(value, "torch.optim", "Optimizer"):
+        return _reduce_optimizer
+    if is_instance_of_library(value, "pandas", "DataFrame", "Series"):
+        return functools.partial(_reduce_table, sys.modules["pandas"])
+    return None
+
+
+def _reduce_record(record: np.void) -> Any:
+    return NotImplemented if record.base is None else (operator.getitem, (np.asarray(record), ()))
 
 
 def _reduce_object_array(array: NDArray[Any]) -> Any:
@@ -121,16 +150,34 @@ def _reduce_tensor(torch: Any, tensor: Any) -> Any:
             f"a tensor of shape {tuple(tensor.shape)} has the grad_fn {tensor.grad_fn.name()}, and "
             "its autograd graph cannot be saved; keep its detach()"
         )
-    # PyTorch's own pickling drops `grad`.
+    # PyTorch's own pickling drops `grad` and the hooks.
+    hooks = (
+        list_tensor_hooks(tensor)
+        if tensor._backward_hooks is not None or tensor._post_accumulate_grad_hooks is not None
+        else {}
+    )
     if type(tensor) is not torch.Tensor:
-        if tensor.grad is None:
+        if tensor.grad is None and not hooks:
             return NotImplemented
         function, arguments = tensor.__reduce_ex__(5)
-        return function, arguments, (tensor.grad, {}), None, None, fill_tensor
-    if tensor.requires_grad or tensor.grad is not None or tensor.__dict__:
-        arguments = tensor.detach(), tensor.requires_grad
-        return restore_leaf, arguments, (tensor.grad, tensor.__dict__), None, None, fill_tensor
+        return function, arguments, (tensor.grad, hooks), None, None, fill_tensor
+    if tensor.requires_grad or tensor.grad is not None or tensor.__dict__ or hooks:
+        arguments, attributes = (tensor.detach(), tensor.requires_grad), tensor.__dict__ | hooks
+        return restore_leaf, arguments, (tensor.grad, attributes), None, None, fill_tensor
     return _reduce_tensor_memory(torch, tensor)
+
+
+def _reduce_optimizer(optimizer: Any) -> Any:
+    """`Optimizer.__getstate__` drops the hooks, and every attribute of a subclass."""
+    create, arguments, state, *_ = optimizer.__reduce_ex__(5)
+    has_own_state = type(optimizer).__getstate__.__module__ != "torch.optim.optimizer"
+    attributes = {
+        name: value
+        for name, value in vars(optimizer).items()
+        # A scheduler replaces `step` with a closure, only to warn about the order of the calls.
+        if (name.endswith("_hooks") if has_own_state else name != "step")
+    }
+    return create, arguments, attributes | state if isinstance(state, dict) else state
 
 
 def _reduce_tensor_memory(torch: Any, tensor: Any) -> Any:
@@ -155,7 +202,9 @@ def restore_leaf(data: Any, requires_grad: bool) -> Any:
 
 def fill_tensor(tensor: Any, content: tuple[Any, dict[str, Any]]) -> None:
     tensor.grad, attributes = content
-    fill_attributes(tensor, attributes)
+    for name, value in attributes.items():
+        # The assignment of hooks registers them with autograd.
+        object.__setattr__(tensor, name, value)
 
 
 def restore_tensor(array: NDArray[Any]) -> Any:

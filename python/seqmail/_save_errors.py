@@ -1,17 +1,20 @@
-"""Finds the attribute that made a save fail, which `pickle`'s own errors do not name."""
+"""Finds the attribute that would not survive a failover, which `pickle`'s errors do not name."""
 
 import io
 import pickle
-from collections import defaultdict, deque
-from collections.abc import Iterator
-from types import ModuleType
 from typing import Any
 
 import numpy as np
 
 from seqmail._errors import StateError
 from seqmail._native import Address
-from seqmail._reducers import reduce_special_object
+from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, walk_objects
+from seqmail._reducers import list_tensor_hooks, reduce_special_object
+from seqmail._user_code import is_user_class
+
+_MAX_PATH_LENGTH = 200
+# Smaller integers are not addresses.
+_MIN_ADDRESS = 1 << 31
 
 
 def explain_pickling_error(actor: object, state: object, error: BaseException) -> BaseException:
@@ -20,46 +23,110 @@ def explain_pickling_error(actor: object, state: object, error: BaseException) -
     try:
         pickler.dump(state)
     except Exception:
-        if path := _find_path(actor, pickler.last_object):
-            explained = StateError(f"{path} cannot be saved: {error}")
-            explained.__cause__ = error
-            return explained
+        path = _find_path(actor, pickler.last_object)
+        if isinstance(error, RecursionError):
+            path, remedy = path or "self", "Keep a long chain of objects in a list"
+        elif isinstance(error, StateError):
+            remedy = ""
+        elif callable(pickler.last_object):
+            remedy = "Define it at the top level of a module, or use a bound method"
+        else:
+            remedy = "Keep its data instead, or omit it in __getstate__"
+        if path:
+            return _build_error(f"{path} cannot be saved: {error}", remedy, error)
     return error
+
+
+def explain_loading_error(actor: object, error: BaseException) -> StateError:
+    """Names the deepest object that does not load by itself."""
+    tried_types: set[type] = {type(actor), *CONTAINER_TYPES}
+    subject = "the state"
+    for path, value in reversed(list(walk_objects(actor, "self"))):
+        if type(value) not in tried_types and not isinstance(value, DEFINITION_TYPES):
+            tried_types.add(type(value))
+            if not _is_loadable(actor, value):
+                subject = f"{_shorten_path(path)}, of the class {type(value).__qualname__},"
+                break
+    remedy = (
+        "Give the class a __reduce__ or __setstate__ that restores it, or keep its data instead"
+    )
+    message = f"{subject} would not load again: {type(error).__name__}: {error}"
+    return _build_error(message, remedy, error)
+
+
+def check_id_keys(actor: object, loaded_actor: object) -> None:
+    """Fails if the loaded actor still has the `id` of one of the original's objects as a key."""
+
+    def is_user_data(value: Any) -> bool:
+        return isinstance(value, CONTAINER_TYPES) or is_user_class(type(value))
+
+    keys = {
+        key: path
+        for path, value in walk_objects(loaded_actor, "self", is_user_data)
+        if isinstance(value, dict | set | frozenset)
+        for key in value
+        if type(key) is int and key >= _MIN_ADDRESS and key % 8 == 0
+    }
+    for path, value in walk_objects(actor, "self") if keys else ():
+        if id(value) in keys:
+            raise StateError(
+                f"{keys[id(value)]} has the key id({path}), which a failover changes. Use the "
+                "object itself, its index or a name as the key"
+            )
 
 
 class _TracingPickler(pickle.Pickler):
     reducer_override = staticmethod(reduce_special_object)
 
     def __init__(self, actor: object) -> None:
-        super().__init__(io.BytesIO(), protocol=5)
+        self.output = io.BytesIO()
+        super().__init__(self.output, protocol=5)
         self._actor = actor
         self.last_object: object = None
+        self.omitted_objects: list[Any] = []
 
     def persistent_id(self, value: Any) -> int | None:
         self.last_object = value
         is_plain_array = type(value) is np.ndarray and not value.dtype.hasobject
-        return 0 if is_plain_array or value is self._actor or type(value) is Address else None
+        if not (is_plain_array or value is self._actor or type(value) is Address):
+            return None
+        self.omitted_objects.append(value)
+        return len(self.omitted_objects) - 1
+
+
+def _is_loadable(actor: object, value: object) -> bool:
+    pickler = _TracingPickler(actor)
+
+    class Unpickler(pickle.Unpickler):
+        def persistent_load(self, index: int) -> Any:
+            return pickler.omitted_objects[index]
+
+    try:
+        pickler.dump(value)
+    except Exception:
+        # A `__getstate__` omits it.
+        return True
+    try:
+        Unpickler(io.BytesIO(pickler.output.getvalue())).load()
+    except Exception:
+        return False
+    return True
 
 
 def _find_path(actor: object, target: object) -> str | None:
-    pending, visited = deque([("self", actor)]), {id(actor)}
-    while pending:
-        path, parent = pending.popleft()
-        for suffix, child in _iterate_children(parent):
-            if child is target:
-                return path + suffix
-            if id(child) not in visited:
-                visited.add(id(child))
-                pending.append((path + suffix, child))
+    for path, value in walk_objects(actor, "self"):
+        if value is target:
+            return _shorten_path(path)
+        if any(target in hooks.values() for hooks in list_tensor_hooks(value).values()):
+            return f"a hook of {_shorten_path(path)}"
     return None
 
 
-def _iterate_children(value: object) -> Iterator[tuple[str, object]]:
-    if isinstance(value, defaultdict):
-        yield ".default_factory", value.default_factory
-    if isinstance(value, dict):
-        yield from ((f"[{key!r}]", item) for key, item in value.items())
-    if isinstance(value, list | tuple | deque):
-        yield from ((f"[{index}]", item) for index, item in enumerate(value))
-    if not isinstance(value, type | ModuleType):
-        yield from ((f".{name}", item) for name, item in getattr(value, "__dict__", {}).items())
+def _shorten_path(path: str) -> str:
+    return path if len(path) <= _MAX_PATH_LENGTH else f"{path[:_MAX_PATH_LENGTH]}..."
+
+
+def _build_error(message: str, remedy: str, cause: BaseException) -> StateError:
+    error = StateError(f"{message}. {remedy}" if remedy else message)
+    error.__cause__ = cause
+    return error

@@ -4,6 +4,7 @@ The pickle refers by persistent id to the actor itself, to its generator, to eac
 sentinel, and to each array, whose memory is stored apart in segments.
 """
 
+import importlib
 import io
 import pickle
 import sys
@@ -17,6 +18,7 @@ from seqmail._native import Address
 from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
 from seqmail._sentinels import SentinelId, restore_sentinel
+from seqmail._streams import Streams, restore_streams
 
 # offset, type code or dtype index, shape, strides, is_writeable, is_owner
 Layout = tuple[int, str | int, tuple[int, ...], tuple[int, ...], bool, bool]
@@ -42,16 +44,19 @@ def restore_actor(
     records: list[Record],
     segments: list[Segment],
     pickled_dtypes: bytes,
-    pickled_generator: bytes,
-) -> tuple[object, np.random.Generator | None]:
+    pickled_generators: bytes,
+    has_streams: bool = False,
+) -> tuple[object, np.random.Generator | None, Streams | None]:
     actor: Any = object.__new__(actor_class)
-    generator = restore_generator(pickle.loads(pickled_generator)) if pickled_generator else None
+    source = io.BytesIO(pickled_generators)
+    streams = restore_streams(pickle.load(source)) if has_streams else None
+    generator = restore_generator(pickle.loads(rest)) if (rest := source.read()) else None
     dtypes = pickle.loads(pickled_dtypes) if pickled_dtypes else []
     # The roots have the ids -3, -2 and -1.
     roots = [generator and generator.bit_generator, generator, actor]
     objects = _restore_arrays(records, segments, dtypes) + roots
     _set_state(actor, _StateUnpickler(pickled_state, objects).load())
-    return actor, generator
+    return actor, generator, streams
 
 
 class _StateUnpickler(pickle.Unpickler):
@@ -59,6 +64,11 @@ class _StateUnpickler(pickle.Unpickler):
         super().__init__(io.BytesIO(pickled_state))
         self._objects = objects
         self._sentinels: dict[SentinelId, Any] = {}
+
+    def find_class(self, module_name: str, name: str) -> Any:
+        # Python would import a submodule while another turn is still importing its package.
+        importlib.import_module(module_name.partition(".")[0])
+        return super().find_class(module_name, name)
 
     def persistent_load(self, persistent_id: Any) -> Any:
         if isinstance(persistent_id, int):
@@ -87,7 +97,8 @@ def _restore_arrays(records: list[Record], segments: list[Segment], dtypes: list
         offset, dtype_id, shape, strides, is_writeable, is_owner = layout
         dtype = dtypes[dtype_id] if isinstance(dtype_id, int) else dtype_id
         if not content:
-            array = np.empty(shape, dtype)
+            # `np.empty` would widen a string dtype of zero bytes.
+            array = np.ndarray(shape, dtype)
             _check_segment_length(array, content)
         elif is_owner:
             array = np.ndarray(shape, dtype, strides=strides)

@@ -226,6 +226,7 @@ def vote_for_ordinary_actor(actor: Script, context: Context, reply_to: ReplyTo) 
 
 
 KEPT_CONTEXTS: list[Context] = []
+seqmail.declare_cache("KEPT_CONTEXTS")
 
 
 def use_first_context(actor: Script, context: Context, reply_to: ReplyTo) -> None:

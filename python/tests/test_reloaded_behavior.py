@@ -1,6 +1,7 @@
 """An actor that is loaded again behaves as the original would have."""
 
 import dataclasses
+import io
 import math
 import random
 from typing import Any
@@ -148,3 +149,94 @@ def test_array_that_its_segment_does_not_fill_is_an_error(
     layout = (0, "B", (2, 2), strides, True, is_owner)
     with pytest.raises(seqmail.StateError, match=f"segment of {len(content)} bytes"):
         restore_actor(Holder, b"N.", [(0, layout)], [(content, 0)], b"", b"")
+
+
+class Phase:
+    DEFAULT: "Phase"
+
+
+@dataclasses.dataclass(frozen=True)
+class Mode:
+    name: str
+
+
+class Wrapper:
+    def __init__(self) -> None:
+        self.text = io.StringIO()
+
+
+class Bunch(dict[str, Any]):
+    def __init__(self, **values: Any) -> None:
+        super().__init__(**values)
+        self.__dict__ = self
+
+
+TRAIN, Phase.DEFAULT, FAST, WRAPPER = Phase(), Phase(), Mode("fast"), Wrapper()
+PHASES, RATES = [Phase(), {"test": Phase()}], {Phase(): 0.5}
+
+
+def test_global_instance_stays_the_same_object() -> None:
+    nested: Any = PHASES[1]
+    expected = [TRAIN, Phase.DEFAULT, FAST, PHASES[0], nested["test"], *RATES]
+    assert list(map(id, reload_value(expected))) == list(map(id, expected))
+    assert reload_value(Mode("fast")) is not FAST
+
+
+def test_global_that_could_change_unnoticed_is_saved_with_its_content() -> None:
+    WRAPPER.text.write("changed")
+    loaded = reload_value(WRAPPER)
+    assert loaded is not WRAPPER
+    assert loaded.text.getvalue() == "changed"
+
+
+def test_attributes_that_are_also_a_dictionary_stay_one_object() -> None:
+    phase = Phase()
+    bunch, loaded_phase, attributes = reload_value([Bunch(rate=1.0), phase, vars(phase)])
+    bunch.rate = loaded_phase.rate = 0.9
+    assert bunch["rate"] == attributes["rate"] == 0.9
+
+
+@pytest.mark.parametrize("container_type", [set, frozenset, dict.fromkeys])
+def test_cycle_through_hashed_instances_loads(container_type: Any) -> None:
+    left, right = Vertex(1), Vertex(2)
+    left.neighbors, right.neighbors = container_type([right]), container_type([left])
+    loaded = reload_value(left)
+    (neighbor,) = loaded.neighbors
+    assert (neighbor.key, loaded in neighbor.neighbors) == (2, True)
+
+
+def test_array_of_empty_strings_loads() -> None:
+    loaded = reload_value(np.zeros(3, [("name", "S0")])["name"])
+    assert (loaded.shape, loaded.itemsize) == ((3,), 0)
+
+
+def test_id_as_a_key_is_refused() -> None:
+    layer = np.zeros(2)
+    with pytest.raises(seqmail.StateError, match=r"value\[1\] has the key id\(self.value\[0\]\)"):
+        reload_value([layer, {id(layer): 0.9}])
+    assert reload_value({1 << 40: layer}).keys() == {1 << 40}
+
+
+class ShapeError(Exception):
+    def __init__(self, expected: int, actual: int) -> None:
+        super().__init__(f"{actual} is not {expected}")
+
+
+def test_later_save_that_would_not_load_is_refused_also_when_it_is_repeated() -> None:
+    recorder = StateRecorder(app, Holder(0))
+    recorder.save()
+    recorder.actor.value = {"errors": [ShapeError(1, 2)]}
+    for _ in range(3):
+        with pytest.raises(seqmail.StateError) as raised:
+            recorder.save()
+        assert str(raised.value).startswith(
+            "self.value['errors'][0], of the class ShapeError, would"
+        )
+
+
+def test_chain_that_is_too_deep_is_refused_with_a_remedy() -> None:
+    chain = None
+    for _ in range(5000):
+        chain = Vertex(0, chain)
+    with pytest.raises(seqmail.StateError, match=r"^self\.value\.neighbors.{,400} in a list$"):
+        reload_value(chain)

@@ -1,6 +1,6 @@
 //! Runs the handlers of a Python object as the turns of an actor.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use pyo3::call::PyCallArgs;
 use pyo3::intern;
@@ -13,9 +13,11 @@ use crate::application::{ActorType, Registry};
 use crate::batch::BatchBuilder;
 use crate::context::{Context, Timer};
 use crate::format::Format;
+use crate::globals::{check_globals, raise_earlier_error};
 use crate::interpreter::{attach_worker, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::state::ActorState;
+use crate::streams::lend_streams;
 
 #[derive(Clone)]
 pub struct Loader {
@@ -57,9 +59,13 @@ impl ActorLoader for Loader {
     fn load_actor(&self, key: u64, saved: Option<&[u8]>) -> Result<Box<dyn DynamicActor>, String> {
         attach_worker(|py| {
             let actor_type = self.get_type();
-            let (activity, result) = match saved {
-                Some(bytes) => ("loading the state", ActorState::load(py, actor_type, bytes)),
-                None => ("__init__", ActorState::create(py, actor_type, key)),
+            let actor = ActorId { group: actor_type.info.id, key };
+            let (activity, result) = match (raise_earlier_error(py, actor), saved) {
+                (Err(error), _) => (CHECKING_GLOBALS, Err(error)),
+                (_, Some(bytes)) => ("loading the state", ActorState::load(py, actor_type, bytes)),
+                (_, None) => {
+                    ("__init__", ActorState::create(py, actor_type, self.registry.seed, actor))
+                }
             };
             match result {
                 Ok(state) => Ok(Box::new(PythonActor { loader: self.clone(), key, state }) as _),
@@ -169,11 +175,17 @@ impl PythonActor {
             let (actor_type, step) = (self.loader.get_type(), self.state.get_step_count());
             let actor = ActorId { group: actor_type.info.id, key: self.key };
             let (object, generator) = (self.state.object.bind(py), &mut self.state.generator);
-            Context::lend(py, (&self.loader.registry, actor, step), context, generator, |context| {
-                handle(&Turn { actor_type, object, context })
-            })
-            .unwrap_or_else(|error| Err(error.into()))
-            .map_err(|failure| self.loader.describe_failure(py, self.key, step, failure))
+            let registry = &self.loader.registry;
+            let result = lend_streams(registry.seed, actor, &mut self.state.streams, || {
+                Context::lend(py, (registry, actor, step), context, generator, |context| {
+                    handle(&Turn { actor_type, object, context })
+                })
+            });
+            // Also after an exception, because the rollback does not undo a change of a global.
+            check_globals(py, actor)
+                .map_err(|error| Failure::new(CHECKING_GLOBALS, error))
+                .and(result.unwrap_or_else(|error| Err(error.into())))
+                .map_err(|failure| self.loader.describe_failure(py, self.key, step, failure))
         })
     }
 }
@@ -227,13 +239,21 @@ impl<'py> Turn<'_, 'py> {
         sender: Option<ActorId>,
         input: &Bound<'py, PyAny>,
     ) -> Result<(), Failure> {
-        self.object.call_method1(name, arguments).map(drop).map_err(|error| {
+        static SHOULD_RECORD: LazyLock<bool> =
+            LazyLock::new(|| std::env::var_os("SEQMAIL_CALL_RECORDING").is_some());
+        let result = match *SHOULD_RECORD {
+            true => import_cached!(name.py(), "seqmail._call_records", "CallRecorder")
+                .and_then(|recorder| recorder.call1((self.object, name))?.call1(arguments)),
+            false => self.object.call_method1(name, arguments),
+        };
+        result.map(drop).map_err(|error| {
             let input = Some((input.clone().unbind(),));
             Failure { sender, input, ..Failure::new(&name.to_string(), error) }
         })
     }
 }
 
+const CHECKING_GLOBALS: &str = "the check of the globals";
 const DECODING: &str = "decoding its input";
 
 struct Failure {

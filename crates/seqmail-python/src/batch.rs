@@ -1,6 +1,7 @@
 //! The messages or votes of one turn, decoded together.
 
 use numpy::PyArray1;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::{PyIterator, PyList, PySlice};
 use seqmail::ActorId;
@@ -25,6 +26,25 @@ pub struct Batch {
 
 #[pymethods]
 impl Batch {
+    /// For `pickle`.
+    #[new]
+    fn new(
+        values: Py<PyAny>,
+        senders: [Vec<Address>; 2],
+        row_ends: Option<Vec<usize>>,
+    ) -> PyResult<Self> {
+        let [senders, empty_senders] =
+            senders.map(|addresses| addresses.iter().map(|address| address.0).collect::<Vec<_>>());
+        if row_ends.as_ref().is_some_and(|row_ends| row_ends.len() != senders.len()) {
+            return Err(PyValueError::new_err("row_ends must have one element for each sender"));
+        }
+        Ok(Self { values, senders, empty_senders, row_ends })
+    }
+
+    fn __getnewargs__(&self) -> (&Py<PyAny>, [Vec<Address>; 2], Option<Vec<usize>>) {
+        (&self.values, [self.senders(), self.empty_senders()], self.row_ends.clone())
+    }
+
     /// The sender of each value.
     #[getter]
     fn senders(&self) -> Vec<Address> {

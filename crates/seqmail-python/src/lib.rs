@@ -5,16 +5,19 @@ mod address;
 mod application;
 mod array;
 mod batch;
+mod budget;
 mod client;
 mod context;
 mod errors;
 mod format;
+mod globals;
 mod interpreter;
 mod local_cluster;
 mod message;
 mod pending;
 mod run;
 mod state;
+mod streams;
 mod topology;
 
 #[pyo3::pymodule(gil_used = true)]
@@ -40,7 +43,11 @@ mod _native {
     #[pymodule_export]
     use crate::run::Run;
     #[pymodule_export]
-    use crate::state::{StateRecorder, apply_set_layout, encode_set_layout};
+    use crate::state::{
+        StateRecorder, apply_set_layout, decode_state, encode_set_layout, encode_state,
+    };
+    #[pymodule_export]
+    use crate::streams::{call_with_streams, clear_streams, get_streams};
     #[pymodule_export]
     use crate::topology::Topology;
 

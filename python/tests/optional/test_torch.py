@@ -71,3 +71,45 @@ def test_tensor_with_an_autograd_graph_is_refused() -> None:
 def test_sparse_tensor_is_rendered_as_its_entries() -> None:
     rendered = json.loads(render_value(torch.tensor([0.0, 7.0]).to_sparse()))
     assert rendered == {"shape": [2], "indices": [[1]], "values": [7.0]}
+
+
+def clip_gradient(gradient: Any) -> Any:
+    return gradient.clamp(-0.5, 0.5)
+
+
+def double_gradient(tensor: Any) -> None:
+    tensor.grad *= 2
+
+
+@pytest.mark.parametrize("name", ["requires_grad", "parameter"])
+def test_tensor_keeps_its_hooks_and_their_handles(name: str) -> None:
+    tensor = TENSORS[name]()
+    tensor.register_post_accumulate_grad_hook(double_gradient)
+    tensor, handle = round_trip((tensor, tensor.register_hook(clip_gradient)))
+    (3 * tensor).sum().backward()
+    assert tensor.grad.tolist() == [1] * 4
+    handle.remove()
+    (3 * tensor).sum().backward()
+    assert tensor.grad.tolist() == [8] * 4
+
+
+def test_hook_that_cannot_be_saved_is_refused() -> None:
+    layer = torch.nn.Linear(2, 2)
+    layer.bias.register_hook(lambda gradient: gradient)
+    with pytest.raises(StateError, match=r"a hook of self.value.*'bias'.* top level of a module"):
+        record(layer)
+
+
+def zero_weights(optimizer: Any, *_: Any) -> None:
+    optimizer.param_groups[0]["params"][0].data.zero_()
+
+
+def test_optimizer_keeps_its_hooks_and_attributes() -> None:
+    weights = torch.ones(2, requires_grad=True)
+    optimizer = torch.optim.SGD([weights], 0.1)
+    optimizer.register_step_post_hook(zero_weights)
+    optimizer.warm_up_count = 7
+    scheduler = torch.optim.lr_scheduler.StepLR(optimizer, 1)
+    weights, scheduler = round_trip((weights, scheduler))
+    scheduler.optimizer.step()
+    assert (weights.tolist(), scheduler.optimizer.warm_up_count) == ([0, 0], 7)

@@ -7,8 +7,9 @@ use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMet
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyFloat, PyFrozenSet, PyList, PySet};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use seqmail_core::config::MAX_STATE_BYTES;
+use smallvec::SmallVec;
 
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
@@ -20,6 +21,8 @@ use crate::interpreter::import_cached;
 
 /// A shorter `bytes` object stays in the pickle, where a change of length before it rewrites it.
 const MIN_SEGMENT_BYTES: usize = 1024;
+
+pub type TypeAddresses = SmallVec<[usize; 8]>;
 
 /// The pickler's output file and its `persistent_id` function.
 #[pyclass(module = "seqmail._native")]
@@ -36,6 +39,8 @@ pub struct Collector {
     /// Pickled objects with memory that an array could share, such as a `bytearray`.
     exporters: Vec<Py<PyAny>>,
     has_borrowed_memory: bool,
+    /// The addresses of the classes of the objects that `pickle` handles.
+    types: FxHashSet<usize>,
     plan: SegmentPlan,
 }
 
@@ -60,7 +65,10 @@ impl Collector {
             if object.is_exact_instance_of::<PyFloat>() || object.is_exact_instance_of::<PyAny>() {
                 return self.identify_sentinel(object);
             }
-            let Ok(address) = object.cast_exact::<Address>() else { return Ok(None) };
+            let Ok(address) = object.cast_exact::<Address>() else {
+                self.types.insert(object.get_type_ptr().addr());
+                return Ok(None);
+            };
             let actor = address.get().0;
             return Ok(Some((actor.group, actor.key).into_pyobject(py)?.into_any()));
         }
@@ -80,6 +88,9 @@ impl Collector {
                 return self.identify_sentinel(object);
             } else if scalar.is_none() && !object.is_instance_of::<PyUntypedArray>() {
                 self.exporters.push(object.clone().unbind());
+            }
+            if scalar.is_none() {
+                self.types.insert(object.get_type_ptr().addr());
             }
             return Ok(scalar.map(Bound::into_any));
         }
@@ -103,7 +114,11 @@ impl Collector {
 
 impl Collector {
     /// Moves what the pickler has produced into `snapshot`.
-    pub fn update_snapshot(&mut self, py: Python<'_>, snapshot: &mut Snapshot) -> PyResult<()> {
+    pub fn update_snapshot(
+        &mut self,
+        py: Python<'_>,
+        snapshot: &mut Snapshot,
+    ) -> PyResult<TypeAddresses> {
         // These two can run Python code, which may move an array's memory, so they come first.
         snapshot.dtypes = self.pickle_dtypes(py)?;
         let exported_extents = self.find_exported_extents(py);
@@ -125,7 +140,7 @@ impl Collector {
         self.shared_ids.clear();
         self.exporters.clear();
         self.has_borrowed_memory = false;
-        Ok(())
+        Ok(self.types.drain().collect())
     }
 
     fn identify_sentinel<'py>(

@@ -9,40 +9,54 @@ mod segments;
 mod set_layout;
 mod snapshot;
 mod type_filter;
+mod verification;
 
 use pyo3::intern;
 use pyo3::prelude::*;
-use seqmail::{SaveFormat, StateSaver};
+use pyo3::types::{PyBytes, PyType};
+use seqmail::{ActorId, SaveFormat, StateSaver};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
 
 pub use self::set_layout::{apply_set_layout, encode_set_layout};
 
+use self::collector::TypeAddresses;
 use self::pickler::Pickler;
-use self::snapshot::Snapshot;
+use self::snapshot::{RestoredActor, Snapshot};
+use self::verification::verify_snapshot;
 use crate::application::{ActorType, Application};
 use crate::errors::StateError;
+use crate::streams::lend_streams;
 
 /// A live actor, and what its last save recorded.
 pub struct ActorState {
     pub object: Py<PyAny>,
     /// `None` until a handler uses `Context.random`.
     pub generator: Option<Py<PyAny>>,
+    /// `None` until the actor draws from a global generator, such as that of `numpy.random`.
+    pub streams: Option<Py<PyAny>>,
     snapshot: Snapshot,
     saver: StateSaver,
     is_new: bool,
 }
 
 impl ActorState {
-    pub fn create(py: Python<'_>, actor_type: &ActorType, key: u64) -> PyResult<Self> {
-        actor_type.class.call1(py, (key,)).map(Self::new)
+    pub fn create(
+        py: Python<'_>,
+        actor_type: &ActorType,
+        seed: u64,
+        actor: ActorId,
+    ) -> PyResult<Self> {
+        let mut streams = None;
+        let object =
+            lend_streams(seed, actor, &mut streams, || actor_type.class.call1(py, (actor.key,)))?;
+        Ok(Self { streams, ..Self::new(object) })
     }
 
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
-        let (snapshot, saver) = Snapshot::load_saved(saved_state)
-            .map_err(|error| StateError::new_err(format!("invalid saved state: {error}")))?;
-        let (object, generator) = snapshot.restore(actor_type.class.bind(py))?;
-        Ok(Self { object, generator, snapshot, saver, is_new: false })
+        let (snapshot, saver) = Snapshot::load_saved(saved_state)?;
+        let (object, generator, streams) = snapshot.restore(actor_type.class.bind(py))?;
+        Ok(Self { object, generator, streams, snapshot, saver, is_new: false })
     }
 
     #[inline]
@@ -57,20 +71,9 @@ impl ActorState {
 
     /// Brings the snapshot up to date. After an error, `self` must not be used again.
     pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
-        let object = self.object.bind(py);
-        let state = object.call_method0(intern!(py, "__getstate__"))?;
-        let generator = self.generator.as_ref().map(|generator| generator.bind(py));
-        Pickler::with_thread_local(py, |pickler| {
-            pickler.capture(object, generator, &state, &mut self.snapshot)
-        })?;
-        if std::mem::take(&mut self.is_new) || actor_type.should_verify_every_save {
-            self.snapshot.restore(actor_type.class.bind(py)).map_err(|cause| {
-                let error = StateError::new_err(format!("the state would not load again: {cause}"));
-                error.set_cause(py, Some(cause));
-                error
-            })?;
-        }
-        Ok(())
+        let types = self.update_snapshot(py)?;
+        let is_first_save = std::mem::take(&mut self.is_new);
+        verify_snapshot(self.object.bind(py), actor_type, &self.snapshot, &types, is_first_save)
     }
 
     /// It does not need the interpreter.
@@ -78,9 +81,32 @@ impl ActorState {
         self.saver.save_state(&self.snapshot, false, output)
     }
 
+    /// Applies the captured changes to `saved_state`, and returns their length.
+    fn update_saved_state(&mut self, saved_state: &mut Vec<u8>) -> PyResult<usize> {
+        let mut output = Vec::new();
+        if self.write_captured(&mut output).map_err(StateError::new_err)? == SaveFormat::Whole {
+            output = diff_states(saved_state, &output);
+        }
+        apply_patches(saved_state, &mut Reader::new(&output))
+            .map_err(|error| StateError::new_err(error.to_string()))?;
+        Ok(output.len())
+    }
+
+    #[inline]
+    fn update_snapshot(&mut self, py: Python<'_>) -> PyResult<TypeAddresses> {
+        let object = self.object.bind(py);
+        let state = object.call_method0(intern!(py, "__getstate__"))?;
+        let [generator, streams] = [&self.generator, &self.streams]
+            .map(|value| value.as_ref().map(|value| value.bind(py)));
+        self.snapshot.set_generators(generator, streams)?;
+        Pickler::with_thread_local(py, |pickler| {
+            pickler.capture(object, generator, &state, &mut self.snapshot)
+        })
+    }
+
     fn new(object: Py<PyAny>) -> Self {
         let (snapshot, saver) = Default::default();
-        Self { object, generator: None, snapshot, saver, is_new: true }
+        Self { object, generator: None, streams: None, snapshot, saver, is_new: true }
     }
 }
 
@@ -105,14 +131,7 @@ impl StateRecorder {
     /// Saves the actor, and returns how many bytes the commit would record.
     fn save(&mut self, py: Python<'_>) -> PyResult<usize> {
         self.state.capture(py, self.application.get().registry.get_type(self.group)?)?;
-        let mut output = Vec::new();
-        if self.state.write_captured(&mut output).map_err(StateError::new_err)? == SaveFormat::Whole
-        {
-            output = diff_states(&self.saved_state, &output);
-        }
-        apply_patches(&mut self.saved_state, &mut Reader::new(&output))
-            .map_err(|error| StateError::new_err(error.to_string()))?;
-        Ok(output.len())
+        self.state.update_saved_state(&mut self.saved_state)
     }
 
     /// Replaces the actor with one that is loaded from the last save, and returns it.
@@ -121,6 +140,29 @@ impl StateRecorder {
         self.state = ActorState::load(py, actor_type, &self.saved_state)?;
         Ok(self.state.object.clone_ref(py))
     }
+}
+
+/// Returns a whole saved state, for `decode_state`.
+#[pyfunction]
+pub fn encode_state(
+    py: Python<'_>,
+    actor: Py<PyAny>,
+    generator: Option<Py<PyAny>>,
+    streams: Option<Py<PyAny>>,
+) -> PyResult<Bound<'_, PyBytes>> {
+    let mut state = ActorState { generator, streams, ..ActorState::new(actor) };
+    state.update_snapshot(py)?;
+    let mut saved_state = Vec::new();
+    state.update_saved_state(&mut saved_state)?;
+    Ok(PyBytes::new(py, &saved_state))
+}
+
+#[pyfunction]
+pub fn decode_state(
+    actor_class: &Bound<'_, PyType>,
+    saved_state: &[u8],
+) -> PyResult<RestoredActor> {
+    Snapshot::load_saved(saved_state)?.0.restore(actor_class)
 }
 
 fn diff_states(old: &[u8], new: &[u8]) -> Vec<u8> {

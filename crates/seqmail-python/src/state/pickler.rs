@@ -5,10 +5,9 @@ use std::cell::Cell;
 use pyo3::intern;
 use pyo3::prelude::*;
 
-use super::collector::Collector;
+use super::collector::{Collector, TypeAddresses};
 use super::snapshot::Snapshot;
 use super::type_filter::add_type_filter;
-use crate::format::Format;
 use crate::interpreter::import_cached;
 
 /// Clearing a pickler's memo takes as long as its largest save, so one that was large is dropped.
@@ -21,21 +20,22 @@ pub struct Pickler {
 }
 
 impl Pickler {
-    /// `run` returns the length of the pickle that it made.
+    /// `run` returns the result of `capture`.
     #[inline]
     pub fn with_thread_local(
         py: Python<'_>,
-        run: impl FnOnce(&Self) -> PyResult<usize>,
-    ) -> PyResult<()> {
+        run: impl FnOnce(&Self) -> PyResult<(usize, TypeAddresses)>,
+    ) -> PyResult<TypeAddresses> {
         thread_local!(static IDLE: Cell<Option<Pickler>> = const { Cell::new(None) });
         let pickler = IDLE.take().map_or_else(|| Self::new(py), Ok)?;
-        if run(&pickler)? <= MAX_REUSED_PICKLE_BYTES {
+        let (length, types) = run(&pickler)?;
+        if length <= MAX_REUSED_PICKLE_BYTES {
             IDLE.set(Some(pickler));
         }
-        Ok(())
+        Ok(types)
     }
 
-    /// Updates `snapshot` to the `state` of `actor`, and returns the length of its pickle.
+    /// Updates `snapshot` to the `state` of `actor`, and returns its pickle's length and classes.
     #[inline]
     pub fn capture<'py>(
         &self,
@@ -43,24 +43,21 @@ impl Pickler {
         generator: Option<&Bound<'py, PyAny>>,
         state: &Bound<'py, PyAny>,
         snapshot: &mut Snapshot,
-    ) -> PyResult<usize> {
+    ) -> PyResult<(usize, TypeAddresses)> {
         let py = actor.py();
         let mut roots = [actor.as_ptr().addr(), 0, 0];
         if let Some(generator) = generator {
             let bit_generator = generator.getattr(intern!(py, "bit_generator"))?;
             roots[1..].copy_from_slice(&[generator.as_ptr().addr(), bit_generator.as_ptr().addr()]);
-            let get_state = import_cached!(py, "seqmail._random", "get_generator_state")?;
-            let encoded = Format::Pickle.encode(&get_state.call1((bit_generator,))?)?;
-            encoded.read(|bytes| bytes.clone_into(&mut snapshot.generator));
         }
         self.collector.borrow_mut(py).roots = roots;
         if let Err(error) = self.dump.call1(py, (state,)) {
             let explain = import_cached!(py, "seqmail._save_errors", "explain_pickling_error")?;
             return Err(PyErr::from_value(explain.call1((actor, state, error.into_value(py)))?));
         }
-        self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
+        let types = self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
         self.clear_memo.call0(py)?;
-        Ok(snapshot.pickle.len())
+        Ok((snapshot.pickle.len(), types))
     }
 
     fn new(py: Python<'_>) -> PyResult<Self> {

@@ -1,15 +1,21 @@
 //! The stored form of a Python actor.
 
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 use seqmail::{CodecError, State, StateSaver, TrackedBuffer, load_state};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::errors::StateError;
+use crate::format::Format;
 use crate::interpreter::import_cached;
 
 /// A restored segment keeps its address modulo this, which selects code paths in vector libraries.
 pub const ALIGNMENT_BYTES: usize = 64;
+
+/// An actor, its generator and its streams.
+pub type RestoredActor = (Py<PyAny>, Option<Py<PyAny>>, Option<Py<PyAny>>);
 
 /// The parts that seldom change their length come first, so that the others do not shift them.
 #[derive(Default, Serialize, Deserialize)]
@@ -23,9 +29,9 @@ pub struct Snapshot {
     #[serde(with = "serde_bytes")]
     pub dtypes: Vec<u8>,
     pub segments: Vec<Segment>,
-    /// Pickled, or nothing until a handler uses `Context.random`.
+    /// A pickle of the streams if `version` says so, and then one of `Context.random` once it is used.
     #[serde(with = "serde_bytes")]
-    pub generator: Vec<u8>,
+    generators: Vec<u8>,
     /// The result of the object's `__getstate__`.
     pub pickle: TrackedBuffer,
 }
@@ -34,6 +40,7 @@ pub struct Snapshot {
 enum Version {
     #[default]
     First,
+    WithStreams,
 }
 
 /// The encoded `Version` of a snapshot whose other fields may have any layout.
@@ -89,17 +96,44 @@ pub enum Dtype {
 
 impl Snapshot {
     /// Like `load_state`, with an error that names an unknown version.
-    pub fn load_saved(bytes: &[u8]) -> Result<(Self, StateSaver), CodecError> {
-        load_state(bytes).map_err(|error| match load_state(bytes) {
-            Ok((VersionByte(Some(version @ 1..)), _)) => CodecError::new(format!(
-                "it has Python format version {version}, but this program reads version 0"
-            )),
-            _ => error,
+    pub fn load_saved(bytes: &[u8]) -> PyResult<(Self, StateSaver)> {
+        load_state(bytes).map_err(|error| {
+            let reason = match load_state(bytes) {
+                Ok((VersionByte(Some(version @ 2..)), _)) => format!(
+                    "it has Python format version {version}, but this program reads versions 0 and 1"
+                ),
+                _ => error.to_string(),
+            };
+            StateError::new_err(format!("invalid saved state: {reason}"))
         })
     }
 
-    /// Returns a new actor and its generator. NumPy checks each layout against its segment.
-    pub fn restore(&self, class: &Bound<'_, PyType>) -> PyResult<(Py<PyAny>, Option<Py<PyAny>>)> {
+    #[inline]
+    pub fn set_generators(
+        &mut self,
+        generator: Option<&Bound<'_, PyAny>>,
+        streams: Option<&Bound<'_, PyAny>>,
+    ) -> PyResult<()> {
+        self.generators.clear();
+        let mut append = |state: Bound<'_, PyAny>| {
+            Format::Pickle
+                .encode(&state)
+                .map(|encoded| encoded.read(|bytes| self.generators.extend_from_slice(bytes)))
+        };
+        if let Some(streams) = streams {
+            append(streams.call_method0(intern!(streams.py(), "get_state"))?)?;
+            self.version = Version::WithStreams;
+        }
+        if let Some(generator) = generator {
+            let get_state =
+                import_cached!(generator.py(), "seqmail._random", "get_generator_state")?;
+            append(get_state.call1((generator,))?)?;
+        }
+        Ok(())
+    }
+
+    /// NumPy checks each layout against its segment.
+    pub fn restore(&self, class: &Bound<'_, PyType>) -> PyResult<RestoredActor> {
         let py = class.py();
         let convert_layout = |layout: &Layout| -> PyResult<_> {
             let Layout { offset, dtype, is_writeable, is_owner, .. } = *layout;
@@ -119,7 +153,8 @@ impl Snapshot {
             records.collect::<PyResult<Vec<_>>>()?,
             segments.collect::<Vec<_>>(),
             PyBytes::new(py, &self.dtypes),
-            PyBytes::new(py, &self.generator),
+            PyBytes::new(py, &self.generators),
+            matches!(self.version, Version::WithStreams),
         );
         import_cached!(py, "seqmail._state", "restore_actor")?.call1(arguments)?.extract()
     }

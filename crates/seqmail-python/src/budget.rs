@@ -1,0 +1,44 @@
+//! Limits the CPU time of a check that would be too slow after every turn.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Instant;
+
+use pyo3::prelude::*;
+
+use crate::interpreter::import_cached;
+
+/// Elapsed time for each unit of a check's CPU time.
+const ELAPSED_TIME_FACTOR: f64 = 300.0;
+/// What a check costs outside its measurement: the clock's system calls, and evicted cache lines.
+const OVERHEAD_SECONDS: f64 = 10e-6;
+/// The most unused time that a budget keeps. It pays for 33 ms of checks in a row.
+const MAX_CREDIT_MICROS: u64 = 10_000_000;
+
+/// A token bucket. The interpreter's lock orders its uses.
+pub struct Budget {
+    due_micros: AtomicU64,
+}
+
+impl Budget {
+    pub const fn new() -> Self {
+        Self { due_micros: AtomicU64::new(0) }
+    }
+
+    #[inline]
+    pub fn run_if_due(&self, py: Python<'_>, check: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
+        static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+        let now_micros = START.elapsed().as_micros() as u64 + MAX_CREDIT_MICROS;
+        if now_micros < self.due_micros.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        // The check's elapsed time would include other threads' turns, and a pause of the process.
+        let get_cpu_time = import_cached!(py, "time", "thread_time")?;
+        let start_seconds: f64 = get_cpu_time.call0()?.extract()?;
+        let result = check();
+        let seconds = get_cpu_time.call0()?.extract::<f64>()? - start_seconds + OVERHEAD_SECONDS;
+        self.due_micros.fetch_max(now_micros - MAX_CREDIT_MICROS, Ordering::Relaxed);
+        self.due_micros.fetch_add((seconds * 1e6 * ELAPSED_TIME_FACTOR) as u64, Ordering::Relaxed);
+        result
+    }
+}

@@ -1,0 +1,69 @@
+//! Tells `seqmail/_streams.py` whose random streams the running thread draws from.
+
+use std::cell::Cell;
+
+use pyo3::prelude::*;
+use seqmail::ActorId;
+
+use crate::interpreter::import_cached;
+
+enum Scope {
+    /// The thread runs no actor's code.
+    Process,
+    /// The actor has never drawn a number, so that most turns create and save nothing.
+    Unused {
+        seed: u64,
+        actor: ActorId,
+    },
+    Used(Py<PyAny>),
+}
+
+thread_local!(static SCOPE: Cell<Scope> = const { Cell::new(Scope::Process) });
+
+/// Runs code of `actor`. Its first draw creates `streams`.
+#[inline]
+pub fn lend_streams<R>(
+    seed: u64,
+    actor: ActorId,
+    streams: &mut Option<Py<PyAny>>,
+    run: impl FnOnce() -> R,
+) -> R {
+    SCOPE.set(streams.take().map_or(Scope::Unused { seed, actor }, Scope::Used));
+    let result = run();
+    if let Scope::Used(used) = SCOPE.replace(Scope::Process) {
+        *streams = Some(used);
+    }
+    result
+}
+
+/// Returns the running actor's `Streams`, or `None` outside of a turn.
+#[pyfunction]
+pub fn get_streams(py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+    let streams = match SCOPE.replace(Scope::Process) {
+        Scope::Process => return Ok(None),
+        Scope::Unused { seed, actor } => import_cached!(py, "seqmail._streams", "Streams")?
+            .call1((seed, (actor.group, actor.key)))?
+            .unbind(),
+        Scope::Used(streams) => streams,
+    };
+    SCOPE.set(Scope::Used(streams.clone_ref(py)));
+    Ok(Some(streams))
+}
+
+/// Calls `function` with other streams, or for `None` with those of the process.
+#[pyfunction]
+pub fn call_with_streams<'py>(
+    streams: Option<Py<PyAny>>,
+    function: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    let outer_scope = SCOPE.replace(streams.map_or(Scope::Process, Scope::Used));
+    let result = function.call0();
+    SCOPE.set(outer_scope);
+    result
+}
+
+/// Gives the thread the streams of the process.
+#[pyfunction]
+pub fn clear_streams() {
+    SCOPE.set(Scope::Process);
+}

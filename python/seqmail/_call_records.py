@@ -1,0 +1,203 @@
+"""Records handler calls in a node, and repeats one after a load, for `check-reloads`."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import pickle
+import sys
+from collections import Counter
+from collections.abc import Iterator, KeysView, ValuesView
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, ClassVar
+
+from seqmail._differences import find_difference
+from seqmail._native import (
+    Address,
+    Context,
+    Timer,
+    call_with_streams,
+    decode_state,
+    encode_state,
+    get_streams,
+)
+
+# `crates/seqmail-python/src/actor.rs` reads it too. It holds a directory and a number of actors.
+RECORDING_VARIABLE = "SEQMAIL_CALL_RECORDING"
+
+# After this many calls of an actor, the gaps between its records grow.
+_CONSECUTIVE_CALL_COUNT = 32
+_MAX_RECORDED_BYTES = 256 << 20
+
+
+@dataclasses.dataclass
+class CallRecord:
+    actor_class: type
+    address: Address
+    handler_name: str
+    call_index: int
+    state_before: bytes
+    pickled_arguments: bytes
+    state_after: bytes = b""
+    # The attributes of the `Context` that the handler has read
+    context_values: dict[str, Any] = dataclasses.field(default_factory=dict)
+    # Each call of a `Context` method, with its pickled arguments, its result and its exception
+    effects: list[tuple[str, bytes, Any, Exception | None]] = dataclasses.field(
+        default_factory=list
+    )
+    module_names: list[str] = dataclasses.field(default_factory=list)
+
+    def describe_call(self) -> str:
+        name = f"{self.actor_class.__name__}/{self.address.key} in {self.handler_name}"
+        if self.handler_name == "handle_step":
+            return f"{name} at step {self.context_values['step']}"
+        return f"{name}, its call {self.call_index + 1}"
+
+
+class CallRecorder:
+    """Stands for a bound handler."""
+
+    call_counts: ClassVar[dict[Address, int]] = {}
+    actor_counts: ClassVar[Counter[int]] = Counter()
+    byte_count = 0
+    module_count = len(sys.modules)
+
+    def __init__(self, actor: Any, handler_name: str) -> None:
+        self._actor, self._handler_name = actor, handler_name
+
+    def __call__(self, context: Context, *arguments: Any) -> None:
+        handler, address = getattr(self._actor, self._handler_name), context.address
+        directory, max_actor_count = json.loads(os.environ[RECORDING_VARIABLE])
+        if (call_index := self._count_call(address, max_actor_count)) is None:
+            handler(context, *arguments)
+            return
+        record = CallRecord(
+            type(self._actor),
+            address,
+            self._handler_name,
+            call_index,
+            encode_state(self._actor, context.random, get_streams()),
+            pickle.dumps([_convert_timer(argument) for argument in arguments], 5),
+            context_values={"step": context.step},
+        )
+        handler(_RecordingContext(context, record), *arguments)
+        record.state_after = encode_state(self._actor, context.random, get_streams())
+        if CallRecorder.module_count != len(sys.modules):
+            record.module_names, CallRecorder.module_count = list(sys.modules), len(sys.modules)
+        with Path(directory, f"{address.group}-{address.key}-{os.getpid()}").open("ab") as file:
+            CallRecorder.byte_count += file.write(pickle.dumps(record, 5))
+
+    def _count_call(self, address: Address, max_actor_count: int) -> int | None:
+        """Returns the call's index if it is to be recorded."""
+        if address not in self.call_counts:
+            if self.actor_counts[address.group] >= max_actor_count:
+                return None
+            self.actor_counts[address.group] += 1
+        index = self.call_counts.get(address, 0)
+        self.call_counts[address] = index + 1
+        # An odd interval, since models often act on every second or tenth step.
+        interval = 2 * (index // _CONSECUTIVE_CALL_COUNT) + 1
+        return index if index % interval == 0 and self.byte_count < _MAX_RECORDED_BYTES else None
+
+
+def read_records(path: Path) -> Iterator[CallRecord]:
+    """The last record is incomplete if its node was killed."""
+    with path.open("rb") as file, contextlib.suppress(EOFError, pickle.UnpicklingError):
+        while True:
+            yield pickle.load(file)
+
+
+def repeat_call(record: CallRecord) -> str | None:
+    """Loads the actor, calls the handler again, and describes the first difference."""
+    actor, generator, streams = decode_state(record.actor_class, record.state_before)
+    context = _RepeatingContext(record, generator)
+    handler, arguments = getattr(actor, record.handler_name), pickle.loads(record.pickled_arguments)
+    call_with_streams(streams, lambda: handler(context, *arguments))
+    expected = _list_outcomes(record, record.state_after, [item[:2] for item in record.effects])
+    actual = _list_outcomes(record, encode_state(actor, generator, streams), context.effects)
+    differences = (
+        find_difference(name, value, actual.get(name)) for name, value in expected.items()
+    )
+    return next(filter(None, differences), None)
+
+
+def _list_outcomes(
+    record: CallRecord, saved_state: bytes, effects: list[tuple[str, bytes]]
+) -> dict[str, Any]:
+    actor, generator, streams = decode_state(record.actor_class, saved_state)
+    outcomes = {"self": actor, "the list of Context calls": [name for name, _ in effects]}
+    for index, (name, pickled) in enumerate(effects):
+        arguments, options = pickle.loads(pickled)
+        outcomes[f"context.{name} (call {index + 1}): arguments"] = [*arguments, *options.values()]
+    outcomes["the position of context.random"] = generator.bit_generator.state
+    outcomes["the position of the global random streams"] = streams.get_state()[-1]
+    return outcomes
+
+
+def _convert_timer(value: Any) -> Any:
+    return SimpleNamespace(id=value.id, due=value.due) if isinstance(value, Timer) else value
+
+
+def _expand_iterators(arguments: tuple[Any, ...]) -> tuple[Any, ...]:
+    """Keys may be any iterable, also in the dictionary of `set_voters`."""
+
+    def expand(value: Any) -> Any:
+        return list(value) if isinstance(value, Iterator | KeysView | ValuesView) else value
+
+    match arguments:
+        case (dict() as voters,):
+            return ({group: expand(keys) for group, keys in voters.items()},)
+    return tuple(map(expand, arguments))
+
+
+def _prepare_call(
+    arguments: tuple[Any, ...], options: dict[str, Any]
+) -> tuple[tuple[Any, ...], dict[str, Any]]:
+    expanded = {name: _expand_iterators((value,))[0] for name, value in options.items()}
+    return _expand_iterators(arguments), expanded
+
+
+class _RecordingContext:
+    def __init__(self, context: Context, record: CallRecord) -> None:
+        self._context, self._record, self.random = context, record, context.random
+
+    def __getattr__(self, name: str) -> Any:
+        member = getattr(self._context, name)
+        if not callable(member):
+            return self._record.context_values.setdefault(name, member)
+
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            arguments, options = call = _prepare_call(arguments, options)
+            pickled = pickle.dumps(call, 5)
+            try:
+                result = member(*arguments, **options)
+            except Exception as error:
+                self._record.effects.append((name, pickled, None, error))
+                raise
+            self._record.effects.append((name, pickled, result, None))
+            return result
+
+        return call_method
+
+
+class _RepeatingContext:
+    def __init__(self, record: CallRecord, generator: Any) -> None:
+        self._record, self.random = record, generator
+        self.effects: list[tuple[str, bytes]] = []
+
+    def __getattr__(self, name: str) -> Any:
+        if not callable(getattr(Context, name)):
+            if name not in self._record.context_values:
+                raise AttributeError(f"the handler did not read context.{name} without the reload")
+            return self._record.context_values[name]
+
+        def call_method(*arguments: Any, **options: Any) -> Any:
+            index = len(self.effects)
+            self.effects.append((name, pickle.dumps(_prepare_call(arguments, options), 5)))
+            for _, _, result, error in self._record.effects[index : index + 1]:
+                if error is not None:
+                    raise error
+                return result
+
+        return call_method

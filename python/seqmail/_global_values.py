@@ -1,0 +1,192 @@
+"""What a global of each type refers to, and how a change of it shows."""
+
+import array
+import ctypes
+import enum
+import functools
+import gc
+import itertools
+import logging
+import operator
+import random
+import sys
+import zlib
+from collections import deque
+from collections.abc import Callable, Iterator
+from types import BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from seqmail._object_graph import (
+    CONTAINER_TYPES,
+    DEFINITION_TYPES,
+    UNORDERED_LABEL,
+    Child,
+    get_attributes,
+    get_namespace,
+    iterate_items,
+    list_slot_names,
+)
+from seqmail._streams import is_stream_proxy, read_generator_state
+from seqmail._user_code import is_user_class, is_user_module
+
+CACHED_FUNCTION_TYPE = type(functools.cache(abs))
+
+# The attributes of these libraries' objects are the user's data. Those of others, such as a
+# logger, a pool or a progress bar, are internals, which change in ordinary use.
+_DATA_MODULES = (
+    *("abc", "argparse", "builtins", "collections", "networkx", "sklearn", "types", "typing"),
+    *("torch.nn", "torch.optim"),
+)
+_REFERENCE_NAMES: dict[type, tuple[str, ...]] = {
+    BuiltinMethodType: ("__self__",),
+    MethodType: ("__self__", "__func__"),
+    classmethod: ("__func__",),
+    staticmethod: ("__func__",),
+    property: ("fget", "fset"),
+    functools.cached_property: ("func",),
+    functools.partial: ("func", "args", "keywords"),
+    CACHED_FUNCTION_TYPE: ("__wrapped__",),
+}
+
+
+class Description(NamedTuple):
+    """Without any member, it describes an object that cannot change."""
+
+    children: Iterator[Child] = iter(())
+    # The object's attributes, which `children` omits.
+    namespace: dict[str, Any] | None = None
+    # Whether the object itself holds references that can change.
+    is_container: bool = False
+    # Returns a value that changes with the content.
+    read_content: Callable[[], Any] | None = None
+    byte_count: int = 0
+    # Whether it could change unnoticed.
+    is_opaque: bool = False
+
+
+def describe_value(value: Any) -> Description:
+    value_type = type(value)
+    if issubclass(value_type, type):
+        is_watched = is_user_class(value)
+        bases = [(".__bases__", value.__bases__)] if is_watched else []
+        return Description(iter(bases), _get_mapping(vars(value)) if is_watched else None)
+    if value_type is FunctionType and is_user_module(value.__globals__.get("__name__")):
+        names = "__closure__", "__defaults__", "__kwdefaults__"
+        return Description(_iterate_references(value, names), vars(value))
+    if value_type in _REFERENCE_NAMES:
+        return Description(_iterate_references(value, _REFERENCE_NAMES[value_type]))
+    if value_type is CellType:
+        cells = ((".cell_contents", content) for content in gc.get_referents(value))
+        return Description(cells, is_container=True)
+    if value_type is MappingProxyType:
+        return Description(iter([(".mapping", _get_mapping(value))]))
+    if issubclass(value_type, (*DEFINITION_TYPES, enum.Enum, logging.Logger)):
+        return Description()
+    if is_stream_proxy(value) or value_type is object:
+        return Description()
+    return _describe_memory(value) or _describe_iterator(value) or _describe_instance(value)
+
+
+def is_generator(value: Any) -> bool:
+    torch = sys.modules.get("torch")
+    types = random.Random, np.random.RandomState, np.random.Generator, np.random.BitGenerator
+    return issubclass(type(value), (*types, getattr(torch, "Generator", ()))) and not (
+        is_stream_proxy(value) or issubclass(type(value), random.SystemRandom)
+    )
+
+
+def is_instance_of_library(value: Any, module_name: str, *class_names: str) -> bool:
+    module = sys.modules.get(module_name)
+    return any(issubclass(type(value), getattr(module, name, ())) for name in class_names)
+
+
+def _iterate_references(value: Any, names: tuple[str, ...]) -> Iterator[Child]:
+    return ((f".{name}", getattr(value, name)) for name in names)
+
+
+def _get_mapping(proxy: MappingProxyType[str, Any]) -> Any:
+    return gc.get_referents(proxy)[0]
+
+
+def _describe_memory(value: Any) -> Description | None:
+    read: Callable[[Any], Any]
+    if is_generator(value):
+        read, byte_count = read_generator_state, 10_000
+    elif issubclass(type(value), np.ndarray):
+        if not value.flags.writeable or isinstance(value, np.memmap):
+            return Description(is_opaque=value.flags.writeable)
+        read, byte_count = _hash_array, value.nbytes
+    elif issubclass(type(value), (bytearray, array.array)):
+        read, byte_count = zlib.crc32, memoryview(value).nbytes
+    elif is_instance_of_library(value, "torch", "Tensor"):
+        read, byte_count = _hash_tensor, 5000 + value.numel() * value.element_size()
+    elif is_instance_of_library(value, "pandas", "DataFrame", "Series"):
+        read, byte_count = _hash_table, 1_000_000 + 8 * value.size
+    else:
+        return None
+    return Description(read_content=functools.partial(read, value), byte_count=byte_count + 500)
+
+
+def _hash_array(value: Any) -> Any:
+    plain = np.asarray(value)
+    is_bytes = plain.flags.forc and not plain.dtype.hasobject and plain.size > 1000
+    memory: Any = plain.ravel("K").view(np.uint8) if is_bytes else plain.tobytes()
+    return plain.shape, zlib.crc32(memory)
+
+
+def _hash_tensor(tensor: Any) -> Any:
+    if not tensor.is_cpu or tensor.layout is not sys.modules["torch"].strided:
+        return tensor._version
+    # `numpy()` would make the storage's size fixed.
+    storage = tensor.untyped_storage()
+    memory = (ctypes.c_char * storage.nbytes()).from_address(storage.data_ptr() or 1)
+    return tensor.shape, zlib.crc32(memory)
+
+
+def _hash_table(table: Any) -> Any:
+    try:
+        rows = sys.modules["pandas"].util.hash_pandas_object(table).to_numpy()
+    except TypeError:
+        # A cell holds an object without a hash, such as a list.
+        return table.shape
+    return table.shape, _hash_array(rows)
+
+
+def _describe_iterator(value: Any) -> Description | None:
+    value_type = type(value)
+    if value_type.__module__ not in ("builtins", "itertools") or "__next__" not in vars(value_type):
+        return None
+    read: Any = repr if value_type is itertools.count else operator.length_hint
+    # A generator also refers to its module's globals.
+    sources = [source for source in gc.get_referents(value) if hasattr(type(source), "__next__")]
+    children = ((UNORDERED_LABEL, source) for source in sources)
+    return Description(children, None, True, functools.partial(read, value), 500)
+
+
+def _describe_instance(value: Any) -> Description:
+    value_type: Any = type(value)
+    if not _has_only_data(value_type):
+        # A value with its own hash, such as a path or a date, is immutable by convention.
+        return Description(is_opaque=value_type.__hash__ in (None, object.__hash__))
+    namespace, slot_names = get_namespace(value), list_slot_names(value_type)
+    slots = get_attributes(value).items() if slot_names else ()
+    children = itertools.chain(
+        iterate_items(value),
+        ((f".{name}", item) for name, item in slots if name in slot_names),
+        [(".__class__", value_type)] if value_type not in CONTAINER_TYPES else [],
+    )
+    is_container = bool(slot_names) or issubclass(value_type, (dict, list, set, deque))
+    return Description(children, namespace, is_container)
+
+
+@functools.cache
+def _has_only_data(value_type: type) -> bool:
+    def is_data_class(base: type) -> bool:
+        module_name = f"{base.__module__}."
+        return is_user_class(base) or module_name.startswith(
+            tuple(f"{name}." for name in _DATA_MODULES)
+        )
+
+    return all(map(is_data_class, value_type.__mro__))

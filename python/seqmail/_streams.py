@@ -1,0 +1,225 @@
+"""Gives each actor its own stream of `random`, `numpy.random` and PyTorch, saved with its state.
+
+Turns overlap, so they cannot take turns with one generator. Each library's global generator is
+replaced with a proxy instead, which forwards to the generator of the thread's actor.
+
+Saved states name `get_global_generator`, so it keeps its name and signature.
+"""
+
+import array
+import functools
+import hashlib
+import importlib
+import os
+import pickle
+import random
+import sys
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from seqmail._native import clear_streams, get_streams
+from seqmail._references import list_bound_methods, replace_references
+
+# Each library's module and variable for its global generator
+_GLOBAL_NAMES = {
+    "random": ("random", "_inst"),
+    "numpy": ("numpy.random.mtrand", "_rand"),
+    "torch": ("torch", "default_generator"),
+}
+_proxy_libraries: dict[type, str] = {}
+# What the script has seeded each library with, if it has
+_seed_digests: dict[str, bytes] = {}
+
+
+class Streams(dict[str, Any]):
+    """The generator of each library that one actor has drawn from."""
+
+    def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
+        self.seed, self._owner = seed, owner
+
+    def __missing__(self, library: str) -> Any:
+        sources = repr((self.seed, self._owner, library, _seed_digests.get(library)))
+        return self.setdefault(library, _create_generator(library, sources.encode()))
+
+    def get_state(self) -> tuple[Any, ...]:
+        states = {library: _encode_state(library, generator) for library, generator in self.items()}
+        return self.seed, self._owner, states
+
+
+class _ProxyMethod:
+    """Replaces a function such as `random.random`. It equals the original, by which a compiler such
+    as Numba may have registered its own implementation.
+    """
+
+    def __init__(self, original: Any, method: Any) -> None:
+        # A tuple keeps the original from being replaced.
+        self._originals, self._method, self.__self__ = (original,), method, method.__self__
+        functools.update_wrapper(self, method, updated=())
+        self.__module__ = original.__module__
+
+    def __call__(self, *arguments: Any, **options: Any) -> Any:
+        return self._method(*arguments, **options)
+
+    def __eq__(self, other: object) -> bool:
+        return other is self or other in self._originals
+
+    def __hash__(self) -> int:
+        return hash(self._originals[0])
+
+    def __reduce__(self) -> Any:
+        return self._method.__reduce__()
+
+
+def restore_streams(state: tuple[Any, ...]) -> Streams:
+    seed, owner, states = state
+    streams = Streams(seed, owner)
+    streams.update({library: _decode_state(library, saved) for library, saved in states.items()})
+    return streams
+
+
+def get_global_generator(library: str) -> Any:
+    module_name, variable = _GLOBAL_NAMES[library]
+    return getattr(importlib.import_module(module_name), variable)
+
+
+def reduce_global_generator(value: Any) -> Any:
+    """An estimator or a distribution that holds a global generator must hold it after a load."""
+    for library, (module_name, variable) in _GLOBAL_NAMES.items():
+        if value is getattr(sys.modules.get(module_name), variable, None):
+            return get_global_generator, (library,)
+    return NotImplemented
+
+
+def is_stream_proxy(value: Any) -> bool:
+    return type(value) in _proxy_libraries
+
+
+def read_generator_state(generator: Any) -> Any:
+    """Returns a value that changes with each draw."""
+    if isinstance(generator, random.Random):
+        return hash(generator.getstate())
+    if isinstance(generator, np.random.RandomState):
+        return pickle.dumps(generator.get_state(legacy=False))
+    if isinstance(generator, np.random.Generator | np.random.BitGenerator):
+        bit_generator: Any = getattr(generator, "bit_generator", generator)
+        spawn_count = getattr(bit_generator.seed_seq, "n_children_spawned", 0)
+        return pickle.dumps((bit_generator.state, spawn_count))
+    return generator.get_state().numpy().tobytes()
+
+
+def install_stream_proxies(*libraries: str) -> None:
+    """Call it after the script's own seeding, and before `gc.freeze`."""
+    originals = [get_global_generator(library) for library in libraries]
+    # These lists are not among the references that are replaced.
+    targets: list[list[Any]] = [[] for _ in libraries]
+    proxies = list(map(_create_proxy, libraries, map(type, originals), targets))
+    replacements = list(zip(originals, proxies, strict=True))
+    for library, original in zip(libraries, originals, strict=True):
+        if _is_seeded(library, original):
+            state = original.getstate() if library == "random" else read_generator_state(original)
+            _seed_digests[library] = hashlib.sha256(repr(state).encode()).digest()
+    for method in list_bound_methods(originals):
+        proxy = proxies[originals.index(method.__self__)]
+        replacements.append((method, _ProxyMethod(method, getattr(proxy, method.__name__))))
+    replace_references(replacements, excluded=originals)
+    for target, original in zip(targets, originals, strict=True):
+        target.append(original)
+
+
+def _create_proxy(library: str, base: Any, target: list[Any]) -> Any:
+    def get_generator() -> Any:
+        streams = get_streams()
+        return target[0] if streams is None else streams[library]
+
+    def forward_method(name: str) -> Callable[..., Any]:
+        function = getattr(base, name)
+
+        @functools.wraps(function)
+        def call_method(self: Any, *arguments: Any, **options: Any) -> Any:
+            streams = get_streams()
+            generator = target[0] if streams is None else streams[library]
+            return function(generator, *arguments, **options)
+
+        return call_method
+
+    names = [name for name in dir(base) if name[0] != "_" and callable(getattr(base, name))]
+    members = {
+        **{name: forward_method(name) for name in names},
+        "__init__": lambda _: None,
+        # A copy, and a message, get an independent generator, as they do without the proxy.
+        "__reduce__": lambda _: get_generator().__reduce__(),
+        "_bit_generator": property(lambda _: get_generator()._bit_generator),
+        "get_generator": staticmethod(get_generator),
+    }
+    proxy_type = type(base)(base.__name__, (base,), members)
+    _proxy_libraries[proxy_type] = library
+    proxy = proxy_type()
+    if library == "numpy":
+        base.__init__(proxy)
+    return proxy
+
+
+def _create_generator(library: str, sources: bytes) -> Any:
+    digest = hashlib.sha256(sources).digest()
+    if library == "random":
+        return random.Random(digest)
+    if library == "numpy":
+        return np.random.RandomState(np.frombuffer(digest, "<u4"))
+    return importlib.import_module("torch").Generator().manual_seed(int.from_bytes(digest[:7]))
+
+
+def _encode_state(library: str, generator: Any) -> tuple[Any, ...]:
+    """The part with a fixed length comes first, so that a save records little of it."""
+    if library == "random":
+        version, words, gaussian = generator.getstate()
+        return array.array("I", words).tobytes(), version, gaussian
+    if library == "numpy":
+        state = generator.get_state(legacy=False)
+        return state["state"].pop("key").tobytes(), state
+    return (read_generator_state(generator),)
+
+
+def _decode_state(library: str, saved: tuple[Any, ...]) -> Any:
+    generator = _create_generator(library, b"")
+    if library == "random":
+        generator.setstate((saved[1], tuple(array.array("I", saved[0])), saved[2]))
+    elif library == "numpy":
+        saved[1]["state"]["key"] = np.frombuffer(saved[0], np.uint32)
+        generator.set_state(saved[1])
+    else:
+        generator.set_state(
+            importlib.import_module("torch").tensor(np.frombuffer(saved[0], np.uint8))
+        )
+    return generator
+
+
+def _is_seeded(library: str, generator: Any) -> bool:
+    """The state of an unseeded generator differs in each process, so no stream depends on it."""
+    if library == "random":
+        return _is_random_seeded
+    if library == "numpy":
+        bit_generator = generator._bit_generator
+        return bit_generator.seed_seq is None or type(bit_generator) is not np.random.MT19937
+    # PyTorch's own seed has 53 random bits.
+    return bool(generator.initial_seed() < 2**32)
+
+
+@functools.wraps(random.seed)
+def _seed_random(a: Any = None, version: int = 2) -> None:
+    """`random` keeps no trace of having been seeded."""
+    global _is_random_seeded
+    _is_random_seeded = True
+    get_global_generator("random").seed(a, version)
+
+
+def _reset_after_fork() -> None:
+    """The workers of a process pool would otherwise repeat their actor's numbers."""
+    clear_streams()
+    get_global_generator("random").seed()
+
+
+_is_random_seeded = False
+random.seed = _seed_random
+os.register_at_fork(after_in_child=_reset_after_fork)

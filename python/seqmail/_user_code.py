@@ -1,0 +1,46 @@
+"""Tells the user's modules and classes from those of libraries."""
+
+import functools
+import sys
+import sysconfig
+from pathlib import Path
+
+from seqmail._object_graph import get_namespace
+
+# The packages of the actor classes, which count even if they are installed.
+application_packages: set[str] = set()
+
+
+def is_user_module(name: object) -> bool:
+    """`name` is that of a loaded module."""
+    if not isinstance(name, str) or (package := name.partition(".")[0]) == "seqmail":
+        return False
+    if name == "__main__" or package in application_packages:
+        return True
+    # A library may generate submodules in any directory. A namespace package has no file.
+    for candidate in (package, name):
+        namespace = get_namespace(sys.modules.get(candidate)) or {}
+        if isinstance(path := namespace.get("__file__"), str):
+            return not is_library_root(get_root(candidate, path, "__path__" in namespace))
+    return False
+
+
+def is_user_class(value_type: type) -> bool:
+    return is_user_module(vars(value_type).get("__module__"))
+
+
+@functools.cache
+def get_root(module_name: str, path: str, is_package: bool) -> Path:
+    """Returns the directory that holds the module's top-level package."""
+    parents = Path(path).absolute().parents
+    return parents[min(module_name.count(".") + is_package, len(parents) - 1)]
+
+
+@functools.cache
+def is_library_root(directory: Path) -> bool:
+    """Whether the directory belongs to the interpreter, or an installer has filled it."""
+    return (
+        directory.resolve().is_relative_to(Path(sysconfig.get_path("stdlib")).resolve())
+        or not {"site-packages", "dist-packages"}.isdisjoint(directory.parts)
+        or any(directory.glob("*.dist-info"))
+    )

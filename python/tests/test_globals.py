@@ -1,0 +1,212 @@
+"""A handler that changes a global is stopped, and ordinary uses of globals are not."""
+
+import collections
+import dataclasses
+import enum
+import functools
+import importlib
+import itertools
+import logging
+import queue
+import random
+import re
+import types
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, ClassVar
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import seqmail
+from seqmail import Address, Context, ReplyTo
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("globals")
+
+
+@dataclasses.dataclass(slots=True)
+class Settings:
+    rate: float = 0.1
+
+
+class Shape:
+    count = 0
+    history: ClassVar[list[int]] = []
+    memo: ClassVar[dict[int, int]] = {}
+
+    @functools.cached_property
+    def area(self) -> list[int]:
+        return [4]
+
+    @functools.cache  # noqa: B019
+    def get_side(self, index: int) -> int:
+        return 2 * index
+
+    @functools.cache  # noqa: B019
+    def get_noise(self, generator: np.random.Generator) -> float:
+        return generator.random()
+
+
+class Access(enum.Flag):
+    READ = 1
+    WRITE = 2
+
+
+def create_counter() -> Callable[[], int]:
+    count = 0
+
+    def increment() -> int:
+        nonlocal count
+        count += 1
+        return count
+
+    return increment
+
+
+def remember(value: int, values: list[int] = []) -> None:  # noqa: B006
+    values.append(value)
+
+
+def import_plugin() -> Any:
+    return importlib.import_module("lazy_plugin")
+
+
+@functools.cache
+def get_pool() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(1)
+
+
+@functools.singledispatch
+def describe(value: object) -> str:
+    return "object"
+
+
+COUNT, LIMIT = 0, 1000.0
+CONFIG = {"layers": [{"rate": 0.1}]}
+REGISTRY: dict[str, float] = {}
+SEEN: set[int] = set()
+RECENT: collections.deque[int] = collections.deque()
+WEIGHTS, LARGE_WEIGHTS, BUFFER = np.zeros((3, 3)).T, np.zeros(100_000), bytearray(4)
+TABLE = pd.DataFrame({"score": [0.0]})
+SETTINGS, OPTIONS, SHAPE = Settings(), types.SimpleNamespace(rate=0.1), Shape()
+GENERATOR, PYTHON_GENERATOR = np.random.default_rng(0), random.Random(0)
+IDS, LABELS, SQUARES = itertools.count(), iter("abc"), (index**2 for index in range(9))
+increment_counter = create_counter()
+LOGGER, QUEUE = logging.getLogger(__name__), queue.Queue[int]()
+GROUPS: collections.defaultdict[int, list[int]] = collections.defaultdict(list)
+CACHE: dict[int, int] = {}
+ALIASES = [CACHE]
+MODEL = None
+seqmail.declare_cache("CACHE", "MODEL", "Shape.memo")
+
+# Each statement, and the global that its error must name
+CHANGES = {
+    "global COUNT; COUNT += 1": "COUNT",
+    "global NEW; NEW = 1": "NEW",
+    "global LIMIT; LIMIT = 1000": "LIMIT",
+    "CONFIG['layers'][0]['rate'] = 0.7": "CONFIG['layers'][0]['rate']",
+    "SEEN.add(1)": "SEEN",
+    "RECENT.append(1)": "RECENT",
+    "WEIGHTS[1, 2] = 1": "WEIGHTS",
+    "LARGE_WEIGHTS[777] = 1": "LARGE_WEIGHTS",
+    "BUFFER[0] = 1": "BUFFER",
+    "TABLE.loc[0, 'score'] = 1": "TABLE",
+    "SETTINGS.rate = 0.7": "SETTINGS",
+    "OPTIONS.rate = 0.7": "OPTIONS.rate",
+    "Shape.count += 1": "Shape.count",
+    "Shape().history.append(1)": "Shape.history",
+    "SHAPE.area.append(1); SHAPE.name = 'square'": "SHAPE.name",
+    "GENERATOR.random()": "GENERATOR",
+    "PYTHON_GENERATOR.random()": "PYTHON_GENERATOR",
+    "next(IDS)": "IDS",
+    "next(LABELS)": "LABELS",
+    "next(SQUARES)": "SQUARES",
+    "GROUPS[1].append(1)": "GROUPS[1]",
+    "increment_counter()": "increment_counter.__closure__[0]",
+    "remember(1)": "remember.__defaults__[0]",
+    "REGISTRY['early'] = 1; import_plugin()": "REGISTRY['early']",
+}
+ORDINARY_USES = [
+    "LOGGER.debug('text'); LOGGER.setLevel(logging.INFO)",
+    "global fractions; import fractions",
+    "global Decimal; from decimal import Decimal",
+    "import_plugin()",
+    "get_pool().submit(abs, 1).result(); QUEUE.put(1)",
+    "SHAPE.get_side(3); SHAPE.area; describe(1.5)",
+    "Access.READ | Access.WRITE; re.compile('a+b')",
+    "import warnings; warnings.warn('text'); dataclasses.replace(SETTINGS, rate=1)",
+    "GROUPS[5]; TABLE.describe(); WEIGHTS.sum()",
+    "global LIMIT; LIMIT = float('1000')",
+    "CACHE[1] = 1; Shape.memo[1] = 1",
+    "global MODEL; MODEL = np.ones(3)",
+    "random.random(); np.random.seed(3)",
+]
+
+
+@app.actor(1)
+class Interpreter:
+    def __init__(self, key: int) -> None:
+        if key == 1000:
+            OPTIONS.key = key
+
+    def handle_request(self, context: Context, reply_to: ReplyTo, statement: str) -> None:
+        exec(statement, globals(), {"context": context})
+        context.reply(reply_to, True)
+
+
+@pytest.fixture(scope="module")
+def cluster() -> Iterator[LocalCluster]:
+    with LocalCluster(app) as cluster:
+        yield cluster
+
+
+def get_error(cluster: LocalCluster, key: int, statement: str) -> str:
+    """A check that has used up its time comes after a later turn, so this keeps calling."""
+    client, address = cluster.connect(), Address(Interpreter, key)
+    client.start_request(address, statement)
+
+    def poll_error() -> str | None:
+        client.start_request(address, "pass")
+        return client.get_failures().get(address)
+
+    return cluster.wait_until(poll_error, allow_failures=True).splitlines()[-1]
+
+
+@pytest.mark.parametrize(("key", "statement"), list(enumerate(CHANGES)))
+def test_changed_global_suspends_the_actor_and_is_named(
+    cluster: LocalCluster, key: int, statement: str
+) -> None:
+    error = get_error(cluster, key, statement)
+    assert f"the global test_globals.{CHANGES[statement]} was changed" in error
+    assert "attribute of the actor" in error
+    assert re.search(r"seqmail\.declare_cache\('test_globals\.[\w.]+'\)", error)
+
+
+def test_global_that_init_changes_is_reported(cluster: LocalCluster) -> None:
+    assert "test_globals.OPTIONS.key was changed" in get_error(cluster, 1000, "pass")
+
+
+def test_global_of_a_module_that_a_handler_imports_is_watched(cluster: LocalCluster) -> None:
+    statement = "import_plugin().CALLS.append(1)"
+    assert "lazy_plugin.CALLS was changed" in get_error(cluster, 1001, statement)
+
+
+def test_cached_method_that_draws_random_numbers_is_refused(cluster: LocalCluster) -> None:
+    error = get_error(cluster, 1002, "SHAPE.get_noise(context.random)")
+    assert "cached function test_globals.Shape.get_noise draws random numbers" in error
+
+
+def test_ordinary_uses_of_globals_and_declared_caches_pass() -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        for statement in ORDINARY_USES:
+            assert client.request(Address(Interpreter, 0), statement)
+        # The first error on that node must be the one of this change.
+        assert "SEEN was changed" in get_error(cluster, 0, "SEEN.add(1)")
+
+
+def test_cache_is_declared_by_name() -> None:
+    with pytest.raises(TypeError, match="names of variables"):
+        seqmail.declare_cache(CACHE)  # type: ignore[arg-type]

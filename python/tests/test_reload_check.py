@@ -1,0 +1,115 @@
+"""The `check-reloads` subcommand."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+MODEL = """
+import dataclasses, functools, os, random, sys
+import numpy as np
+import seqmail
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("checked")
+
+@dataclasses.dataclass(eq=False)
+class Hypothesis:
+    score: int
+
+@app.actor(1, vote=seqmail.Array(np.float64, 2))
+class Cell:
+    def __init__(self, key):
+        self.total, self.weights = 0, np.zeros(3)
+        self.hypotheses = {{Hypothesis(score) for score in range(200)}}
+        {initialization}
+
+    @functools.cache
+    def get_baseline(self):
+        return self.total
+
+    def handle(self, context, sender, message):
+        context.set_timer(0, 0, paced=True)
+
+    def handle_timer(self, context, timer):
+        context.set_voters({{Cell: iter([1 - context.key])}})
+        context.send_vote(Cell, [1 - context.key], [timer.id, 1])
+
+    def handle_step(self, context, votes):
+        self.total += 1
+        votes.values[:] += context.random.random() + random.random() + np.random.rand()
+        self.weights[:2] += votes.values[0]
+        {statement}
+        if self.total < 6:
+            context.send_vote(Cell, (key for key in [1 - context.key]), self.weights[:2])
+
+@app.on_start
+def supply_input(run):
+    for key in range(2):
+        run.send(seqmail.Address(Cell, key), None)
+
+@app.finish_when
+def is_finished(run):
+    return all(cell and cell.total == 6 for cell in run.client.read_many(Cell, range(2)))
+
+if __name__ == "__main__":
+    if sys.argv[1] == "test":
+        with LocalCluster(app, 2) as cluster:
+            run = seqmail.Run(cluster.cluster_file, app, ".")
+            supply_input(run)
+            cluster.wait_until(lambda: is_finished(run))
+    else:
+        app.main()
+"""
+
+
+def check_model(
+    directory: Path, *arguments: str, initialization: str = "", statement: str = ""
+) -> tuple[int, str]:
+    text = MODEL.format(initialization=initialization, statement=statement)
+    (directory / "model.py").write_text(text)
+    command = [sys.executable, "model.py", "check-reloads", "--timeout", "600", *arguments]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
+    return result.returncode, result.stdout + result.stderr
+
+
+@pytest.mark.parametrize("arguments", [[], ["--", sys.executable, "model.py", "test"]])
+def test_model_that_survives_reloads_passes(tmp_path: Path, arguments: list[str]) -> None:
+    status, output = check_model(tmp_path, *arguments)
+    assert status == 0, output
+    assert "Compared 16 handler calls of 2 actors" in output
+
+
+@pytest.mark.parametrize(
+    ("initialization", "statement", "expected"),
+    [
+        (
+            "",
+            "self.baseline = self.get_baseline()",
+            "step 1: self.baseline is 1 without a reload, and 2 with",
+        ),
+        (
+            "",
+            "context.emit('out', [item.score for item in self.hypotheses])",
+            "step 0: context.emit (call 1)",
+        ),
+        (
+            "os.environ['RATE'] = '2'",
+            "self.weights[2] = int(os.environ.get('RATE', 1))",
+            "step 0: self.weights[2] is 2.0 without a reload, and 1.0 with",
+        ),
+    ],
+    ids=["stale cache", "set order", "library setting"],
+)
+def test_first_difference_is_shown(
+    tmp_path: Path, initialization: str, statement: str, expected: str
+) -> None:
+    status, output = check_model(tmp_path, initialization=initialization, statement=statement)
+    assert status == 1
+    assert f"Cell/0 in handle_step at {expected}" in output
+
+
+def test_run_without_handler_calls_does_not_pass(tmp_path: Path) -> None:
+    status, output = check_model(tmp_path, "--", sys.executable, "-c", "pass")
+    assert (status, "no handler was called" in output) == (1, True)
