@@ -89,12 +89,14 @@ impl Interceptor {
     /// Edits the parts separately, so that an edit leaves the lengths around it valid.
     fn intercept_peer_frame(&mut self, frame: Bytes) -> Bytes {
         // An edited `Hello` can make a client's frames pass for a peer's.
-        let Ok((header, messages)) = decode_frame(&frame) else { return frame.clone() };
+        let Ok((header, floors, messages)) = decode_frame(&frame) else { return frame.clone() };
         let is_general = self.traffic == Traffic::Peer;
-        let mut edited = encode_value(&header);
+        let (mut edited, mut floors) = (encode_value(&header), floors.to_vec());
         if is_general {
             edited = self.edit((Part::Header, [0, 0]), edited);
+            floors = self.edit((Part::Header, [1, 0]), floors);
         }
+        edited.write_bytes(&floors);
         for (message, body) in messages.flatten() {
             let (mut encoded, mut body) = (encode_value(&message), Vec::from(body));
             let variant = match &message {
@@ -171,5 +173,5 @@ impl Interceptor {
 }
 
 pub fn is_peer_frame(frame: &Bytes) -> bool {
-    decode_frame(frame).is_ok_and(|(_, mut messages)| messages.all(|result| result.is_ok()))
+    decode_frame(frame).is_ok_and(|(.., mut messages)| messages.all(|result| result.is_ok()))
 }

@@ -99,8 +99,8 @@ pub struct Timeouts {
     pub idle_pair: Duration,
     /// The interval between a standby's deltas.
     pub standby_interval: Duration,
-    /// After a restart of the whole cluster, how long the controller waits for one more node. Also
-    /// how long a restarted replica waits for its partner before it continues alone.
+    /// After a restart of the whole cluster, how long the controller waits for one more node before
+    /// it moves the absent nodes' shards.
     pub cold_start: Duration,
     /// How long membership must be stable before shards move to restore balance.
     pub rebalance_delay: Duration,
@@ -121,7 +121,7 @@ impl Default for Timeouts {
             park_delay: Duration::from_secs(2),
             idle_pair: Duration::from_secs(5),
             standby_interval: Duration::from_secs(1),
-            cold_start: Duration::from_secs(4),
+            cold_start: Duration::from_secs(2),
             rebalance_delay: Duration::from_secs(2),
             overload: Duration::from_secs(5),
             behind: Duration::from_secs(1),

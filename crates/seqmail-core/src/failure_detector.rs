@@ -44,7 +44,8 @@ impl EchoDelay {
 /// Iterates over the pairs of nodes that monitor each other. A pair can appear many times.
 fn iter_partner_pairs(table: &Table) -> impl Iterator<Item = (NodeId, NodeId)> {
     let replicas = table.assignments.iter().flat_map(|assignment| {
-        assignment.iter_replicas().filter_map(|replica| Some((assignment.primary?, replica)))
+        let nodes = assignment.iter_replicas().chain(assignment.witness);
+        nodes.filter_map(|node_id| Some((assignment.primary?, node_id)))
     });
     let controllers = &table.controllers;
     let members =

@@ -20,6 +20,10 @@ pub struct NodeStatus {
     /// trail `Table::controllers` during a change, and until all members have the same ones, the
     /// loss of one more machine can cost the quorum.
     pub controller_voters: Vec<NodeId>,
+    /// The voters whose return or declared loss this member needs to elect a leader.
+    pub awaited_voters: Vec<NodeId>,
+    /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.
+    pub has_lost_writes: bool,
     /// 0 while the node has no table.
     pub table_version: u64,
     /// Journal bytes that recovery would read.

@@ -196,18 +196,41 @@ fn draw_limits(rng: &mut Rng) -> Limits {
     }
 }
 
+/// Returns timeouts under which a cluster makes progress and becomes idle.
 fn draw_timeouts(rng: &mut Rng) -> Timeouts {
     if rng.bool() {
         return Timeouts::default();
     }
     Timeouts {
         failure: rng.draw_duration(millis(400), millis(1200)),
-        receipt_delay: rng.draw_duration(micros(100), millis(400)),
-        park_delay: rng.draw_duration(millis(1), millis(2000)),
+        receipt_delay: draw_from_zero(rng, micros(100), millis(400)),
+        park_delay: draw_from_zero(rng, millis(1), millis(2000)),
         idle_pair: rng.draw_duration(millis(20), millis(2000)),
         standby_interval: rng.draw_duration(millis(20), millis(2000)),
-        rebalance_delay: rng.draw_duration(millis(100), millis(2000)),
+        cold_start: draw_from_zero(rng, millis(10), millis(8000)),
+        rebalance_delay: draw_from_zero(rng, millis(100), millis(2000)),
         overload: millis(250),
         ..Timeouts::default()
     }
+}
+
+/// Returns timeouts under which only safety holds.
+pub(crate) fn draw_any_timeouts(rng: &mut Rng) -> Timeouts {
+    let mut draw = || draw_from_zero(rng, millis(1), millis(60_000));
+    Timeouts {
+        failure: draw(),
+        receipt_delay: draw(),
+        park_delay: draw(),
+        idle_pair: draw(),
+        standby_interval: draw(),
+        cold_start: draw(),
+        rebalance_delay: draw(),
+        overload: draw(),
+        behind: draw(),
+        stall: draw(),
+    }
+}
+
+fn draw_from_zero(rng: &mut Rng, low: Duration, high: Duration) -> Duration {
+    if rng.draw_bool(0.2) { Duration::ZERO } else { rng.draw_duration(low, high) }
 }

@@ -1,5 +1,6 @@
 //! A node's disk: durable segment files, and at most one write that is not synced yet.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -37,7 +38,11 @@ pub(crate) struct Disk {
     pub condition: Option<DiskCondition>,
     /// Whether the next recovery may report damage.
     pub is_corrupted: bool,
+    /// Whether the node has ever had an old or corrupt disk.
+    pub was_changed: bool,
     pub write_count: u64,
+    /// The segment and the bytes of the last synced write.
+    last_write: Option<(usize, Range<usize>)>,
     segment_bytes: usize,
     max_sync_time: Duration,
     pending: Option<PendingWrite>,
@@ -67,7 +72,9 @@ impl Disk {
             image,
             condition: None,
             is_corrupted: false,
+            was_changed: false,
             write_count: 0,
+            last_write: None,
             segment_bytes,
             max_sync_time,
             pending: None,
@@ -120,6 +127,7 @@ impl Disk {
             _ => {}
         }
         let write = self.pending.take()?;
+        self.last_write = Some((write.segment, write.offset..write.offset + write.bytes.len()));
         let target = self.get_target(&write);
         target.copy_from_slice(&write.bytes);
         Some(target)
@@ -144,13 +152,16 @@ impl Disk {
 
     /// Flips one bit of a byte that is not padding, if there is one.
     pub fn flip_bit(&mut self, rng: &mut Rng) {
-        let get_data_count = |segment: &Vec<u8>| segment.iter().filter(|byte| **byte != 0).count();
-        let data_count: usize = self.image.segments.iter().map(get_data_count).sum();
-        let mut data = self.image.segments.iter_mut().flatten().filter(|byte| **byte != 0);
-        if let Some(byte) = data.nth(rng.usize(..data_count.max(1))) {
-            *byte ^= 1 << rng.u8(..8);
-            self.is_corrupted = true;
-        }
+        let is_flipped = flip_data_bit(self.image.segments.iter_mut().flatten(), rng);
+        self.record_corruption(is_flipped);
+    }
+
+    /// The same within the last synced write, which then looks torn.
+    pub fn flip_bit_in_last_write(&mut self, rng: &mut Rng) {
+        let Some((segment, range)) = self.last_write.clone() else { return };
+        let bytes = self.image.segments.get_mut(segment).map(|segment| &mut segment[range]);
+        let is_flipped = flip_data_bit(bytes.into_iter().flatten(), rng);
+        self.record_corruption(is_flipped);
     }
 
     /// Flips one bit in each occurrence of `pattern`, and returns their number.
@@ -162,8 +173,13 @@ impl Disk {
                 count += 1;
             }
         }
-        self.is_corrupted |= count > 0;
+        self.record_corruption(count > 0);
         count
+    }
+
+    fn record_corruption(&mut self, is_corrupted: bool) {
+        self.is_corrupted |= is_corrupted;
+        self.was_changed |= is_corrupted;
     }
 
     /// Creates the write's file, as zeros, if it is the next one.
@@ -173,4 +189,9 @@ impl Disk {
         }
         &mut self.image.segments[write.segment][write.offset..][..write.bytes.len()]
     }
+}
+
+fn flip_data_bit<'a>(bytes: impl Iterator<Item = &'a mut u8>, rng: &mut Rng) -> bool {
+    let data: Vec<_> = bytes.filter(|byte| **byte != 0).collect();
+    rng.choice(data).map(|byte| *byte ^= 1 << rng.u8(..8)).is_some()
 }

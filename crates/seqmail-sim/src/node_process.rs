@@ -2,9 +2,9 @@
 
 use std::sync::atomic::AtomicBool;
 
-use seqmail_core::config::NodeConfig;
+use seqmail_core::config::{NodeConfig, Timeouts};
 use seqmail_core::id::Incarnation;
-use seqmail_core::node::{Node, Output};
+use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::Turn;
 
@@ -34,6 +34,8 @@ pub(crate) struct NodeProcess {
     /// A disk error stopped the process.
     pub has_failed: bool,
     pub poll_count: u64,
+    /// Replaces the world's timeouts at the next start.
+    pub timeouts: Option<Timeouts>,
     run: Option<Run>,
 }
 
@@ -75,6 +77,7 @@ impl NodeProcess {
             clock_offset: 0,
             has_failed: false,
             poll_count: 0,
+            timeouts: None,
             run: None,
         }
     }
@@ -155,7 +158,7 @@ impl NodeProcess {
             machine: format!("machine{}", self.machine_index),
             seed_addresses: environment.seed_addresses.clone(),
             limits: environment.config.limits.clone(),
-            timeouts: environment.config.timeouts.clone(),
+            timeouts: self.timeouts.as_ref().unwrap_or(&environment.config.timeouts).clone(),
         };
         tracing::info!("starts as {}", config.node_id);
         let origin = Instant(if environment.rng.bool() { time.0 } else { 0 });
@@ -164,7 +167,10 @@ impl NodeProcess {
         let application = environment.application.clone();
         let node = match Node::recover(config, application, self.disk.read_segments(), now) {
             Ok(node) => node,
-            Err(error) if error.is_damage() && is_corrupted => {
+            Err(error)
+                if (error.is_damage() && is_corrupted)
+                    || matches!(error, RecoveryError::Diverged) =>
+            {
                 tracing::info!("discards its disk: {error}");
                 self.disk.image = DiskImage::format(self.index, &mut environment.rng);
                 return self.start(environment);

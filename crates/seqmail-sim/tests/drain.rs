@@ -28,9 +28,9 @@ fn five_machines_drain_to_three_and_still_survive_a_failure() {
         |world| {
             world.create_cluster()?;
             world.set_load(true);
-            for _ in 0..2 {
+            for member_count in [4, 3] {
                 let leader = world.find_leader().unwrap();
-                drain_node(world, leader, 3)?;
+                drain_node(world, leader, member_count)?;
                 world.inject(Fault::Kill(leader))?;
                 world.run_until("there is a leader", |world| world.find_leader().is_some())?;
             }
@@ -44,7 +44,7 @@ fn five_machines_drain_to_three_and_still_survive_a_failure() {
 }
 
 #[test]
-fn four_machines_with_five_members_drain_to_three() {
+fn group_shrinks_to_four_after_an_eviction_and_drains_to_three() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 5),
         |world| {
@@ -53,7 +53,7 @@ fn four_machines_with_five_members_drain_to_three() {
             world.inject(Fault::Kill(0))?;
             let failed = world.get_node_id(0);
             world.run_until("the node is evicted", |world| !world.get_table().is_up(failed))?;
-            assert_eq!(world.get_table().controllers.len(), 5);
+            assert_eq!(world.get_table().controllers.len(), 4);
             drain_node(world, 1, 3)?;
             for node in [1, 2] {
                 world.inject(Fault::Kill(node))?;

@@ -85,6 +85,8 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
         ..ShardStatus::default()
     });
     NodeStatus {
+        awaited_voters: Vec::new(),
+        has_lost_writes: false,
         node_id,
         incarnation: Incarnation(node_id.0),
         application: "fixture 1".to_owned(),

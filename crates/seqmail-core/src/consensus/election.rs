@@ -1,26 +1,21 @@
-//! When a member campaigns: leases, polls and the quorum rules for recovering members.
+//! When a member campaigns and wins: leases, polls and the count of votes.
 //!
-//! A *poll* is the pre-vote round, extended with each voter's term, log position and eligibility.
-//! It changes no term, so a member that cannot win disrupts nobody. A member campaigns if its log
-//! covers every observed version and it has the support of one of:
+//! A *poll* is the pre-vote round, extended with each voter's term and log position. It changes no
+//! term, so a member that cannot win disrupts nobody. A member campaigns if a [`Quorum`] would vote
+//! for it and its log covers every observed version. Only the votes decide the election.
 //!
-//! - a majority of voters that are not recovering;
-//! - one voter more than a majority, which overlaps every earlier majority in two members and so
-//!   tolerates one old disk;
-//! - a majority that includes voters that have been recovering for [`RECOVERY_GRACE`].
-//!
-//! In a joint membership, it needs that among both the incoming and the outgoing voters.
+//! [`Quorum`]: super::quorum::Quorum
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use raft::eraftpb::MessageType;
-use raft::{CAMPAIGN_ELECTION, INVALID_ID, StateRole, majority};
+use raft::{INVALID_ID, StateRole};
 
-use super::format::{Body, Eligibility, LogPosition, Report, Snapshot};
-use super::translation::convert_snapshot_to_raft;
+use super::format::{Body, LogPosition, RaftMessage, Report};
+use super::quorum::Support;
+use super::translation::convert_to_raft;
 use super::{Consensus, Sender, StateMachine};
-use crate::format::DecodeError;
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
 
@@ -30,9 +25,6 @@ pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(600);
 /// For how long a heartbeat or a vote makes a member refuse polls. More than a heartbeat interval
 /// shorter than [`ELECTION_TIMEOUT`], because followers may have received different last heartbeats.
 const LEASE_DURATION: Duration = Duration::from_millis(450);
-
-/// The time that other members and nodes have to report a newer log or version after a restart.
-pub const RECOVERY_GRACE: Duration = Duration::from_millis(1500);
 
 /// The delay between the first polls of consecutive ranks.
 const RANK_DELAY: Duration = Duration::from_millis(20);
@@ -49,10 +41,6 @@ const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(5);
 /// different terms and cannot split the vote, and a forgotten vote is not cast again in its term.
 const TERM_RANDOM_BITS: u32 = 24;
 
-/// The rounds that an election by a bare majority skips, to supersede the terms that an old disk
-/// may have forgotten.
-const SKIPPED_ROUND_COUNT: u64 = 1024;
-
 #[derive(Default)]
 pub struct Election {
     /// When to poll next.
@@ -60,12 +48,14 @@ pub struct Election {
     /// Zero until the first poll of this election.
     poll_interval: Duration,
     has_deferred: bool,
+    /// A member with a shorter log has polled this one.
+    has_longer_log: bool,
     lease: Option<Lease>,
     responses: BTreeMap<NodeId, Response>,
     /// Responses to polls from before this time are obsolete.
     started_at: Instant,
-    /// The members whose responses justified the last campaign.
-    supporters: BTreeMap<NodeId, Incarnation>,
+    /// The votes that the last campaign has received.
+    votes: BTreeMap<NodeId, Sender>,
     campaigned_at: Instant,
     /// The last term whose leader has resigned. Its delayed messages do not renew the lease.
     resigned_term: u64,
@@ -82,7 +72,7 @@ struct Lease {
 }
 
 struct Response {
-    incarnation: Incarnation,
+    support: Support,
     polled_at: Instant,
     report: Report,
 }
@@ -92,15 +82,20 @@ impl Election {
         self.deadline
     }
 
-    /// Returns whether the last campaign took this run of `sender` into account.
-    pub fn is_supporter(&self, sender: Sender) -> bool {
-        self.supporters.get(&sender.node_id) == Some(&sender.incarnation)
+    pub fn record_vote(&mut self, sender: Sender) {
+        self.votes.entry(sender.node_id).or_insert(sender);
+    }
+
+    /// Returns whether this run of `sender` has a vote in the last campaign.
+    pub fn has_voted(&self, sender: Sender) -> bool {
+        self.votes.get(&sender.node_id).is_some_and(|vote| vote.incarnation == sender.incarnation)
     }
 
     fn restart(&mut self, now: Instant, lease: Option<Lease>, poll_delay: Duration) {
         self.deadline = now + poll_delay;
         self.poll_interval = Duration::ZERO;
         self.has_deferred = false;
+        self.has_longer_log = false;
         self.lease = lease;
         self.responses.clear();
         self.started_at = now;
@@ -178,17 +173,20 @@ impl<S: StateMachine> Consensus<S> {
         if self.now - self.election.campaigned_at >= CANDIDACY_TIMEOUT {
             self.end_candidacy();
         }
-        // A bare majority is accepted only here, when every reachable voter has had time to answer.
-        if self.campaign_if_supported(self.election.poll_interval == MAX_POLL_INTERVAL) {
+        if self.election.poll_interval.is_zero() {
+            // Followers exchange no messages, so their silence so far says nothing.
+            self.lost_members.values_mut().for_each(|silent_since| *silent_since = self.now);
+        }
+        if self.campaign_if_supported() {
             return;
         }
         let interval =
             (2 * self.election.poll_interval).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
         self.election.poll_interval = interval;
         self.election.deadline = self.now + interval;
-        if self.is_voter() {
+        if self.can_poll() {
             let poll = Body::Poll { sent_at: self.now.0, report: self.build_report() };
-            for voter in self.get_voters().to_vec().into_iter().chain(self.find_third_voter()) {
+            for voter in self.build_quorum().list_voters() {
                 if voter != self.node_id {
                     self.send(voter, poll.clone());
                 }
@@ -207,14 +205,14 @@ impl<S: StateMachine> Consensus<S> {
         let response =
             Body::PollResponse { poller: sender.incarnation, sent_at, report: own_report };
         self.send(sender.node_id, response);
-        if own_report.eligibility == Eligibility::Unavailable {
+        if !own_report.can_vote {
             return;
         }
         if own_report.last > report.last {
             // The poller may need this member's support and cannot have it.
             let deadline = self.now + self.get_rank_delay(Some(sender.node_id));
             self.election.deadline = self.election.deadline.min(deadline);
-            self.offer_committed_state(sender.node_id, &report);
+            self.election.has_longer_log = true;
         } else {
             self.defer_first_poll();
         }
@@ -228,30 +226,51 @@ impl<S: StateMachine> Consensus<S> {
     ) {
         self.learn_from_report(&report);
         if polled_at >= self.election.started_at && self.get_members().contains(&sender.node_id) {
-            let response = Response { incarnation: sender.incarnation, polled_at, report };
+            let support = Support::from_recovery_flag(sender.is_recovering);
+            let response = Response { support, polled_at, report };
             self.election.responses.insert(sender.node_id, response);
-            self.campaign_if_supported(false);
+            self.campaign_if_supported();
         }
     }
 
-    /// Installs a snapshot from a member that is not the leader. Committed state is valid from any.
-    pub(super) fn handle_committed_state(
-        &mut self,
-        term: u64,
-        snapshot: Snapshot,
-    ) -> Result<(), DecodeError> {
-        if self.is_leader() || snapshot.position.index <= self.node.raft.raft_log.committed {
-            return Ok(());
+    /// Makes a candidate the leader once its own vote is durable and a quorum has voted.
+    pub(super) fn count_votes(&mut self) {
+        let get_support = |voter| match self.election.votes.get(&voter) {
+            _ if voter == self.node_id => self.get_own_support(),
+            Some(vote) => Support::from_recovery_flag(vote.is_recovering),
+            None => Support::Absent,
+        };
+        if self.node.raft.state == StateRole::Candidate
+            && self.get_log().hard_state.term == self.node.raft.term
+            && !self.has_pending_vote()
+            && self.build_quorum().is_reached(get_support)
+        {
+            self.node.raft.become_leader();
+            self.node.raft.bcast_append();
+            self.update_leadership(None);
         }
-        self.node.mut_store().received_state = Some(S::decode(&snapshot.state)?);
-        self.prepare_indirect_commit(term);
-        self.node.raft.restore(convert_snapshot_to_raft(snapshot));
-        Ok(())
     }
 
-    /// The vote of a recovering member counts only if the poll has accounted for its restart.
-    pub(super) fn can_count_vote(&self, sender: Sender) -> bool {
-        !self.has_pending_vote() && (!sender.is_recovering || self.election.is_supporter(sender))
+    /// A learner polls only if a candidate needs its vote, because of a pending promotion, and
+    /// cannot have it.
+    pub(super) fn can_poll(&self) -> bool {
+        self.is_voter()
+            || (self.election.has_longer_log
+                && self.get_log().membership.learners.contains(&self.node_id))
+    }
+
+    /// Returns whether every reachable voter has had time to answer.
+    pub(super) fn has_polled_repeatedly(&self) -> bool {
+        self.can_poll() && self.election.poll_interval == MAX_POLL_INTERVAL
+    }
+
+    /// Returns what `voter` would contribute to the election of a member with the best log.
+    pub(super) fn get_potential_support(&self, voter: NodeId) -> Support {
+        match self.get_response(voter) {
+            _ if voter == self.node_id => self.get_own_support(),
+            Some(response) => response.support,
+            None => Support::Absent,
+        }
     }
 
     fn grant_lease(&mut self, holder: NodeId, incarnation: Incarnation) {
@@ -289,16 +308,9 @@ impl<S: StateMachine> Consensus<S> {
 
     fn build_report(&self) -> Report {
         let is_unavailable = self.is_leader()
-            || self.get_state().is_none()
             || self.election.lease.as_ref().is_some_and(|lease| self.now < lease.expires_at)
             || self.has_pending_vote()
             || self.is_disk_stalled();
-        let eligibility = match self.recovering_since {
-            _ if is_unavailable => Eligibility::Unavailable,
-            Some(since) if self.now - since < RECOVERY_GRACE => Eligibility::Recovering,
-            Some(_) => Eligibility::RecoveringPastGrace,
-            None => Eligibility::Current,
-        };
         let (index, term) = self.node.raft.raft_log.commit_info();
         let commit = LogPosition { term, index };
         Report {
@@ -307,7 +319,7 @@ impl<S: StateMachine> Consensus<S> {
             last: if self.is_disk_stalled() { commit } else { self.get_last_position() },
             commit,
             observed_version: self.observed_version.max(self.get_state().map_or(0, S::get_version)),
-            eligibility,
+            can_vote: !is_unavailable,
         }
     }
 
@@ -319,18 +331,6 @@ impl<S: StateMachine> Consensus<S> {
         if !self.is_leader() && self.node.raft.raft_log.maybe_commit(index, term) {
             self.prepare_indirect_commit(report.term);
             self.process_ready();
-        }
-    }
-
-    /// After a disk rollback, a removed voter may hold the only copy of the last committed entries.
-    /// It can neither campaign nor support `poller`, so it passes them on.
-    fn offer_committed_state(&mut self, poller: NodeId, report: &Report) {
-        if !self.is_voter()
-            && self.get_log().applied_index > report.commit.index
-            && self.get_members().contains(&poller)
-            && let Some(snapshot) = self.get_log().build_snapshot()
-        {
-            self.send(poller, Body::CommittedState { term: self.node.raft.term, snapshot });
         }
     }
 
@@ -351,84 +351,50 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    /// Two voters overlap a majority of three in only one member. So if they may have promoted a
-    /// third, that one must confirm that nothing has committed since.
-    fn find_third_voter(&self) -> Option<NodeId> {
-        self.get_log().find_pending_promotion().filter(|_| self.get_voters().len() == 2)
-    }
-
     fn get_response(&self, member: NodeId) -> Option<&Response> {
         let response = self.election.responses.get(&member);
         response.filter(|response| self.now - response.polled_at < ELECTION_TIMEOUT)
     }
 
-    /// Applies the rules in the module documentation. Returns whether a campaign has started.
-    fn campaign_if_supported(&mut self, allows_bare_majority: bool) -> bool {
+    /// Returns whether a campaign has started.
+    fn campaign_if_supported(&mut self) -> bool {
         let own_report = self.build_report();
         // `raft` requires a durable log, and the membership must be the committed one.
-        if !self.is_voter()
-            || own_report.eligibility == Eligibility::Unavailable
+        if !self.can_poll()
+            || !own_report.can_vote
             || self.has_pending_entries()
             || self.get_log().applied_index < own_report.commit.index
         {
             return false;
         }
-        let mut supporters = BTreeMap::new();
-        let mut eligibilities = BTreeMap::from([(self.node_id, own_report.eligibility)]);
-        let mut highest_term = own_report.term;
-        let mut has_best_log = true;
-        for &voter in self.get_voters() {
-            let Some(Response { incarnation, report, .. }) = self.get_response(voter) else {
-                continue;
-            };
-            highest_term = highest_term.max(report.term);
-            if report.last > own_report.last {
-                has_best_log = false;
-            } else if report.eligibility != Eligibility::Unavailable {
-                supporters.insert(voter, *incarnation);
-                eligibilities.insert(voter, report.eligibility);
+        let is_supported = self.build_quorum().is_reached(|voter| match self.get_response(voter) {
+            Some(Response { report, .. }) if !report.can_vote || report.last > own_report.last => {
+                Support::Absent
             }
-        }
-
-        let mut is_third_voter_known = true;
-        if let Some(third_voter) = self.find_third_voter() {
-            let report = self.get_response(third_voter).map(|response| response.report);
-            is_third_voter_known = report.is_some_and(|report| report.commit <= own_report.commit);
-            highest_term = highest_term.max(report.map_or(0, |report| report.term));
-        }
-        let mut round_step = 1;
-        for voters in self.get_log().membership.get_voter_sets() {
-            let quorum = majority(voters.len());
-            let support = voters.iter().filter_map(|voter| eligibilities.get(voter));
-            let count_supporters =
-                |expected| support.clone().filter(|&&actual| actual == expected).count();
-            let current_count = count_supporters(Eligibility::Current);
-            let past_grace_count = count_supporters(Eligibility::RecoveringPastGrace);
-            let tolerates_old_disk =
-                is_third_voter_known && support.count() >= voters.len().min(quorum + 1);
-            if current_count >= quorum || tolerates_old_disk {
-                continue;
-            }
-            if !allows_bare_majority || !has_best_log || current_count + past_grace_count < quorum {
-                return false;
-            }
-            round_step = SKIPPED_ROUND_COUNT;
-        }
-        if !self.get_log().covers_version(self.observed_version) {
+            _ => self.get_potential_support(voter),
+        });
+        if !is_supported || !self.get_log().covers_version(self.observed_version) {
             return false;
         }
-        self.election.supporters = supporters;
-        self.start_campaign((highest_term >> TERM_RANDOM_BITS) + round_step);
+        let terms = self.election.responses.values().map(|response| response.report.term);
+        self.start_campaign((terms.fold(own_report.term, u64::max) >> TERM_RANDOM_BITS) + 1);
         true
     }
 
     fn start_campaign(&mut self, round: u64) {
         let term = round << TERM_RANDOM_BITS | self.random.u64(1..1 << TERM_RANDOM_BITS);
         self.election.campaigned_at = self.now;
+        self.election.votes.clear();
         self.grant_lease(self.node_id, self.incarnation);
-        // `campaign` increments the term.
+        // `become_candidate` increments the term.
         self.node.raft.become_follower(term - 1, INVALID_ID);
-        self.node.raft.campaign(CAMPAIGN_ELECTION);
-        self.update_leadership(None);
+        self.node.raft.become_candidate();
+        let request = RaftMessage::VoteRequest { last: self.get_last_position() };
+        for voter in self.build_quorum().list_voters() {
+            if voter != self.node_id {
+                let message = convert_to_raft(self.node_id, voter, term, request.clone());
+                self.node.raft.msgs.push(message);
+            }
+        }
     }
 }

@@ -35,11 +35,6 @@ pub enum Body {
         sent_at: u64,
         report: Report,
     },
-    /// Answers a poll on behalf of a member that has the newer log but cannot campaign.
-    CommittedState {
-        term: u64,
-        snapshot: Snapshot,
-    },
     /// The sender is no longer the leader of `term`. `successor` should campaign first.
     Resignation {
         term: u64,
@@ -69,17 +64,8 @@ pub struct Report {
     pub last: LogPosition,
     pub commit: LogPosition,
     pub observed_version: u64,
-    pub eligibility: Eligibility,
-}
-
-/// What a member's support counts for in an election.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Eligibility {
-    /// Blank, bound by a lease, or unable to persist a vote.
-    Unavailable,
-    Recovering,
-    RecoveringPastGrace,
-    Current,
+    /// False while the member is the leader, is bound by a lease, or cannot persist a vote.
+    pub can_vote: bool,
 }
 
 /// Ordered as Raft compares logs: by term, then by index. The default is the empty log.
@@ -142,10 +128,6 @@ impl Body {
                     return Ok(());
                 }
                 report.commit.validate(report.term)
-            }
-            Self::CommittedState { term, snapshot } => {
-                validate_term(*term)?;
-                snapshot.validate(*term)
             }
             Self::Resignation { .. } | Self::RecoveryComplete { .. } => Ok(()),
         }

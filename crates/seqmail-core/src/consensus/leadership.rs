@@ -1,12 +1,19 @@
-//! The leader's duties: heartbeats, stepping down, snapshot retries and readmitting followers.
+//! The leader's duties: commits, heartbeats, stepping down, snapshot retries and confirming recovery.
+//!
+//! A member's recovery ends when it holds a committed *barrier*, an entry that was created after its
+//! restart. The barrier's quorum overlaps every other quorum in a member besides this one. So the
+//! log up to the barrier has every entry that the member may have forgotten, and no candidate that
+//! it may have voted for can still win.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use raft::{INVALID_ID, Progress, SnapshotStatus, StateRole, majority};
+use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 
 use super::election::ELECTION_TIMEOUT;
 use super::format::{Body, Payload};
+use super::log::Log;
+use super::quorum::{Quorum, Support};
 use super::{Consensus, MAX_INFLIGHT_APPENDS, Sender, StateMachine};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
@@ -21,6 +28,8 @@ const LEADER_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Leadership {
     term: u64,
+    /// The first entry of `term`: the barrier of this leader and of the runs that voted for it.
+    first_index: u64,
     elected_at: Instant,
     heartbeat_deadline: Instant,
     followers: BTreeMap<NodeId, Follower>,
@@ -30,7 +39,6 @@ pub struct Leadership {
 struct Follower {
     incarnation: Incarnation,
     is_recovering: bool,
-    /// The end of the leader's log when it first heard from this run.
     barrier_index: u64,
     responded_at: Option<Instant>,
     snapshot_sent_at: Option<Instant>,
@@ -76,9 +84,9 @@ impl<S: StateMachine> Consensus<S> {
             }
         } else if self.leadership.is_none() {
             tracing::info!(node = %self.node_id, term, "controller leadership started");
-            self.recovering_since = None;
             self.leadership = Some(Leadership {
                 term,
+                first_index: self.get_last_position().index,
                 elected_at: self.now,
                 heartbeat_deadline: self.now + HEARTBEAT_INTERVAL,
                 followers: BTreeMap::new(),
@@ -103,13 +111,11 @@ impl<S: StateMachine> Consensus<S> {
             }
         }
         let is_isolated = self.now - leadership.elected_at >= ELECTION_TIMEOUT
-            && !(self.get_log().membership.get_voter_sets().iter())
-                .all(|set| self.has_active_majority(set));
+            && !self.has_active_quorum(&self.build_quorum());
         // If the followers cannot commit without this disk, no other leader would do better.
         let raft_log = &self.node.raft.raft_log;
         let is_disk_slow = self.get_write_delay() >= LEADER_WRITE_TIMEOUT
             && raft_log.committed > raft_log.persisted;
-        // A recovering follower counts only after a commit without it, which may need this disk.
         if is_isolated || is_disk_slow || self.is_disk_stalled() {
             self.resign(None);
         } else {
@@ -117,39 +123,69 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    /// Records a response from `sender`, and returns whether `raft` may count it.
-    ///
-    /// A recovering voter may have forgotten its vote for a newer leader. Unless it took part in
-    /// this leader's election, it counts only once a later entry has committed without it.
+    /// Runs `action` and undoes any commit by a leader, because `raft` accepts a bare majority.
+    pub(super) fn call_without_commit<T>(
+        &mut self,
+        action: impl FnOnce(&mut RawNode<Log<S>>) -> T,
+    ) -> T {
+        let committed_index = self.node.raft.raft_log.committed;
+        let result = action(&mut self.node);
+        let raft = &mut self.node.raft;
+        if raft.state == StateRole::Leader {
+            raft.raft_log.committed = committed_index;
+            for message in &mut raft.msgs {
+                message.commit = message.commit.min(committed_index);
+            }
+        }
+        result
+    }
+
+    /// On a leader, commits what a quorum holds.
+    pub(super) fn update_commit_index(&mut self) {
+        let Some(Leadership { term, first_index, .. }) = self.leadership else { return };
+        if self.node.raft.raft_log.committed < self.get_last_position().index {
+            let get_progress = |voter| (self.get_match_index(voter), self.get_support(voter));
+            let index = self.build_quorum().find_replicated_index(get_progress);
+            if self.node.raft.raft_log.maybe_commit(index, term) {
+                self.node.raft.bcast_append();
+            }
+        }
+        self.is_recovering &= !self.holds_committed_entry(self.node_id, first_index);
+        self.confirm_recoveries(None);
+    }
+
+    /// Records a response from `sender`. Returns false if it is not a member.
     pub(super) fn admit_follower(&mut self, sender: Sender) -> bool {
         if self.node.raft.prs().get(sender.node_id.0).is_none() {
             return false;
         }
-        let needs_barrier = sender.is_recovering && !self.election.is_supporter(sender);
         let incarnation = self.get_follower(sender.node_id).map(|follower| follower.incarnation);
         if incarnation != Some(sender.incarnation) {
-            self.register_follower(sender, incarnation.is_some(), needs_barrier);
+            self.register_follower(sender, incarnation.is_some());
         }
-        let is_voter = self.get_voters().contains(&sender.node_id);
         let leadership = self.leadership.as_mut().expect("only a leader has followers");
         let follower = leadership.followers.get_mut(&sender.node_id).expect("registered above");
         follower.is_recovering &= sender.is_recovering;
-        if needs_barrier && is_voter && self.node.raft.raft_log.committed < follower.barrier_index {
-            return false;
-        }
         follower.responded_at = Some(self.now);
         true
     }
 
-    /// Ends the recovery of `sender` if it holds its barrier entry and that entry has committed.
-    pub(super) fn confirm_recovery(&mut self, sender: Sender) {
-        let durable_index = self.get_match_index(sender.node_id);
-        let committed_index = self.node.raft.raft_log.committed;
-        let is_caught_up = self
-            .get_follower(sender.node_id)
-            .is_some_and(|follower| follower.barrier_index <= durable_index.min(committed_index));
-        if sender.is_recovering && is_caught_up {
-            self.send(sender.node_id, Body::RecoveryComplete { member: sender.incarnation });
+    /// Ends the recovery of each follower that holds its barrier, once that has committed. `sender`
+    /// is told again if it still reports that it is recovering.
+    pub(super) fn confirm_recoveries(&mut self, sender: Option<Sender>) {
+        let Some(leadership) = &self.leadership else { return };
+        let repeated = sender.filter(|sender| sender.is_recovering).map(|sender| sender.node_id);
+        let confirmed: Vec<_> = (leadership.followers.iter())
+            .filter(|&(&member, follower)| {
+                (follower.is_recovering || repeated == Some(member))
+                    && self.holds_committed_entry(member, follower.barrier_index)
+            })
+            .map(|(&member, follower)| (member, follower.incarnation))
+            .collect();
+        for (member, incarnation) in confirmed {
+            let followers = &mut self.leadership.as_mut().expect("checked above").followers;
+            followers.entry(member).and_modify(|follower| follower.is_recovering = false);
+            self.send(member, Body::RecoveryComplete { member: incarnation });
         }
     }
 
@@ -160,8 +196,10 @@ impl<S: StateMachine> Consensus<S> {
             || responded_at.is_some_and(|time| self.now - time < ELECTION_TIMEOUT)
     }
 
-    pub(super) fn has_active_majority(&self, voters: &[NodeId]) -> bool {
-        voters.iter().filter(|&&voter| self.is_active(voter)).count() >= majority(voters.len())
+    pub(super) fn has_active_quorum(&self, quorum: &Quorum) -> bool {
+        quorum.is_reached(|voter| {
+            if self.is_active(voter) { self.get_support(voter) } else { Support::Absent }
+        })
     }
 
     /// Returns whether `member` is active, is not recovering, and holds the log up to `index`.
@@ -171,7 +209,7 @@ impl<S: StateMachine> Consensus<S> {
             && self.get_match_index(member) >= index
     }
 
-    fn register_follower(&mut self, sender: Sender, has_restarted: bool, needs_barrier: bool) {
+    fn register_follower(&mut self, sender: Sender, has_restarted: bool) {
         if has_restarted {
             // `raft` never lowers a match index, but the follower's log may have become shorter.
             let next_index = self.get_last_position().index + 1;
@@ -179,18 +217,32 @@ impl<S: StateMachine> Consensus<S> {
                 *progress = Progress::new(next_index, MAX_INFLIGHT_APPENDS);
             }
         }
-        if needs_barrier {
+        let mut barrier_index = self.leadership.as_ref().map_or(0, |term| term.first_index);
+        if sender.is_recovering && !self.election.has_voted(sender) {
             self.append_payload(&Payload::Barrier);
+            barrier_index = self.get_last_position().index;
         }
         let follower = Follower {
             incarnation: sender.incarnation,
             is_recovering: sender.is_recovering,
-            barrier_index: self.get_last_position().index,
+            barrier_index,
             responded_at: None,
             snapshot_sent_at: None,
         };
         if let Some(leadership) = &mut self.leadership {
             leadership.followers.insert(sender.node_id, follower);
+        }
+    }
+
+    fn holds_committed_entry(&self, member: NodeId, index: u64) -> bool {
+        index <= self.get_match_index(member).min(self.node.raft.raft_log.committed)
+    }
+
+    fn get_support(&self, member: NodeId) -> Support {
+        match self.get_follower(member) {
+            Some(follower) => Support::from_recovery_flag(follower.is_recovering),
+            None if member == self.node_id => self.get_own_support(),
+            None => Support::Absent,
         }
     }
 

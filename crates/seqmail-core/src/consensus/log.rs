@@ -8,7 +8,8 @@ use super::StateMachine;
 use super::format::{
     LogPosition, Payload, Record, RecordBase, Snapshot, validate_entries, validate_term,
 };
-use super::membership::{Membership, MembershipChange};
+use super::membership::Membership;
+use super::quorum::Quorum;
 use super::translation::{
     convert_entries_from_raft, convert_entries_to_raft, convert_snapshot_to_raft,
 };
@@ -125,12 +126,14 @@ impl<S: StateMachine> Log<S> {
         copy.get_version() >= version
     }
 
-    /// Returns the learner that an unapplied entry promotes.
-    pub fn find_pending_promotion(&self) -> Option<NodeId> {
-        self.get_unapplied_entries().iter().find_map(|entry| match Payload::decode(&entry.data) {
-            Ok(Payload::Membership(MembershipChange::Promote(learner))) => Some(learner),
+    /// A leader proposes a change only after applying its log, so at most one is uncommitted.
+    pub fn build_quorum(&self, lost_members: impl IntoIterator<Item = NodeId>) -> Quorum {
+        let find_change = |entry: &Entry| match Payload::decode(&entry.data) {
+            Ok(Payload::Membership(change)) => Some(change),
             _ => None,
-        })
+        };
+        let pending_change = self.get_unapplied_entries().iter().find_map(find_change);
+        Quorum::new(&self.membership, pending_change, lost_members)
     }
 
     fn create_blank() -> Self {
@@ -149,7 +152,10 @@ impl<S: StateMachine> Log<S> {
         let Record { base, entries, term, vote, commit } = record;
         validate_term(term)?;
         let previous_index = match base {
-            RecordBase::Checkpoint(None) => return Ok(()),
+            RecordBase::Checkpoint(None) => {
+                self.hard_state = HardState { term, vote, ..HardState::default() };
+                return Ok(());
+            }
             RecordBase::Checkpoint(Some(snapshot)) => {
                 snapshot.validate(term)?;
                 let state = S::decode(&snapshot.state)?;

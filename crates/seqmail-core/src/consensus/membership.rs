@@ -10,6 +10,7 @@ use raft::eraftpb::{
 use serde::{Deserialize, Serialize};
 
 use super::format::Payload;
+use super::quorum::Quorum;
 use super::{Consensus, StateMachine};
 use crate::format::DecodeError;
 use crate::id::NodeId;
@@ -25,7 +26,7 @@ const MAX_PROMOTION_LAG: u64 = 16;
 const MIN_JOINT_VOTER_COUNT: usize = 3;
 
 /// All lists are sorted.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Membership {
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
@@ -35,7 +36,7 @@ pub struct Membership {
 
 /// Takes effect when it is applied. A leader proposes one only after applying its whole log, so
 /// that the quorums of consecutive memberships overlap.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum MembershipChange {
     AddLearner(NodeId),
     Promote(NodeId),
@@ -57,7 +58,7 @@ impl Membership {
         Self { voters: sort_ids(voters), learners: sort_ids(learners), joint_voters: None }
     }
 
-    pub fn from_conf_state(state: &ConfState) -> Self {
+    pub(super) fn from_conf_state(state: &ConfState) -> Self {
         let [incoming, outgoing, learners] =
             [&state.voters, &state.voters_outgoing, &state.learners]
                 .map(|ids| sort_ids(ids.iter().copied().map(NodeId)));
@@ -66,7 +67,7 @@ impl Membership {
         Self { voters, learners, joint_voters }
     }
 
-    pub fn to_conf_state(&self) -> ConfState {
+    pub(super) fn to_conf_state(&self) -> ConfState {
         let convert_ids = |ids: &Vec<NodeId>| ids.iter().map(|id| id.0).collect();
         let voter_sets = self.get_voter_sets();
         ConfState {
@@ -80,6 +81,19 @@ impl Membership {
     /// Returns the one or two sets that must each have a majority in a quorum.
     pub fn get_voter_sets(&self) -> &[Vec<NodeId>] {
         self.joint_voters.as_ref().map_or(slice::from_ref(&self.voters), |sets| sets)
+    }
+
+    /// Returns the set of voters that `change` introduces, if any.
+    pub fn compute_voters(&self, change: MembershipChange) -> Option<Vec<NodeId>> {
+        let (added, removed) = match change {
+            MembershipChange::Promote(learner) => (Some(learner), None),
+            MembershipChange::Remove(member) => (None, Some(member)),
+            MembershipChange::StartReplacement { voter, learner } => (Some(learner), Some(voter)),
+            MembershipChange::AddLearner(_) | MembershipChange::FinishReplacement => return None,
+        };
+        let mut voters = merge_ids(&self.voters, added.as_slice());
+        voters.retain(|&voter| Some(voter) != removed);
+        Some(voters)
     }
 
     pub fn get_members(&self) -> Vec<NodeId> {
@@ -104,6 +118,11 @@ impl Membership {
 impl<S: StateMachine> Consensus<S> {
     /// Takes one step toward the desired voters, if one is possible. Returns whether it did.
     pub(super) fn converge_membership(&mut self) -> bool {
+        if self.can_propose() && !self.is_voter() {
+            // A learner leads only to pass on entries that the voters lacked.
+            self.resign(None);
+            return true;
+        }
         let membership = &self.get_log().membership;
         let is_converged = membership.voters == self.desired_voters
             && membership.learners.is_empty()
@@ -140,7 +159,8 @@ impl<S: StateMachine> Consensus<S> {
             conf_change.changes.push(step);
         }
         // `raft` refuses an invalid change, such as removing the last voter, on every member alike.
-        let Ok(conf_state) = self.node.apply_conf_change(&conf_change) else { return };
+        let result = self.call_without_commit(|node| node.apply_conf_change(&conf_change));
+        let Ok(conf_state) = result else { return };
         self.node.mut_store().membership = Membership::from_conf_state(&conf_state);
         let members = self.get_members();
         if let Some(leadership) = &mut self.leadership {
@@ -184,14 +204,17 @@ impl<S: StateMachine> Consensus<S> {
             .iter()
             .copied()
             .filter(|voter| voters.len() > desired.len() && !desired.contains(voter))
-            .filter(|&voter| voter != self.node_id && self.has_active_majority_without(voter))
+            .filter(|&voter| {
+                voter != self.node_id && self.can_commit(MembershipChange::Remove(voter))
+            })
             .min_by_key(|&voter| self.is_active(voter));
         if let Some(voter) = removable_voter {
             return Some(MembershipChange::Remove(voter));
         }
         let required_index = self.get_last_position().index.saturating_sub(MAX_PROMOTION_LAG);
         (learners.iter().filter(|&&learner| self.is_caught_up(learner, required_index)))
-            .find_map(|&learner| self.select_promotion(learner))
+            .filter_map(|&learner| self.select_promotion(learner))
+            .find(|&change| self.can_commit(change))
     }
 
     /// Returns `None` if `learner` replaces this leader, which must hand over first.
@@ -208,10 +231,9 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    fn has_active_majority_without(&self, excluded: NodeId) -> bool {
-        let mut voters = self.get_voters().to_vec();
-        voters.retain(|&voter| voter != excluded);
-        self.has_active_majority(&voters)
+    fn can_commit(&self, change: MembershipChange) -> bool {
+        let lost_members = self.iter_silent_lost_members();
+        self.has_active_quorum(&Quorum::new(&self.get_log().membership, Some(change), lost_members))
     }
 }
 

@@ -1,23 +1,25 @@
 //! A replicated state machine: a sans-IO, deterministic wrapper around the `raft` crate.
 //!
-//! The crate replicates the log and counts votes. It is never ticked: every timeout is a deadline
+//! The crate replicates the log and grants votes. It is never ticked: every timeout is a deadline
 //! in this module, so its random election timeout has no effect and a process pause causes no burst.
 //!
 //! Raft assumes that a disk never forgets, but a restarted member may run on an old copy of its
-//! disk. Such a member is *recovering* until a leader has brought it up to date. `election` and
-//! `leadership` limit what its votes and acknowledgements count for until then.
+//! disk. Such a member is *recovering* until a leader has brought it up to date. Votes and
+//! acknowledgements are therefore counted here, by the rule in [`quorum`], and not by the crate.
 
 mod election;
 pub(crate) mod format;
 mod leadership;
 mod log;
-pub(crate) mod membership;
+mod lost_members;
+pub mod membership;
 mod persistence;
+pub mod quorum;
 #[cfg(test)]
 mod tests;
 mod translation;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
@@ -28,6 +30,7 @@ use self::format::{Body, Envelope, LogPosition, Payload, RaftMessage};
 use self::leadership::Leadership;
 use self::log::Log;
 use self::persistence::PendingWrite;
+use self::quorum::Support;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
@@ -65,8 +68,9 @@ pub struct Consensus<S: StateMachine> {
     node: RawNode<Log<S>>,
     random: fastrand::Rng,
     now: Instant,
-    /// The time of the restart, while this member is recovering.
-    recovering_since: Option<Instant>,
+    is_recovering: bool,
+    /// The members that were declared lost, and since when each has been silent.
+    lost_members: BTreeMap<NodeId, Instant>,
     observed_version: u64,
     /// Sorted. Empty until the caller sets it, which leaves the membership as it is.
     desired_voters: Vec<NodeId>,
@@ -108,7 +112,21 @@ impl<S: StateMachine> Consensus<S> {
     /// Treats this member as one that may have forgotten votes and entries. Call it before any
     /// other input.
     pub fn start_recovery(&mut self) {
-        self.recovering_since = Some(self.now);
+        self.is_recovering = true;
+    }
+
+    /// Takes over the vote of `blank`, which this founder replaces. Call it before any other input.
+    pub fn inherit_vote(&mut self, blank: &Self) {
+        let (term, vote) = (blank.node.raft.term, blank.node.raft.vote);
+        if term > self.node.raft.term {
+            self.node.raft.become_follower(term, INVALID_ID);
+            self.node.raft.vote = vote;
+            // The founding checkpoint lacks the vote, and must not replace the blank one.
+            self.outputs.retain(|output| !matches!(output, Output::Persist { .. }));
+            self.pending_writes.clear();
+            self.node.mut_store().hard_state = self.node.raft.hard_state();
+            self.request_checkpoint();
+        }
     }
 
     /// Handles a peer's [`Output::Send`]. A message that causes an error has no effect.
@@ -125,20 +143,18 @@ impl<S: StateMachine> Consensus<S> {
         body.validate()?;
         let sender = Sender { node_id: sender, incarnation, is_recovering };
         self.now = now;
+        self.lost_members.entry(sender.node_id).and_modify(|silent_since| *silent_since = now);
         match body {
             Body::Raft { term, message } => self.handle_raft_message(sender, term, message)?,
             Body::Poll { sent_at, report } => self.handle_poll(sender, sent_at, report),
             Body::PollResponse { poller, sent_at, report } if poller == self.incarnation => {
                 self.handle_poll_response(sender, Instant(sent_at), report);
             }
-            Body::CommittedState { term, snapshot } => {
-                self.handle_committed_state(term, snapshot)?
-            }
             Body::Resignation { term, successor } => {
                 self.handle_resignation(sender.node_id, term, successor);
             }
             Body::RecoveryComplete { member } if member == self.incarnation => {
-                self.recovering_since = None;
+                self.is_recovering = false;
             }
             Body::PollResponse { .. } | Body::RecoveryComplete { .. } => {}
         }
@@ -173,7 +189,7 @@ impl<S: StateMachine> Consensus<S> {
     pub fn get_deadline(&self) -> Instant {
         match &self.leadership {
             Some(leadership) => leadership.get_deadline(),
-            None if self.is_voter() || self.get_leader().is_some() => self.election.get_deadline(),
+            None if self.can_poll() || self.get_leader().is_some() => self.election.get_deadline(),
             None => Instant::NEVER,
         }
     }
@@ -261,6 +277,7 @@ impl<S: StateMachine> Consensus<S> {
             // Polls replace the crate's pre-vote round. The flag also makes a member answer a
             // leader of a lower term, without which that member could never rejoin.
             pre_vote: true,
+            skip_bcast_commit: true,
             ..raft::Config::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
@@ -272,7 +289,8 @@ impl<S: StateMachine> Consensus<S> {
             node,
             random,
             now,
-            recovering_since: None,
+            is_recovering: false,
+            lost_members: BTreeMap::new(),
             observed_version: 0,
             desired_voters: Vec::new(),
             election: Election::default(),
@@ -301,9 +319,7 @@ impl<S: StateMachine> Consensus<S> {
         match &mut message {
             // The leader derives `commit` from this member's acknowledgements. After a rollback of
             // the disk, the log may be shorter or hold other entries at those indexes.
-            RaftMessage::Heartbeat { commit }
-                if self.recovering_since.is_some() || *commit > last_index =>
-            {
+            RaftMessage::Heartbeat { commit } if self.is_recovering || *commit > last_index => {
                 *commit = 0;
             }
             RaftMessage::AppendResponse { index, .. }
@@ -314,8 +330,8 @@ impl<S: StateMachine> Consensus<S> {
             RaftMessage::Snapshot(snapshot) => {
                 self.node.mut_store().received_state = Some(S::decode(&snapshot.state)?);
             }
-            RaftMessage::VoteRequest { .. } if self.get_state().is_none() => return Ok(()),
-            RaftMessage::VoteResponse { .. } if is_current_term && !self.can_count_vote(sender) => {
+            RaftMessage::VoteResponse { is_granted: true } if is_current_term => {
+                self.election.record_vote(sender);
                 return Ok(());
             }
             _ => {}
@@ -334,13 +350,13 @@ impl<S: StateMachine> Consensus<S> {
             return Ok(());
         }
         let (previous_term, previous_role) = (self.node.raft.term, self.node.raft.state);
-        if self.node.step(message).is_err() {
+        if self.call_without_commit(|node| node.step(message)).is_err() {
             // A response from a node that is not a member.
             return Ok(());
         }
         self.update_leadership(None);
         if is_follower_response {
-            self.confirm_recovery(sender);
+            self.confirm_recoveries(Some(sender));
         } else if self.node.raft.state == StateRole::Follower {
             let is_new_role = previous_term < term || previous_role != StateRole::Follower;
             self.update_lease(sender, term, message_type, is_new_role);
@@ -356,6 +372,7 @@ impl<S: StateMachine> Consensus<S> {
 
     /// Processes what the last input made ready.
     fn advance(&mut self) {
+        self.count_votes();
         self.process_ready();
         while self.converge_membership() {
             self.process_ready();
@@ -375,13 +392,17 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     fn build_send(&self, recipient: NodeId, body: Body) -> Output {
-        let is_recovering = self.recovering_since.is_some();
-        let envelope = Envelope { incarnation: self.incarnation, is_recovering, body };
+        let envelope =
+            Envelope { incarnation: self.incarnation, is_recovering: self.is_recovering, body };
         Output::Send { recipient, message: encode_value(&envelope) }
     }
 
     fn get_log(&self) -> &Log<S> {
         self.node.store()
+    }
+
+    fn get_own_support(&self) -> Support {
+        Support::from_recovery_flag(self.is_recovering)
     }
 
     fn is_voter(&self) -> bool {

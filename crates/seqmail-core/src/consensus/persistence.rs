@@ -31,6 +31,7 @@ pub struct PendingWrite {
 impl<S: StateMachine> Consensus<S> {
     /// Leaves `raft` with no unstable state, so that the log in storage is the whole log.
     pub(super) fn process_ready(&mut self) {
+        self.update_commit_index();
         while self.node.has_ready() {
             let mut ready = self.node.ready();
             let log = self.node.mut_store();
@@ -49,11 +50,11 @@ impl<S: StateMachine> Consensus<S> {
             let has_vote = previous_vote != (log.hard_state.term, log.hard_state.vote);
 
             // The commit index is persisted too, because it determines the membership. A blank
-            // member neither votes nor acknowledges, so it has nothing to persist.
+            // member has no checkpoint that an increment could follow.
             let has_entries = !ready.entries().is_empty();
-            if has_snapshot {
+            if has_snapshot || (has_vote && log.state.is_none()) {
                 let record = log.build_checkpoint();
-                self.write_record(&record, has_vote, true);
+                self.write_record(&record, has_vote, has_snapshot);
             } else if (has_entries || ready.hs().is_some()) && log.state.is_some() {
                 let record = log.build_increment(ready.entries());
                 self.write_record(&record, has_vote, has_entries);
@@ -66,9 +67,10 @@ impl<S: StateMachine> Consensus<S> {
             self.node.advance_append_async(ready);
             match self.pending_writes.back_mut() {
                 Some(write) => write.ready_number = Some(ready_number),
-                None => self.node.on_persist_ready(ready_number),
+                None => self.call_without_commit(|node| node.on_persist_ready(ready_number)),
             }
             self.apply_entries(&committed_entries);
+            self.update_commit_index();
         }
     }
 
@@ -84,7 +86,7 @@ impl<S: StateMachine> Consensus<S> {
             self.renew_lease();
         }
         if let Some(ready_number) = write.ready_number {
-            self.node.on_persist_ready(ready_number);
+            self.call_without_commit(|node| node.on_persist_ready(ready_number));
         }
     }
 

@@ -3,7 +3,9 @@
 //! The controller is off the data path. Suspicions go to every member, so a new leader can act at
 //! once; the leader turns all current reports into one table change.
 
+mod confirmation;
 mod eviction;
+mod lost_nodes;
 mod plan;
 mod rebalance;
 pub(crate) mod reporter;
@@ -15,14 +17,17 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::eviction::Evictions;
+use self::lost_nodes::LostNodes;
 use crate::consensus::{Consensus, Output, StateMachine};
+use crate::failure_detector::NON_PARTNER_TIMEOUT_FACTOR;
+use crate::format::DecodeError;
 use crate::format::client::Administration;
 use crate::format::peer::{ControlReport, PeerMessage};
-use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::NodeId;
 use crate::journal::Lsn;
+use crate::link::Links;
 use crate::placement::gossip::TableCopy;
-use crate::placement::{Table, TableDelta};
+use crate::placement::{Stored, Table, TableDelta};
 use crate::replication::Environment;
 use crate::time::Instant;
 
@@ -58,6 +63,7 @@ pub(crate) struct Controller {
     reports: BTreeMap<NodeId, (ControlReport, Instant)>,
     administration: Vec<Administration>,
     evictions: Evictions,
+    lost_nodes: LostNodes,
     last_new_join_at: Instant,
     last_membership_change_at: Instant,
     last_change_at: Instant,
@@ -69,17 +75,17 @@ pub(crate) struct Controller {
 
 impl StateMachine for Table {
     fn apply(&mut self, command: &[u8]) {
-        if let Ok(delta) = decode_value(command) {
+        if let Ok(delta) = TableDelta::decode_stored(command) {
             self.apply_delta(&delta);
         }
     }
 
     fn encode(&self) -> Vec<u8> {
-        encode_value(self)
+        self.encode_stored()
     }
 
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let table: Self = decode_value(bytes)?;
+        let table = Self::decode_stored(bytes)?;
         table.validate().map(|()| table)
     }
 
@@ -109,6 +115,10 @@ impl Controller {
         consensus.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
     }
 
+    pub fn list_awaited_voters(&self) -> Vec<NodeId> {
+        self.consensus.as_ref().map_or_else(Vec::new, Consensus::list_awaited_members)
+    }
+
     pub fn get_deadline(&self) -> Instant {
         let Some(consensus) = &self.consensus else { return Instant::NEVER };
         let is_waiting = self.is_plan_due && consensus.can_propose();
@@ -124,6 +134,9 @@ impl Controller {
             let seed = config.incarnation.0;
             let mut consensus =
                 Consensus::found(config.node_id, &table.controllers, table.clone(), seed, *now);
+            if let Some(blank) = &self.consensus {
+                consensus.inherit_vote(blank);
+            }
             // A founder that restarted before its state was durable looks like an old disk.
             if !is_joined {
                 consensus.start_recovery();
@@ -183,6 +196,11 @@ impl Controller {
     }
 
     pub fn handle_administration(&mut self, request: Administration) {
+        if let Administration::DeclareLost { node_id } = request
+            && self.consensus.is_some()
+        {
+            self.lost_nodes.declare(node_id);
+        }
         if self.is_leader() && self.administration.len() < MAX_ADMINISTRATION_REQUESTS {
             self.administration.push(request);
             self.is_plan_due = true;
@@ -197,7 +215,11 @@ impl Controller {
         }
     }
 
-    pub fn handle_tick(&mut self, now: Instant) {
+    pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>, links: &Links) {
+        if let Some((consensus, table)) = self.consensus.as_mut().zip(table) {
+            consensus.handle_time(now);
+            consensus.set_lost_members(&self.lost_nodes.list_lost_nodes(table, links));
+        }
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
         let max_interval =
             REPORT_INTERVAL_PER_NODE * table.map_or(0, |table| table.members.len() as u32);
@@ -237,7 +259,7 @@ impl Controller {
                     self.is_checkpoint_requested &= !is_checkpoint;
                 }
                 Output::Applied { command } => {
-                    let Ok(delta) = decode_value::<TableDelta>(&command) else { continue };
+                    let Ok(delta) = TableDelta::decode_stored(&command) else { continue };
                     if !delta.members.is_empty() {
                         self.last_membership_change_at = *now;
                     }
@@ -280,8 +302,12 @@ impl Controller {
             && reports.iter().all(|report| report.suspects.is_empty());
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
         self.next_plan_at = *now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
+        // A node that reports through one member needs this long to find that it is absent.
+        let has_relays = REPORT_INTERVAL_PER_NODE * table.members.len() as u32 > REPORT_INTERVAL;
+        let relay_timeout =
+            config.timeouts.failure * NON_PARTNER_TIMEOUT_FACTOR * has_relays.into();
         if is_cold_start(table, &reports, environment)
-            && *now - self.last_new_join_at < config.timeouts.cold_start
+            && *now - self.last_new_join_at < config.timeouts.cold_start + relay_timeout
         {
             return;
         }
@@ -290,13 +316,21 @@ impl Controller {
             && *now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
         let decision = self.evictions.evaluate_reports(*now, config, table, &reports);
         let administration = mem::take(&mut self.administration);
-        let next = plan::plan_table(table, &reports, &decision, &administration, may_rebalance);
+        let current_voters = consensus.get_voters();
+        let next = plan::plan_table(
+            table,
+            &reports,
+            &decision,
+            &administration,
+            current_voters,
+            may_rebalance,
+        );
         let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
-        self.is_settled = delta.is_none() && may_rebalance;
+        self.is_settled = delta.is_none() && may_rebalance && current_voters == voters;
         if let Some(delta) = delta {
             let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
             self.next_plan_at = self.next_plan_at.max(*now + interval.min(MAX_CHANGE_INTERVAL));
-            consensus.propose(encode_value(&delta));
+            consensus.propose(delta.encode_stored());
         }
         consensus.set_desired_voters(&voters);
     }
@@ -315,16 +349,19 @@ fn recover_consensus(
 }
 
 /// Whether the whole cluster has restarted and some members have yet to return. Waiting for them
-/// gives one table change, and lets each shard compare both of its complete replicas.
+/// gives one table change and moves no shard. Safety does not depend on it.
 fn is_cold_start(table: &Table, reports: &[&ControlReport], environment: &Environment) -> bool {
     let is_admitted = |node_id, incarnation| {
         table.members.get(&node_id).is_some_and(|member| member.incarnation == incarnation)
     };
     let mut peers = environment.links.iter_links().filter_map(|(_, link)| link.get_hello());
     let has_absent_member = || {
-        let hellos = reports.iter().filter_map(|report| report.join.as_ref());
-        let joining: BTreeSet<_> = hellos.map(|hello| &hello.address).collect();
-        table.members.values().any(|member| member.is_up && !joining.contains(&member.address))
+        let hellos = reports.iter().filter_map(|report| Some(&report.join.as_ref()?.hello));
+        let (node_ids, addresses): (BTreeSet<_>, BTreeSet<_>) =
+            hellos.map(|hello| (hello.node_id, &hello.address)).unzip();
+        table.members.iter().any(|(node_id, member)| {
+            member.is_up && !node_ids.contains(node_id) && !addresses.contains(&member.address)
+        })
     };
     !is_admitted(environment.config.node_id, environment.config.incarnation)
         && !peers.any(|hello| is_admitted(hello.node_id, hello.incarnation))

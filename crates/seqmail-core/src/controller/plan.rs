@@ -5,20 +5,26 @@
 
 use std::collections::BTreeSet;
 
+use super::confirmation::{confirm_replicas, halt_below_floor};
 use super::eviction::{EvictionDecision, is_admitted};
+use super::lost_nodes::is_replaced_by;
 use super::rebalance::{balance_homes, move_replicas};
 use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
-use crate::format::peer::{ControlReport, ShardReport};
+use crate::format::peer::{ControlReport, JoinRequest, ShardReport};
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
-use crate::placement::{Assignment, Member, Table};
+use crate::placement::{Assignment, Divergence, Member, Table};
+
+/// The table keeps no more reports of diverged nodes than this. Later ones are not admitted either.
+const MAX_DIVERGED_NODE_COUNT: usize = 256;
 
 pub(super) fn plan_table(
     table: &Table,
     reports: &[&ControlReport],
     decision: &EvictionDecision,
     administration: &[Administration],
+    voters: &[NodeId],
     may_rebalance: bool,
 ) -> Table {
     let mut next = table.clone();
@@ -42,11 +48,21 @@ pub(super) fn plan_table(
     for (node_id, member) in &mut next.members {
         member.is_up &= !decision.evicted.contains(node_id);
     }
-    let joins = reports
-        .iter()
-        .filter(|report| !is_admitted(table, report))
-        .filter_map(|report| report.join.as_ref().filter(|hello| hello.node_id != NodeId(0)));
-    let joined: BTreeSet<_> = joins.map(|hello| admit_node(&mut next, hello)).collect();
+    let mut joined = BTreeSet::new();
+    for report in reports.iter().filter(|report| !is_admitted(table, report)) {
+        let Some(JoinRequest { hello, fork_version, lost_records }) = &report.join else {
+            continue;
+        };
+        let diverged_nodes = &mut next.recovery.diverged_nodes;
+        if hello.node_id == NodeId(0) || *fork_version != table.recovery.fork_version {
+            continue;
+        } else if lost_records.is_empty() && !diverged_nodes.contains_key(&hello.node_id) {
+            joined.insert(admit_node(&mut next, hello));
+        } else if diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT {
+            let (machine, records) = (hello.machine.clone(), lost_records.clone());
+            diverged_nodes.entry(hello.node_id).or_insert(Divergence { machine, records });
+        }
+    }
     administration.iter().for_each(|request| apply_administration(&mut next, request));
 
     let mut assignments = std::mem::take(&mut next.assignments);
@@ -59,45 +75,69 @@ pub(super) fn plan_table(
     if may_rebalance && next.members == table.members {
         move_replicas(&mut assignments, &ring);
     }
+    for ((shard, previous), assignment) in table.iter_assignments().zip(&mut assignments) {
+        update_witness(shard, previous, assignment, &ring, &joined, table.version + 1);
+        let is_pair_up = assignment.complete.iter().all(|node_id| ring.is_up(*node_id));
+        if is_pair_up || assignment.epoch != previous.epoch {
+            assignment.unconfirmed_position = None;
+        }
+    }
     let controllers = ring.choose_controllers(&next.controllers);
     // A disk that was replaced is remembered for as long as anything refers to it.
-    let replicas = assignments.iter().flat_map(Assignment::iter_replicas);
+    let replicas = assignments.iter().flat_map(|entry| entry.iter_replicas().chain(entry.witness));
     let replicas = replicas.filter(|node_id| ring.get_index(*node_id).is_none());
-    let retained: BTreeSet<_> =
-        replicas.chain(ring.get_nodes().iter().chain(&controllers).copied()).collect();
+    let retained: BTreeSet<_> = replicas
+        .chain(ring.get_nodes().iter().chain(&controllers).chain(voters).copied())
+        .collect();
     next.members.retain(|node_id, _| retained.contains(node_id));
-    Table { assignments, controllers, ..next }
+    let mut next = Table { assignments, controllers, ..next };
+    confirm_replicas(table, &mut next, reports);
+    next
 }
 
 fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
     match (report, assignment.primary.zip(assignment.backup)) {
-        (ShardReport::Complete { position }, Some((primary, backup))) => {
+        (ShardReport::Complete { position }, Some((primary, backup)))
+            if !assignment.is_active() =>
+        {
             assignment.complete = [primary, backup];
             assignment.complete_epoch = assignment.epoch;
             assignment.floor = position;
-            assignment.is_halted = false;
+            (assignment.is_halted, assignment.witness_change_version) = (false, None);
+        }
+        (ShardReport::WitnessReleased { change_version, floor }, _)
+            if assignment.witness_change_version == Some(change_version) =>
+        {
+            assignment.floor = assignment.floor.max(floor);
+            assignment.witness_change_version = None;
+        }
+        (ShardReport::Unconfirmed { position }, _)
+            if !assignment.is_active()
+                && !assignment.is_floor_final()
+                && position >= assignment.floor =>
+        {
+            assignment.unconfirmed_position = Some(position);
         }
         (ShardReport::StandbyReady { standby }, _) => {
             assignment.is_standby_ready |= assignment.standby == Some(standby)
         }
         (ShardReport::Stale { floor }, _) if !assignment.is_active() => {
-            assignment.floor = assignment.floor.max(floor);
-            assignment.is_halted = true;
+            halt_below_floor(assignment, floor)
         }
         _ => {}
     }
 }
 
 fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
+    let is_new_disk = !table.members.contains_key(&hello.node_id);
     let mut member = Member::new(hello, table.version + 1);
     member.is_draining =
         table.members.get(&hello.node_id).is_some_and(|previous| previous.is_draining);
-    // Two processes cannot listen on one address, so another disk that did is gone.
-    table
-        .members
-        .values_mut()
-        .filter(|other| other.address == hello.address)
-        .for_each(|other| other.is_up = false);
+    // Two processes cannot listen on one address, so another node that did has stopped.
+    for other in table.members.values_mut().filter(|other| other.address == hello.address) {
+        other.is_up = false;
+        other.is_lost |= is_new_disk && is_replaced_by(other, hello);
+    }
     table.members.insert(hello.node_id, member);
     hello.node_id
 }
@@ -120,6 +160,12 @@ fn apply_administration(table: &mut Table, request: &Administration) {
                 served.for_each(|assignment| start_epoch(assignment, true));
             }
             table.run = next;
+        }
+        // The request is repeated, and a node that does not answer is evicted meanwhile.
+        Administration::DeclareLost { node_id } => {
+            if let Some(member) = table.members.get_mut(node_id) {
+                member.is_lost |= !member.is_up;
+            }
         }
         Administration::SetDraining { node_id, is_draining } => {
             if let Some(member) = table.members.get_mut(node_id) {
@@ -152,14 +198,19 @@ fn repair_assignment(
     }
     let is_new_primary =
         assignment.primary != previous.primary || has_restarted(assignment.primary);
+    // It voids the takeover's reports from the time when that replica was away.
+    let has_peer_returned = previous.get_serving_primary().is_none()
+        && previous.complete.iter().any(|node_id| joined.contains(node_id));
     if is_new_primary {
         start_epoch(assignment, true);
     } else if assignment.primary.is_some()
-        && (assignment.backup != previous.backup || has_restarted(assignment.backup))
+        && (assignment.backup != previous.backup
+            || has_restarted(assignment.backup)
+            || has_peer_returned)
     {
         start_epoch(assignment, false);
     }
-    // Without a primary the standby keeps its role, since it may be needed as a witness.
+    // Without a primary the standby keeps its role, and so its copy.
     if assignment.primary.is_some() {
         let pair = [assignment.primary, assignment.backup];
         assignment.standby =
@@ -170,6 +221,36 @@ fn repair_assignment(
     }
     assignment.is_standby_ready &=
         assignment.standby == previous.standby && !has_restarted(assignment.standby);
+}
+
+/// The witness can change only while the table's floor covers all that it has confirmed: when a
+/// pair has just been recorded, or the primary has just released it.
+fn update_witness(
+    shard: ShardId,
+    previous: &Assignment,
+    assignment: &mut Assignment,
+    ring: &Ring,
+    joined: &BTreeSet<NodeId>,
+    version: u64,
+) {
+    let is_third_machine = |node_id: &NodeId| {
+        ring.is_eligible(*node_id)
+            && assignment.complete.iter().all(|replica| !ring.is_same_machine(*replica, *node_id))
+    };
+    let mut candidates = assignment.standby.into_iter().chain(assignment.witness);
+    let preferred = (candidates.find(is_third_machine))
+        .or_else(|| ring.choose_node(shard, assignment.home, &assignment.complete.map(Some)));
+    let is_covered = assignment.complete_epoch != previous.complete_epoch
+        || assignment.witness_change_version != previous.witness_change_version;
+    // A witness that has restarted may have forgotten what it confirmed.
+    let is_unfit = assignment.witness.map_or(preferred.is_some(), |node_id| {
+        !is_third_machine(&node_id) || joined.contains(&node_id)
+    });
+    if is_covered {
+        assignment.witness = preferred;
+    } else if is_unfit && assignment.is_active() {
+        assignment.witness_change_version.get_or_insert(version);
+    }
 }
 
 /// Lets a recovering shard finish without a backup or standby that its primary cannot reach. Once

@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::failure_detector::{find_suspects, is_unresponsive};
 use crate::format::handshake::NodeHello;
-use crate::format::peer::{ControlReport, PeerMessage, ShardReport};
+use crate::format::peer::{ControlReport, JoinRequest, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
-use crate::placement::{ShardHealth, Table};
+use crate::placement::{LostRecords, ShardHealth, Table};
 use crate::replication::Environment;
 use crate::time::Instant;
 
@@ -37,6 +37,8 @@ pub(crate) struct Reporter {
     evicted_at: Instant,
     /// Evictions in quick succession. Each doubles the delay before the node asks to rejoin.
     eviction_count: u32,
+    /// What this node knows of beyond the table's forks. It is not admitted unless there is none.
+    lost_records: Vec<LostRecords>,
 }
 
 impl Reporter {
@@ -44,13 +46,26 @@ impl Reporter {
     pub fn handle_table(&mut self, now: Instant, table: &Table, is_joined: bool) {
         let mut reporter_count = table.members.len();
         self.joined_at = is_joined.then(|| self.joined_at.unwrap_or(now));
-        if is_joined {
+        if is_joined && !table.has_unconfirmed_replica() {
             let entries = table.assignments.iter();
             let unfinished = entries.filter(|entry| entry.get_health() != ShardHealth::Redundant);
             reporter_count = reporter_count.min(unfinished.count());
+        }
+        if is_joined {
             self.seed_interval = Duration::ZERO;
         }
         self.paced_interval = REPORT_INTERVAL_PER_NODE * reporter_count as u32;
+    }
+
+    pub fn set_lost_records(&mut self, lost_records: Vec<LostRecords>) {
+        for records in lost_records.iter().filter(|_| self.lost_records.is_empty()) {
+            tracing::error!(
+                ?records,
+                "this node has records that the cluster's history lacks, so it keeps its journal \
+                 and does not rejoin"
+            );
+        }
+        self.lost_records = lost_records;
     }
 
     pub fn handle_eviction(&mut self, now: Instant) {
@@ -97,14 +112,18 @@ impl Reporter {
         let mut join = None;
         if !is_joined {
             let is_ready = self.eviction_count == 0
+                || !self.lost_records.is_empty()
                 || self.may_rejoin(table, !suspects.is_empty(), environment);
-            join = is_ready.then(|| NodeHello {
-                table_version: 0,
-                ..environment.links.get_node_hello().clone()
+            let is_diverged =
+                table.recovery.diverged_nodes.contains_key(&environment.config.node_id);
+            join = (is_ready && !is_diverged).then(|| JoinRequest {
+                hello: NodeHello { table_version: 0, ..environment.links.get_node_hello().clone() },
+                fork_version: table.recovery.fork_version,
+                lost_records: self.lost_records.clone(),
             });
             suspects.clear();
         }
-        let Environment { now, config, links, .. } = environment;
+        let Environment { now, config, links, storage, evidence, .. } = environment;
         if relay.is_some() {
             // A member that is slow to answer so many nodes would otherwise get urgent reports too.
             suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
@@ -115,6 +134,9 @@ impl Reporter {
             join,
             suspects,
             shards,
+            floors: evidence
+                .build_report(table)
+                .filter(|_| is_joined && storage.is_table_durable()),
         };
         let is_changed =
             self.last_report.as_ref().map_or(!report.is_empty(), |last| *last != report);

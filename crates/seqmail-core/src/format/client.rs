@@ -147,6 +147,8 @@ pub enum Administration {
     SetDraining { node_id: NodeId, is_draining: bool },
     /// A compare-and-swap: ignored unless the table has `expected`.
     SetRunPhase { expected: RunState, phase: RunPhase },
+    /// Says that the node's disk is gone, so that nothing waits for it. Ignored while it is up.
+    DeclareLost { node_id: NodeId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,8 @@ const SHARD: ShardId = ShardId(0x14);
 const EPOCH: Epoch = Epoch(0x15);
 const BASE: Position = Position { epoch: Epoch(0x16), index: 0x17 };
 const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
+const LOST_RECORDS: LostRecords =
+    LostRecords { shard: SHARD, base: BASE, end: END, is_committed: true };
 const BODY: Bytes = Bytes::from_static(b"\xaa\xbb");
 const DURATION: Duration = Duration::new(0x1a, 0x1b);
 
@@ -110,6 +112,7 @@ impl Listing {
         let mut builder = FrameBuilder::default();
         builder.push(&PeerMessage::Lane(LaneMessage::Data { table_version: 2 }), vec![body.into()]);
         let header = FrameHeader {
+            join_version: 2,
             table_version: 3,
             graph_count: 4,
             probe: 5,
@@ -118,7 +121,9 @@ impl Listing {
             is_disk_stalled: false,
             idle_percent: 7,
         };
-        self.add_bytes("Frame with data", &builder.finish(&header).into_bytes());
+        let mut floors = Vec::new();
+        super::floors::write_floor(&mut floors, SHARD, END, true);
+        self.add_bytes("Frame with data", &builder.finish(&header, &floors).into_bytes());
         self.add_enum(&[DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close]);
     }
 
@@ -126,7 +131,12 @@ impl Listing {
         let report = ControlReport {
             node_id: NODE,
             incarnation: INCARNATION,
-            join: build_hello().node,
+            join: build_hello().node.map(|hello| JoinRequest {
+                hello,
+                fork_version: 2,
+                lost_records: vec![LOST_RECORDS],
+            }),
+            floors: Some(FloorReport { query_version: 3, higher_floors: vec![(SHARD, END)] }),
             suspects: vec![(OTHER_NODE, 1)],
             shards: vec![(SHARD, EPOCH, ShardReport::Stale { floor: BASE })],
         };
@@ -141,7 +151,7 @@ impl Listing {
                 node_id: NODE,
                 is_draining: true,
             }),
-            PeerMessage::Evidence(EvidenceMessage::Floors(vec![])),
+            PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
         let (sender, recipient) = (PEER, ACTOR);
@@ -173,20 +183,22 @@ impl Listing {
             ShardReport::StandbyReady { standby: NODE },
             ShardReport::Stale { floor: BASE },
             ShardReport::Overloaded { target: NODE, table_version: 1 },
+            ShardReport::Unconfirmed { position: END },
+            ShardReport::WitnessReleased { change_version: 1, floor: BASE },
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
-            EvidenceMessage::Floors(vec![(SHARD, END)]),
-            EvidenceMessage::Synced { mark, has_new_updates: true },
+            EvidenceMessage::StoreFloor { shard, position: END },
+            EvidenceMessage::FloorStored { shard, position: END },
+            EvidenceMessage::Synced(mark),
             EvidenceMessage::Observed(mark),
         ]);
     }
 
     fn add_consensus_messages(&mut self) {
-        use raft::{Body, Eligibility, LogEntry, LogPosition, Payload, RaftMessage};
+        use raft::{Body, LogEntry, LogPosition, Payload, RaftMessage};
         let [last, commit] = [(1, 2), (3, 4)].map(|(term, index)| LogPosition { term, index });
-        let eligibility = Eligibility::Current;
-        let report = raft::Report { term: 5, last, commit, observed_version: 6, eligibility };
+        let report = raft::Report { term: 5, last, commit, observed_version: 6, can_vote: true };
         let joint_voters = Some([vec![NODE], vec![OTHER_NODE]]);
         let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
         let snapshot = raft::Snapshot { position: last, membership, state: BODY };
@@ -197,7 +209,6 @@ impl Listing {
             Body::Raft { term: 7, message: RaftMessage::HeartbeatResponse },
             Body::Poll { sent_at: 7, report },
             Body::PollResponse { poller: INCARNATION, sent_at: 7, report },
-            Body::CommittedState { term: 7, snapshot: snapshot.clone() },
             Body::Resignation { term: 7, successor: Some(NODE) },
             envelope.body,
         ]);
@@ -210,12 +221,6 @@ impl Listing {
             RaftMessage::Snapshot(snapshot),
             RaftMessage::VoteRequest { last },
             RaftMessage::VoteResponse { is_granted: true },
-        ]);
-        self.add_enum(&[
-            Eligibility::Unavailable,
-            Eligibility::Recovering,
-            Eligibility::RecoveringPastGrace,
-            Eligibility::Current,
         ]);
         let change = MembershipChange::FinishReplacement;
         self.add_enum(&[Payload::Barrier, Payload::Command(BODY), Payload::Membership(change)]);
@@ -257,6 +262,7 @@ impl Listing {
             Administration::PlaceGraph { group: 1, shards: build_graph() },
             set_draining,
             Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
+            Administration::DeclareLost { node_id: NODE },
         ]);
         self.add_enum(&[
             RunPhase::Running,
@@ -367,6 +373,7 @@ fn build_graph() -> GraphMap {
 fn build_delta() -> TableDelta {
     let Table { mut members, mut assignments, run, .. } = build_table();
     TableDelta {
+        recovery: Some(build_table().recovery),
         base_version: 1,
         members: vec![(NODE, members.remove(&NODE)), (OTHER_NODE, None)],
         controllers: Some(vec![NODE]),
@@ -378,6 +385,7 @@ fn build_delta() -> TableDelta {
 
 fn build_table() -> Table {
     let member = Member {
+        is_lost: false,
         address: "h:1".into(),
         machine: "m".into(),
         incarnation: INCARNATION,
@@ -386,6 +394,10 @@ fn build_table() -> Table {
         join_version: 2,
     };
     let assignment = Assignment {
+        witness: Some(OTHER_NODE),
+        witness_change_version: Some(5),
+        unconfirmed_position: Some(END),
+        forks: vec![Fork { position: BASE, epoch: EPOCH, declared_peer: Some(NODE) }],
         epoch: Epoch(3),
         primary_epoch: Epoch(4),
         primary: Some(NodeId(5)),
@@ -399,7 +411,13 @@ fn build_table() -> Table {
         home: NodeId(12),
         load_home: Some(NodeId(13)),
     };
+    let divergence = Divergence { machine: "m".into(), records: vec![LOST_RECORDS] };
     Table {
+        recovery: RecoveryState {
+            query_version: 6,
+            fork_version: 7,
+            diverged_nodes: [(NODE, divergence)].into(),
+        },
         version: 1,
         members: [(NODE, member)].into(),
         controllers: vec![NODE],
@@ -452,6 +470,8 @@ fn build_status() -> NodeStatus {
         faults: vec![],
     };
     NodeStatus {
+        awaited_voters: vec![OTHER_NODE],
+        has_lost_writes: true,
         node_id: NODE,
         incarnation: INCARNATION,
         application: "a 1".into(),

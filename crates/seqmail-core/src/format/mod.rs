@@ -8,6 +8,7 @@ pub mod client;
 pub mod code;
 pub mod codec;
 pub(crate) mod data;
+pub(crate) mod floors;
 #[cfg(test)]
 mod golden_tests;
 pub mod handshake;

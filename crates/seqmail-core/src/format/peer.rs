@@ -1,7 +1,8 @@
 //! The protocol between nodes.
 //!
-//! After the handshake a frame is a [`FrameHeader`], then any number of [`PeerMessage`]s, each
-//! followed by a length-prefixed body that is often empty.
+//! After the handshake a frame is a [`FrameHeader`], a length-prefixed list of commit positions
+//! (`floors`), then any number of [`PeerMessage`]s, each followed by a length-prefixed body that is
+//! often empty.
 
 use std::mem;
 
@@ -15,7 +16,7 @@ use super::{DecodeError, append_value, encode_value};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::io::{Frame, FramePart};
 use crate::journal::Lsn;
-use crate::placement::{Table, TableDelta};
+use crate::placement::{LostRecords, Table, TableDelta};
 
 /// Smaller bodies are copied into the frame; larger ones are referenced.
 const MIN_REFERENCED_BYTES: usize = 1024;
@@ -26,6 +27,8 @@ pub(crate) type LaneId = u64;
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct FrameHeader {
     pub table_version: u64,
+    /// The table version that admitted the sender. Zero while it is not admitted.
+    pub join_version: u64,
     /// The number of graph maps in the sender's table.
     pub graph_count: u16,
     /// Counts the sender's frames on this connection.
@@ -60,11 +63,18 @@ pub enum PeerMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EvidenceMessage {
-    /// Positions that these shards have committed.
-    Floors(Vec<(ShardId, Position)>),
-    /// The sender's disk has reached `mark`, with or without shard updates since its last mark.
-    Synced { mark: DiskMark, has_new_updates: bool },
-    /// The highest mark that the recipient has announced to the sender.
+    /// Asks the shard's witness to sync a position that has committed.
+    StoreFloor {
+        shard: ShardId,
+        position: Position,
+    },
+    FloorStored {
+        shard: ShardId,
+        position: Position,
+    },
+    /// The sender's disk has reached this mark.
+    Synced(DiskMark),
+    /// The last mark that an earlier run of the recipient announced to the sender.
     Observed(DiskMark),
 }
 
@@ -174,10 +184,27 @@ pub enum TableMessage {
 pub struct ControlReport {
     pub node_id: NodeId,
     pub incarnation: Incarnation,
-    pub join: Option<NodeHello>,
+    pub join: Option<JoinRequest>,
     /// Unresponsive members, each with the `join_version` that the report is about.
     pub suspects: Vec<(NodeId, u64)>,
     pub shards: Vec<(ShardId, Epoch, ShardReport)>,
+    pub floors: Option<FloorReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JoinRequest {
+    pub hello: NodeHello,
+    /// That of the table against which the node has looked for `lost_records`.
+    pub fork_version: u64,
+    pub lost_records: Vec<LostRecords>,
+}
+
+/// A node's answer while the table has unconfirmed replicas.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FloorReport {
+    pub query_version: u64,
+    /// The commits that the node knows of beyond those replicas.
+    pub higher_floors: Vec<(ShardId, Position)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -189,7 +216,7 @@ pub enum ShardReport {
     StandbyReady {
         standby: NodeId,
     },
-    /// Every reachable complete replica is behind `floor`, or on an old disk.
+    /// Every reachable complete replica is behind `floor`.
     Stale {
         floor: Position,
     },
@@ -199,11 +226,23 @@ pub enum ShardReport {
         target: NodeId,
         table_version: u64,
     },
+    /// The primary has restarted with a copy that ends at `position`, and its peer is down.
+    Unconfirmed {
+        position: Position,
+    },
+    /// Clients have seen nothing beyond `floor`, and will not until the table has changed.
+    WitnessReleased {
+        change_version: u64,
+        floor: Position,
+    },
 }
 
 impl ControlReport {
     pub(crate) fn is_empty(&self) -> bool {
-        self.join.is_none() && self.suspects.is_empty() && self.shards.is_empty()
+        self.join.is_none()
+            && self.suspects.is_empty()
+            && self.shards.is_empty()
+            && self.floors.is_none()
     }
 }
 
@@ -240,23 +279,27 @@ impl FrameBuilder {
         }
     }
 
-    pub fn finish(&mut self, header: &FrameHeader) -> Frame {
+    pub fn finish(&mut self, header: &FrameHeader, floors: &[u8]) -> Frame {
         let Self { mut parts, tail, .. } = mem::take(self);
-        parts.insert(0, encode_value(header).into());
+        let mut head = encode_value(header);
+        head.write_bytes(floors);
+        parts.insert(0, head.into());
         parts.push(tail.into());
         parts.retain(|part| part.get_length() > 0);
         Frame { parts }
     }
 }
 
-/// Splits a frame into its header and its messages, and stops after the first error. Messages are
+/// Splits a frame into its header, its floors and its messages, and stops after the first error. Messages are
 /// decoded one at a time, because a list of the shortest ones would take 48 times the frame's size.
 pub fn decode_frame(
     frame: &Bytes,
-) -> Result<(FrameHeader, impl Iterator<Item = Result<MessageWithBody, DecodeError>>), DecodeError>
-{
+) -> Result<
+    (FrameHeader, &[u8], impl Iterator<Item = Result<MessageWithBody, DecodeError>>),
+    DecodeError,
+> {
     let mut reader = Reader::new(frame);
-    let header = reader.read_value()?;
+    let (header, floors) = (reader.read_value()?, reader.read_bytes()?);
     let mut remaining = Some(reader);
     let messages = std::iter::from_fn(move || {
         let mut reader = remaining.take().filter(|reader| !reader.is_empty())?;
@@ -265,7 +308,7 @@ pub fn decode_frame(
         remaining = result.is_ok().then_some(reader);
         Some(result)
     });
-    Ok((header, messages))
+    Ok((header, floors, messages))
 }
 
 /// The body refers into its frame.
@@ -279,9 +322,9 @@ mod tests {
     fn messages_are_decoded_one_at_a_time_up_to_the_first_error() {
         let mut builder = FrameBuilder::default();
         builder.push(&PeerMessage::Consensus, vec![]);
-        let valid = builder.finish(&FrameHeader::default()).into_bytes();
+        let valid = builder.finish(&FrameHeader::default(), &[]).into_bytes();
         let frame = Bytes::from([&valid[..], &[0xff; 100]].concat());
-        let (_, messages) = decode_frame(&frame).unwrap();
+        let (.., messages) = decode_frame(&frame).unwrap();
         assert_eq!(messages.map(|result| result.is_ok()).collect::<Vec<_>>(), [true, false]);
     }
 }

@@ -88,6 +88,7 @@ pub(crate) struct Links {
     next_dial_at: Instant,
     pub traffic: LinkTraffic,
     /// This node's, for its frames.
+    pub join_version: u64,
     pub idle_percent: u8,
     /// The backlog below which a background message waits for its link's next frame.
     pub max_deferred_bytes: usize,
@@ -127,6 +128,7 @@ impl Links {
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
             traffic: LinkTraffic::default(),
+            join_version: 0,
             idle_percent: 0,
             max_deferred_bytes: 0,
             loopback: VecDeque::new(),
@@ -320,7 +322,13 @@ impl Links {
     }
 
     /// Sends one frame on each due link, and dials those that have no connection.
-    pub fn flush(&mut self, now: Instant, table: Option<&Table>, is_disk_stalled: bool) {
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        table: Option<&Table>,
+        is_disk_stalled: bool,
+        mut encode_floors: impl FnMut(NodeId) -> Vec<u8>,
+    ) {
         self.next_dial_at = Instant::NEVER;
         for peer in mem::take(&mut self.due) {
             self.paced.remove(&peer);
@@ -337,7 +345,8 @@ impl Links {
             established.is_echo_owed = false;
             link.last_sent_at = now;
             let (ack_bytes, message_bytes) = (link.builder.ack_bytes, link.builder.get_length());
-            let frame = link.builder.finish(&FrameHeader {
+            let header = FrameHeader {
+                join_version: self.join_version,
                 table_version: table.map_or(0, |table| table.version),
                 graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
                 probe: established.sent_probe,
@@ -345,7 +354,8 @@ impl Links {
                 is_echo_requested: link.unanswered_since.is_some(),
                 is_disk_stalled,
                 idle_percent: self.idle_percent,
-            });
+            };
+            let frame = link.builder.finish(&header, &encode_floors(peer));
             let (connection, frame_bytes) = (established.connection, frame.get_length());
             let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;
             self.traffic.total_bytes += frame_bytes as u64;

@@ -1,5 +1,7 @@
 //! Dispatches client requests.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use super::{Node, Output};
@@ -49,7 +51,10 @@ impl Node {
                 tracing::warn!(group, "ignored a graph for a group without Placement::Graph");
             }
             Request::Administer(request) => {
-                for &controller in self.tables.table.iter().flat_map(|table| &table.controllers) {
+                // This node may be a Raft voter that its table does not list.
+                let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
+                let node_id = self.environment.config.node_id;
+                for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
                     self.environment.links.send(
                         controller,
                         PeerMessage::Administer(request.clone()),

@@ -4,6 +4,7 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
+use super::divergence::find_lost_records;
 use crate::outbox::ChunkChange;
 use crate::replication::Environment;
 use crate::shard::ShardHost;
@@ -35,6 +36,8 @@ impl Node {
             self.controller.flush(&mut self.tables, &mut self.environment);
             self.apply_table();
             self.answer_probes();
+            let Environment { evidence, storage, links, .. } = &mut self.environment;
+            evidence.answer_witness_requests(storage, links);
             self.record_chunk_changes();
             self.flush_shards();
             self.answer_committed_imports();
@@ -55,7 +58,11 @@ impl Node {
         self.truncate_journal();
         self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();
-        self.environment.links.flush(now, self.tables.table.as_ref(), is_disk_stalled);
+        let Environment { links, evidence, .. } = &mut self.environment;
+        let is_joined = self.is_joined;
+        links.flush(now, self.tables.table.as_ref(), is_disk_stalled, |peer| {
+            if is_joined { evidence.floors.encode_for_peer(peer) } else { Vec::new() }
+        });
         self.write_journal();
         self.deadline = self
             .deadline
@@ -77,15 +84,15 @@ impl Node {
             environment.links.request_echo(now, peer);
         }
         environment.storage.append_sync_marker_if_idle();
-        if let Some(table) = &self.tables.table {
-            let Environment { config, storage, links, evidence, .. } = environment;
-            evidence.handle_tick(now, config, table, storage, links);
+        if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {
+            let Environment { storage, links, evidence, .. } = environment;
+            evidence.handle_tick(now, table, storage, links);
         }
         environment.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
             self.reporter.contact_seed(environment);
         }
-        self.controller.handle_tick(now);
+        self.controller.handle_tick(now, self.tables.table.as_ref(), &environment.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
         self.batching.handle_tick(now, delivery_count, &environment.config.limits);
         environment.links.max_deferred_bytes = if self.batching.get_delay().is_zero() {
@@ -182,6 +189,9 @@ impl Node {
             });
             host.set_window_budget(self.window_budget);
             host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
+            let awaited_index = host.get_response_index();
+            let index = local.replica.poll_witnessed_index(awaited_index, &mut environment.links);
+            host.release_responses(index, environment.now, &mut environment.links);
         }
     }
 
@@ -190,6 +200,13 @@ impl Node {
         else {
             return;
         };
+        if !self.is_joined {
+            let floors = self.environment.evidence.floors.iter_floors();
+            let copies =
+                self.shards.iter().map(|local| (local.id, local.replica.copy.log.image.position));
+            let node_id = self.environment.config.node_id;
+            self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
+        }
         let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
         let shards = shards.chain(self.build_overload_report(table)).collect();
         self.reporter.send_report(table, self.is_joined, shards, &mut self.environment);
@@ -224,7 +241,7 @@ impl Node {
             }
             Some(Owner::Consensus) => self.controller.request_checkpoint(),
             Some(Owner::Evidence) => {
-                environment.evidence.append_to_journal(&mut environment.storage);
+                environment.evidence.write_checkpoint(&mut environment.storage)
             }
             None => {}
         }

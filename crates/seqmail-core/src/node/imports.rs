@@ -63,19 +63,23 @@ impl Node {
 
     pub(super) fn answer_committed_imports(&mut self) {
         self.imports.retain(|&shard, import| {
-            let replica = self.shards.get_mut(shard).map(|local| &local.replica);
+            let replica = self.shards.get_mut(shard).map(|local| &mut local.replica);
             let replica =
                 replica.filter(|replica| replica.get_primary_epoch() == Some(import.primary_epoch));
+            let awaited_index = import.uncommitted.front().map(|(index, ..)| *index);
+            let witnessed_index = replica.map(|replica| {
+                replica.poll_witnessed_index(awaited_index, &mut self.environment.links)
+            });
             while let Some(&(index, connection, request_id)) = import.uncommitted.front() {
-                let response = match replica {
-                    Some(replica) if index > replica.copy.log.commit_index => break,
+                let response = match witnessed_index {
+                    Some(witnessed_index) if index > witnessed_index => break,
                     Some(_) => Response::Imported { request_id },
                     None => Response::NotPrimary { request_id },
                 };
                 self.environment.links.send_to_client(connection, encode_value(&response));
                 import.uncommitted.pop_front();
             }
-            replica.is_some()
+            witnessed_index.is_some()
         });
     }
 }

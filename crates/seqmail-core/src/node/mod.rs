@@ -7,6 +7,7 @@ mod batching;
 mod clients;
 mod delays;
 mod dispatch;
+mod divergence;
 mod flush;
 mod frame_budget;
 mod imports;
@@ -20,7 +21,7 @@ mod snapshots;
 mod table;
 mod timer_throttle;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -83,6 +84,9 @@ pub struct Node {
     is_joined: bool,
     /// Each member's `join_version`, to notice readmissions. Sorted.
     join_versions: Vec<(NodeId, u64)>,
+    /// Peers of which something was dropped on the current connection. It is reset once they are
+    /// admitted again, so that both ends rebuild their state.
+    fenced_peers: BTreeSet<NodeId>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,
     /// `None` while the actors must not run, or the node lacks a table or a peer's graph map.
@@ -124,7 +128,7 @@ impl Node {
         segments: Vec<Bytes>,
         now: Now,
     ) -> Result<Self, RecoveryError> {
-        let (mut storage, recovered) = Storage::recover(&config, segments)?;
+        let (storage, recovered) = Storage::recover(&config, segments)?;
         let node = NodeHello {
             node_id: config.node_id,
             incarnation: config.incarnation,
@@ -141,7 +145,7 @@ impl Node {
         let environment = Environment {
             now: now.monotonic,
             links: Links::new(hello, config.node_id, config.timeouts.failure),
-            evidence: Evidence::recover(&recovered, &mut storage)?,
+            evidence: Evidence::recover(&recovered, &storage)?,
             storage,
             repair_limit: RateLimit::new(
                 config.limits.repair_bytes_per_second,
@@ -160,6 +164,7 @@ impl Node {
             tables: TableCopy::new(recovered.table),
             is_joined: false,
             join_versions: Vec::new(),
+            fenced_peers: BTreeSet::new(),
             known_graph_count: 0,
             admission: None,
             admission_count: 0,
@@ -291,6 +296,8 @@ impl Node {
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
+            awaited_voters: self.controller.list_awaited_voters(),
+            has_lost_writes: self.environment.evidence.has_lost_writes(),
             table_version: self.tables.get_version(),
             journal_bytes: self.environment.storage.get_retained_bytes(),
             link_traffic: self.environment.links.traffic,
@@ -314,6 +321,7 @@ impl Node {
         while let Some(event) = self.environment.links.events.pop_front() {
             match event {
                 LinkEvent::Reset(peer) => {
+                    self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
                     self.environment.evidence.handle_link_reset(peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);

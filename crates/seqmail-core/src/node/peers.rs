@@ -5,8 +5,11 @@ use bytes::Bytes;
 use super::Node;
 use crate::format::DecodeError;
 use crate::format::data::read_sections;
-use crate::format::peer::{LaneMessage, PeerMessage, ReplicationMessage, decode_frame};
+use crate::format::peer::{
+    EvidenceMessage, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
+};
 use crate::id::NodeId;
+use crate::replication::Environment;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -14,7 +17,16 @@ impl Node {
         peer: NodeId,
         frame: &Bytes,
     ) -> Result<(), DecodeError> {
-        let (header, messages) = decode_frame(frame)?;
+        let (header, floors, messages) = decode_frame(frame)?;
+        let is_fenced = self.is_fenced(peer, header.join_version);
+        if is_fenced {
+            self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
+        } else if self.fenced_peers.contains(&peer) {
+            self.environment.links.close_link(peer);
+            return Ok(());
+        } else {
+            self.environment.evidence.floors.merge_encoded(floors)?;
+        }
         self.environment.links.handle_header(self.environment.now, peer, &header);
         self.controller.observe_version(header.table_version);
         if usize::from(header.graph_count) > self.known_graph_count {
@@ -25,13 +37,25 @@ impl Node {
         let mut messages = messages.peekable();
         while let Some(result) = messages.next() {
             let (message, body) = result?;
-            self.handle_peer_message(peer, message, body)?;
+            if is_fenced && depends_on_shards(&message) {
+                self.fenced_peers.insert(peer);
+            } else {
+                self.handle_peer_message(peer, message, body)?;
+            }
             if !matches!(messages.peek(), Some(Ok((PeerMessage::Table(_), _)))) {
                 self.apply_table();
             }
         }
         self.tables.pull_from(peer, header.table_version, &mut self.environment);
         Ok(())
+    }
+
+    /// Whether the table shows that the run of `peer` which `join_version` admitted is not up. It
+    /// may hold commits that a fork leaves out, so nothing that depends on them may spread.
+    fn is_fenced(&self, peer: NodeId, join_version: u64) -> bool {
+        let member = self.tables.table.as_ref().and_then(|table| table.members.get(&peer));
+        join_version <= self.tables.get_version()
+            && !member.is_some_and(|member| member.is_up && member.join_version == join_version)
     }
 
     pub(super) fn handle_peer_message(
@@ -87,10 +111,26 @@ impl Node {
             PeerMessage::Report { report, recipients } => {
                 self.controller.handle_report(*report, recipients, environment)
             }
-            PeerMessage::Evidence(message) => environment.evidence.handle_message(peer, message),
+            PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())
+    }
+
+    fn handle_evidence(&mut self, peer: NodeId, message: EvidenceMessage) {
+        let Environment { evidence, storage, links, .. } = &mut self.environment;
+        match message {
+            EvidenceMessage::StoreFloor { shard, position } => {
+                evidence.handle_witness_request(peer, shard, position, storage)
+            }
+            EvidenceMessage::FloorStored { shard, position } => {
+                if let Some(local) = self.shards.get_mut(shard) {
+                    local.replica.handle_floor_stored(peer, position);
+                }
+            }
+            EvidenceMessage::Synced(mark) => evidence.handle_mark(peer, mark, links),
+            EvidenceMessage::Observed(mark) => evidence.handle_observed_mark(peer, mark),
+        }
     }
 
     /// Answers each probe whose epoch is now in the table and on disk.
@@ -128,4 +168,13 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn depends_on_shards(message: &PeerMessage) -> bool {
+    matches!(
+        message,
+        PeerMessage::Lane(_)
+            | PeerMessage::Replication { .. }
+            | PeerMessage::Evidence(EvidenceMessage::StoreFloor { .. })
+    )
 }

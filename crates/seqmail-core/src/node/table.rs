@@ -29,6 +29,8 @@ impl Node {
             }
         }
         self.is_joined = is_joined;
+        environment.links.join_version =
+            member.filter(|_| is_joined).map_or(0, |member| member.join_version);
         environment.links.get_node_hello().table_version = table.version;
         let mut partners = find_partners(table, is_joined.then_some(node_id));
         environment.links.set_partners(partners.remove(&node_id).unwrap_or_default());
@@ -73,8 +75,8 @@ impl Node {
             }
             is_retained
         });
-        if is_joined && !self.shards.iter().any(|local| local.replica.is_unverified(node_id)) {
-            environment.evidence.handle_replicas_verified(&mut environment.storage);
+        if is_joined {
+            environment.evidence.handle_table(table, &mut environment.storage);
         }
 
         let primary_count =

@@ -42,8 +42,8 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
     }
     let shard_count = (nodes.len() * SHARDS_PER_NODE) as u16;
     let shard_map = ShardMap { shard_count, graphs: BTreeMap::new() };
-    let (controllers, assignments, run) = Default::default();
-    let table = Table { version: 1, members, controllers, assignments, shard_map, run };
+    let (controllers, assignments, run, recovery) = Default::default();
+    let table = Table { version: 1, members, controllers, assignments, shard_map, run, recovery };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[]);
     let assignments =
@@ -67,6 +67,10 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         is_halted: false,
         home,
         load_home: None,
+        witness: None,
+        witness_change_version: None,
+        unconfirmed_position: None,
+        forks: Vec::new(),
     }
 }
 
@@ -78,6 +82,7 @@ impl Member {
             incarnation: node.incarnation,
             is_up: true,
             is_draining: false,
+            is_lost: false,
             join_version,
         }
     }

@@ -4,13 +4,17 @@ mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
 mod lookup;
+mod recovery;
 pub(crate) mod ring;
 mod run_state;
+mod stored;
 mod table;
 
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;
+pub use recovery::{Divergence, Fork, LostRecords, RecoveryState};
 pub(crate) use run_state::PAUSE_LEASE;
 pub use run_state::{RunPhase, RunState};
+pub(crate) use stored::Stored;
 pub use table::{Assignment, Member, ShardHealth, ShardMap, Table, TableDelta};

@@ -14,8 +14,10 @@ use crate::id::{NodeId, ShardId};
 /// How many nodes share the backups of one node's shards.
 const SCATTER_WIDTH: usize = 8;
 
-pub(crate) struct Ring<'a> {
-    table: &'a Table,
+const MIN_CONTROLLER_COUNT: usize = 2;
+const MAX_CONTROLLER_COUNT: usize = 5;
+
+pub(crate) struct Ring {
     nodes: Vec<NodeId>,
     /// A plan looks up several members for each shard.
     members: FxHashMap<NodeId, RingMember>,
@@ -29,9 +31,9 @@ struct RingMember {
     is_eligible: bool,
 }
 
-impl<'a> Ring<'a> {
+impl Ring {
     /// Members that are down keep their index, so a failure moves only their own shards.
-    pub fn new(table: &'a Table) -> Self {
+    pub fn new(table: &Table) -> Self {
         let mut members: Vec<_> = table.members.iter().collect();
         members.sort_by_key(|(_, member)| (&member.address, !member.is_up));
         members.dedup_by_key(|(_, member)| &member.address);
@@ -56,7 +58,7 @@ impl<'a> Ring<'a> {
             };
             (*node_id, entry)
         });
-        Self { table, members: members.collect(), nodes }
+        Self { members: members.collect(), nodes }
     }
 
     pub fn get_nodes(&self) -> &[NodeId] {
@@ -119,35 +121,29 @@ impl<'a> Ring<'a> {
         [primary, backup, self.choose_node(shard, home, &[primary, backup])]
     }
 
-    /// Returns five controller members on different machines, or three if there are fewer
-    /// machines. Eligible members of `current` stay members. A member that is down stays until
-    /// there is a replacement, and only a drain without one shrinks the group, to three.
+    /// Returns one controller member on each eligible machine, up to five. Eligible members of
+    /// `current` stay members, and the others stay only to keep the group at two.
+    ///
+    /// A member that is down leaves even without a replacement. It would add no vote, and the
+    /// remaining members could not restart without it.
     pub fn choose_controllers(&self, current: &[NodeId]) -> Vec<NodeId> {
-        let mut chosen: Vec<NodeId> = Vec::new();
         // The stride spreads the members over the ring, away from each other's partners.
-        let stride = (self.nodes.len() / 5).max(1);
+        let stride = (self.nodes.len() / MAX_CONTROLLER_COUNT).max(1);
         let spread = (0..stride).flat_map(|start| self.nodes.iter().skip(start).step_by(stride));
-        for &candidate in current.iter().chain(spread) {
-            if chosen.len() < 5
-                && self.is_eligible(candidate)
+        let eligible = current.iter().chain(spread).filter(|node_id| self.is_eligible(**node_id));
+        let mut fallbacks: Vec<_> = current.iter().collect();
+        fallbacks.sort_by_key(|id| (!self.is_up(**id), self.get_index(**id).is_none()));
+        let candidates = (eligible.map(|node_id| (node_id, MAX_CONTROLLER_COUNT)))
+            .chain(fallbacks.into_iter().map(|node_id| (node_id, MIN_CONTROLLER_COUNT)));
+        let mut chosen: Vec<NodeId> = Vec::new();
+        for (&candidate, max_count) in candidates {
+            // A second member on one machine would let the loss of that machine take the quorum.
+            if chosen.len() < max_count
                 && !chosen.iter().any(|&other| self.is_same_machine(candidate, other))
             {
                 chosen.push(candidate);
             }
         }
-        let is_draining =
-            |node_id| self.table.members.get(node_id).is_some_and(|member| member.is_draining);
-        let may_shrink = chosen.len() >= 3 && current.iter().any(is_draining);
-        let min_size = if may_shrink { 0 } else { current.len() };
-        let size = min_size.max(if chosen.len() == 4 { 3 } else { chosen.len() });
-        chosen.truncate(size);
-        let mut remaining: Vec<_> = current.iter().collect();
-        // A second member on one machine would let the loss of that machine take the quorum.
-        remaining.retain(|id| !chosen.iter().any(|other| self.is_same_machine(**id, *other)));
-        remaining.sort_by_key(|node_id| {
-            (!self.table.is_up(**node_id), self.get_index(**node_id).is_none())
-        });
-        chosen.extend(remaining.into_iter().take(size - chosen.len()));
         chosen.sort();
         chosen
     }
@@ -160,20 +156,43 @@ mod tests {
     use crate::id::Incarnation;
     use crate::placement::build_genesis_table;
 
-    #[test]
-    fn controller_that_is_down_is_replaced_by_the_other_node_of_its_machine() {
-        let hellos = [(1, "a"), (2, "a"), (3, "b"), (4, "c")].map(|(id, machine)| NodeHello {
+    /// Node `n` runs on `machines[n - 1]`.
+    fn build_table(machines: &[&str]) -> Table {
+        let hellos = machines.iter().zip(1..).map(|(machine, id)| NodeHello {
             node_id: NodeId(id),
             incarnation: Incarnation(0),
             address: format!("host{id}:1"),
-            machine: machine.to_owned(),
+            machine: (*machine).to_owned(),
             table_version: 0,
         });
-        let mut table = build_genesis_table(&hellos).unwrap();
+        build_genesis_table(&Vec::from_iter(hellos)).unwrap()
+    }
+
+    /// Marks the node as up or down, and returns the ids of the controller members that result.
+    fn update_controllers(table: &mut Table, id: u64, is_up: bool) -> Vec<u64> {
+        table.members.get_mut(&NodeId(id)).unwrap().is_up = is_up;
+        table.controllers = Ring::new(table).choose_controllers(&table.controllers);
+        table.controllers.iter().map(|node_id| node_id.0).collect()
+    }
+
+    #[test]
+    fn controller_that_is_down_is_replaced_by_the_other_node_of_its_machine() {
+        let mut table = build_table(&["a", "a", "b", "c"]);
         assert_eq!(table.controllers, [1, 3, 4].map(NodeId));
-        for node_id in [1, 4].map(NodeId) {
-            table.members.get_mut(&node_id).unwrap().is_up = false;
-        }
-        assert_eq!(Ring::new(&table).choose_controllers(&table.controllers), [2, 3, 4].map(NodeId));
+        assert_eq!(update_controllers(&mut table, 1, false), [2, 3, 4]);
+    }
+
+    #[test]
+    fn controller_group_follows_the_eligible_machines_between_two_and_five() {
+        let mut table = build_table(&["a", "b", "c", "d", "e", "f"]);
+        assert_eq!(table.controllers, [1, 2, 3, 4, 5].map(NodeId));
+        assert_eq!(update_controllers(&mut table, 1, false), [2, 3, 4, 5, 6]);
+        assert_eq!(update_controllers(&mut table, 2, false), [3, 4, 5, 6]);
+        assert_eq!(update_controllers(&mut table, 3, false), [4, 5, 6]);
+        assert_eq!(update_controllers(&mut table, 4, false), [5, 6]);
+        assert_eq!(update_controllers(&mut table, 5, false), [5, 6]);
+        assert_eq!(update_controllers(&mut table, 1, true), [1, 6]);
+        assert_eq!(update_controllers(&mut table, 2, true), [1, 2, 6]);
+        assert_eq!(update_controllers(&mut table, 3, true), [1, 2, 3, 6]);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{GraphMap, RunState, ShardLookup};
+use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup};
 use crate::format::DecodeError;
 use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
@@ -19,6 +19,7 @@ pub struct Table {
     pub assignments: Vec<Assignment>,
     pub shard_map: ShardMap,
     pub run: RunState,
+    pub recovery: RecoveryState,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +29,8 @@ pub struct Member {
     pub incarnation: Incarnation,
     pub is_up: bool,
     pub is_draining: bool,
+    /// The node is down and its disk is gone: an operator said so, or another disk has replaced it.
+    pub is_lost: bool,
     /// The table version that last admitted the node. Older reports about it are void.
     pub join_version: u64,
 }
@@ -51,23 +54,32 @@ pub struct Assignment {
     pub complete_epoch: Epoch,
     /// A position known to be committed. A replica that is behind it is stale.
     pub floor: Position,
-    /// The primary found only stale replicas, and refuses to continue from them.
+    /// No replica that is up is known to hold everything committed.
     pub is_halted: bool,
     /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
     pub home: NodeId,
     /// The node to which an overloaded primary last gave the shard. Preferred while it is eligible.
     pub load_home: Option<NodeId>,
+    /// A node on a third machine, which has synced the floor of everything beyond `floor` that a
+    /// client has seen. Normally the standby.
+    pub witness: Option<NodeId>,
+    /// The table version that asked the primary to stop relying on `witness`, until it has.
+    pub witness_change_version: Option<u64>,
+    /// The end of the primary's copy, while that has restarted and waits to be confirmed.
+    pub unconfirmed_position: Option<Position>,
+    /// Oldest first.
+    pub forks: Vec<Fork>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ShardHealth {
     /// Commits, and has a ready standby if the cluster has a machine for one.
     Redundant,
-    /// Commits on two machines while a standby is being filled.
+    /// Commits on two machines while a standby is being filled, or its witness is replaced.
     Repairing,
     /// Waits for a takeover, or for a second machine.
     Recovering,
-    /// Stopped: no reachable replica has all committed data. Resumes if such a replica returns.
+    /// No reachable replica is known to have all committed data. Resumes if such a replica returns.
     Stopped,
 }
 
@@ -89,6 +101,7 @@ pub struct TableDelta {
     pub assignments: Vec<(ShardId, Assignment)>,
     pub graphs: Vec<(GroupId, GraphMap)>,
     pub run: Option<RunState>,
+    pub recovery: Option<RecoveryState>,
 }
 
 impl Table {
@@ -155,6 +168,9 @@ impl Table {
         }
         self.shard_map.graphs.extend(delta.graphs.iter().cloned());
         self.run = delta.run.unwrap_or(self.run);
+        if let Some(recovery) = &delta.recovery {
+            self.recovery.clone_from(recovery);
+        }
         true
     }
 
@@ -177,6 +193,7 @@ impl Table {
                 .map(|(group, graph)| (*group, graph.clone()))
                 .collect(),
             run: (self.run != next.run).then_some(next.run),
+            recovery: (self.recovery != next.recovery).then(|| next.recovery.clone()),
         };
         (delta != TableDelta { base_version: self.version, ..Default::default() }).then_some(delta)
     }
@@ -203,7 +220,9 @@ impl Assignment {
             ShardHealth::Stopped
         } else if !self.is_active() {
             ShardHealth::Recovering
-        } else if self.standby.is_some() && !self.is_standby_ready {
+        } else if (self.standby.is_some() && !self.is_standby_ready)
+            || self.witness_change_version.is_some()
+        {
             ShardHealth::Repairing
         } else {
             ShardHealth::Redundant

@@ -4,10 +4,13 @@
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
 
+mod disk_marks;
 mod evidence;
 mod feed;
+mod floors;
 mod primary;
 mod takeover;
+mod witness;
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -16,6 +19,7 @@ use bytes::Bytes;
 
 pub(crate) use self::evidence::Evidence;
 
+use self::floors::Scope;
 use self::primary::Primary;
 use self::takeover::Takeover;
 use crate::config::NodeConfig;
@@ -62,6 +66,8 @@ pub(crate) struct LocalCopy {
     staged_copy: Option<StagedCopy>,
     /// The copy was read from a disk that may be old, and has not been recorded as complete since.
     may_be_old: bool,
+    /// The shard's epoch in the first table that admitted this run of the node.
+    first_epoch: Option<Epoch>,
 }
 
 enum Role {
@@ -85,6 +91,7 @@ impl Replica {
             assembler: FragmentAssembler::default(),
             staged_copy: None,
             may_be_old,
+            first_epoch: None,
         };
         Self { copy, role: Role::Follower { fetched: VecDeque::new() } }
     }
@@ -122,10 +129,21 @@ impl Replica {
         }
     }
 
-    /// Whether the table relies on this copy, which has not been confirmed since it was recovered.
-    pub fn is_unverified(&self, node_id: NodeId) -> bool {
-        let assignment = self.copy.assignment.as_ref();
-        self.copy.may_be_old && assignment.is_none_or(|entry| entry.complete.contains(&node_id))
+    /// Returns the index of the last record that clients may see, and asks the witness for record
+    /// `awaited_index` once that has committed.
+    pub fn poll_witnessed_index(&mut self, awaited_index: Option<u64>, links: &mut Links) -> u64 {
+        match &mut self.role {
+            Role::Primary(primary) => {
+                primary.poll_witnessed_index(&self.copy, awaited_index, links)
+            }
+            _ => 0,
+        }
+    }
+
+    pub fn handle_floor_stored(&mut self, peer: NodeId, position: Position) {
+        if let Role::Primary(primary) = &mut self.role {
+            primary.handle_floor_stored(peer, position, &self.copy);
+        }
     }
 
     /// Takes the role that `table` gives this node. `None` means that the node is not admitted.
@@ -139,10 +157,12 @@ impl Replica {
             self.copy.discard_fragments(environment);
         }
         self.copy.assignment = next.cloned();
-        // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
-        self.copy.may_be_old &= !next.is_some_and(|next| {
-            next.is_active() && next.complete.contains(&environment.config.node_id)
-        });
+        if let Some(next) = next {
+            // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
+            let first_epoch = *self.copy.first_epoch.get_or_insert(next.epoch);
+            self.copy.may_be_old &= next.complete_epoch < first_epoch
+                || !next.complete.contains(&environment.config.node_id);
+        }
         let own = next.filter(|next| next.primary == Some(environment.config.node_id));
         match (own.zip(table), &mut self.role) {
             (Some((own, _)), Role::Primary(primary))
@@ -151,11 +171,11 @@ impl Replica {
                 primary.handle_assignment(&mut self.copy, environment);
             }
             (Some((own, table)), role) => {
-                let witnesses = takeover::list_witnesses(own, table);
+                let peers = takeover::list_peers(own, table);
                 if is_new_epoch
-                    || !matches!(role, Role::Candidate(takeover) if takeover.has_witnesses(&witnesses))
+                    || !matches!(role, Role::Candidate(takeover) if takeover.has_peers(&peers))
                 {
-                    *role = Role::Candidate(Takeover::new(&witnesses, own, table, environment.now));
+                    *role = Role::Candidate(Takeover::new(&peers));
                 }
             }
             (None, role) if is_new_epoch => *role = Role::Follower { fetched: VecDeque::new() },
@@ -166,8 +186,6 @@ impl Replica {
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
-            // It precedes the reply, for which a takeover waits.
-            environment.evidence.send_to_primary(self.copy.shard, peer, &mut environment.links);
             let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
             self.copy.send(
                 peer,
@@ -303,7 +321,7 @@ impl Replica {
         let assignment = self.copy.assignment.as_ref()?;
         let report = match &self.role {
             Role::Primary(primary) => primary.get_report(&self.copy),
-            Role::Candidate(takeover) => takeover.get_report(assignment),
+            Role::Candidate(takeover) => takeover.get_report(&self.copy),
             Role::Follower { .. } => None,
         };
         Some((self.copy.shard, assignment.epoch, report?))
@@ -339,6 +357,16 @@ impl LocalCopy {
         body: Vec<Bytes>,
         environment: &mut Environment,
     ) {
+        match message {
+            // Every feed and every fetch starts with these.
+            ReplicationMessage::Probe { .. } | ReplicationMessage::ProbeReply { .. } => {
+                environment.evidence.floors.request_scope(peer, Scope::All)
+            }
+            ReplicationMessage::Update(_) => {
+                environment.evidence.floors.request_scope(peer, Scope::FirstHand)
+            }
+            _ => {}
+        }
         let body = body.into_iter().map(Into::into).collect();
         let (shard, epoch) = (self.shard, self.get_assignment().epoch);
         let message = PeerMessage::Replication { shard, epoch, message };
@@ -350,6 +378,7 @@ impl LocalCopy {
     }
 
     fn append_to_journal(&mut self, update: Update, environment: &mut Environment) {
+        environment.evidence.store_floors(&mut environment.storage);
         let end = update.end;
         let is_standby = self.is_ready_standby(environment.config.node_id);
         let priority = if is_standby { Priority::Background } else { Priority::Commit };
@@ -400,6 +429,7 @@ impl LocalCopy {
         } else {
             self.staged_copy = Some(staged);
         }
+        environment.evidence.store_floors(&mut environment.storage);
         let lsn = environment.storage.append_received_copy(self.shard, *header, body);
         self.unsynced.extend(header.is_last.then_some((lsn, header.end)));
         Ok(())

@@ -6,10 +6,12 @@ use std::mem;
 use std::time::Duration;
 
 use super::feed::{Feed, send_urgent_updates};
+use super::witness::Witnessing;
 use super::{Environment, LocalCopy};
 use crate::config::NodeConfig;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position};
+use crate::link::Links;
 use crate::time::Instant;
 
 /// How many standby intervals a delta waits for the release of more than a part of outbox chunks.
@@ -22,6 +24,9 @@ const SEAL_WAIT_DIVISOR: u32 = 8;
 pub(super) struct Primary {
     /// The first record of the current epoch.
     epoch_start: Position,
+    /// The default until this primary's first commit.
+    committed: Position,
+    witnessing: Witnessing,
     backup: Option<Feed>,
     standby: Option<Feed>,
     /// No update for a standby has been built since the takeover.
@@ -55,6 +60,7 @@ impl Primary {
     /// Follows a change of backup or standby. No appended record is withdrawn.
     pub fn handle_assignment(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         let assignment = copy.get_assignment().clone();
+        self.witnessing.handle_assignment(&assignment);
         let is_new_epoch = assignment.epoch != self.epoch_start.epoch;
         if is_new_epoch || self.standby.as_ref().map(|feed| feed.peer) != assignment.standby {
             self.standby = assignment.standby.map(Feed::new);
@@ -116,14 +122,38 @@ impl Primary {
     pub fn handle_link_reset(&mut self, peer: NodeId) {
         let feeds = self.backup.iter_mut().chain(&mut self.standby);
         feeds.filter(|feed| feed.peer == peer).for_each(Feed::reset);
+        self.witnessing.handle_link_reset(peer);
+    }
+
+    pub fn poll_witnessed_index(
+        &mut self,
+        copy: &LocalCopy,
+        awaited_index: Option<u64>,
+        links: &mut Links,
+    ) -> u64 {
+        let assignment = copy.get_assignment();
+        let witnessed_index = self.witnessing.get_index(assignment, self.committed);
+        let committed = self.committed;
+        let pending =
+            awaited_index.filter(|index| (witnessed_index + 1..=committed.index).contains(index));
+        if let Some(index) = pending {
+            self.witnessing.request(copy.shard, assignment, index, committed, links);
+        }
+        witnessed_index
+    }
+
+    pub fn handle_floor_stored(&mut self, peer: NodeId, position: Position, copy: &LocalCopy) {
+        let position = position.min(self.committed);
+        self.witnessing.handle_floor_stored(peer, position, copy.get_assignment());
     }
 
     pub fn flush(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         if let Some(position) = self.get_replicated_position(copy)
             && copy.get_assignment().is_active()
         {
-            environment.evidence.record_commit(copy.shard, position);
-            copy.log.commit_index = copy.log.commit_index.max(position.index);
+            environment.evidence.floors.record_commit(copy.shard, position);
+            self.committed = self.committed.max(position);
+            copy.log.commit_index = self.committed.index;
             while let Some(record) = self.uncommitted.front()
                 && record.index <= position.index
             {
@@ -153,6 +183,9 @@ impl Primary {
         if !assignment.is_active() {
             let position = self.epoch_start;
             return self.get_replicated_position(copy).map(|_| ShardReport::Complete { position });
+        }
+        if let Some(report) = self.witnessing.get_report(assignment) {
+            return Some(report);
         }
         let standby = self.standby.as_ref().filter(|_| !assignment.is_standby_ready)?;
         (standby.durable >= self.epoch_start)

@@ -9,9 +9,9 @@ use std::mem;
 use bytes::Bytes;
 use slab::Slab;
 
+use super::ShardHost;
 use super::mailbox::SectionKey;
 use super::window::{RecentBytes, WindowBudget};
-use super::{Effect, ShardHost};
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
 use crate::id::{NodeId, ShardId};
 use crate::image::{ChunkId, ShardLog};
@@ -228,7 +228,7 @@ impl ShardHost {
     pub(super) fn retire_sections(&mut self, log: &mut ShardLog) {
         while let Some(key) = self.inbox.finished.pop() {
             match self.inbox.sections.remove(key as usize).origin {
-                Origin::Lane(section) => self.defer_effect(log, Effect::Ack(section)),
+                Origin::Lane(section) => self.acks.push_back((log.get_covering_index(), section)),
                 Origin::Parked(id) => log.remove_chunk(id),
             }
         }

@@ -1,7 +1,8 @@
 //! A shard that runs on this node: its actors, their mailboxes and its connected clients.
 //!
 //! Everything here is volatile and is rebuilt from the shard's image. Output commit is enforced in
-//! one place: [`ShardHost::release_committed`] is the only way out for a send, ack or response.
+//! one place: [`ShardHost::release_committed`] is the only way out for a send or an ack, and
+//! [`ShardHost::release_responses`] for a response.
 
 mod cut;
 mod delays;
@@ -65,8 +66,9 @@ pub(crate) struct ShardHost {
     scheduler: Scheduler,
     inbox: Inbox,
     arrivals: Arrivals,
-    /// Each effect with the record index that it waits for, in order.
-    effects: VecDeque<(u64, Effect)>,
+    /// Each with the record index that it waits for, in order.
+    acks: VecDeque<(u64, LaneSection)>,
+    responses: VecDeque<(u64, ConnectionId, Response)>,
     /// Outbox chunks before this record index are in the node's outbox.
     next_routed_index: u64,
     holds: Vec<OutputHold>,
@@ -115,11 +117,6 @@ impl Cell {
     }
 }
 
-enum Effect {
-    Ack(LaneSection),
-    Respond(ConnectionId, Box<Response>),
-}
-
 impl ShardHost {
     pub fn new(
         shard: ShardId,
@@ -138,7 +135,8 @@ impl ShardHost {
             scheduler: Scheduler::default(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
-            effects: VecDeque::new(),
+            acks: VecDeque::new(),
+            responses: VecDeque::new(),
             next_routed_index: 0,
             holds: Vec::new(),
             sessions: BTreeMap::new(),
@@ -183,24 +181,36 @@ impl ShardHost {
             }
             self.next_routed_index = commit_index + 1;
         }
-        while self.effects.front().is_some_and(|(index, _)| *index <= commit_index) {
-            match self.effects.pop_front() {
-                Some((_, Effect::Ack(section))) => self.inbox.mark_committed(section),
-                Some((_, Effect::Respond(connection, response))) => {
-                    environment.links.send_to_client(connection, encode_value(&response));
-                }
-                None => {}
-            }
+        while let Some(&(index, section)) = self.acks.front()
+            && index <= commit_index
+        {
+            self.inbox.mark_committed(section);
+            self.acks.pop_front();
         }
         self.inbox.send_acks(environment.now, self.shard, &mut environment.links);
         self.flow.send_messages(&mut environment.links);
     }
 
+    /// Returns the record that the next response waits for.
+    pub fn get_response_index(&self) -> Option<u64> {
+        self.responses.front().map(|(index, ..)| *index)
+    }
+
+    /// `witnessed_index` is at most the commit index.
+    pub fn release_responses(&mut self, witnessed_index: u64, now: Instant, links: &mut Links) {
+        let released_index = witnessed_index.min(self.get_releasable_index(now));
+        while let Some((index, connection, response)) = self.responses.front()
+            && *index <= released_index
+        {
+            links.send_to_client(*connection, encode_value(response));
+            self.responses.pop_front();
+        }
+    }
+
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
     pub fn stop(self, links: &mut Links) {
-        for (_, effect) in self.effects {
-            let Effect::Respond(connection, response) = effect else { continue };
-            let redirect = match *response {
+        for (_, connection, response) in self.responses {
+            let redirect = match response {
                 Response::Read { request_id, .. } => Response::NotPrimary { request_id },
                 Response::SessionHeld { attempt, .. } => Response::SessionMoved { attempt },
                 _ => continue,
@@ -231,11 +241,6 @@ impl ShardHost {
             standby_lag,
             faults: self.iter_suspensions().chain(self.gaps.values().cloned()).collect(),
         }
-    }
-
-    /// Delays `effect` until everything that the shard has done so far is committed.
-    fn defer_effect(&mut self, log: &ShardLog, effect: Effect) {
-        self.effects.push_back((log.get_covering_index(), effect));
     }
 
     /// Actors activate on their first message.

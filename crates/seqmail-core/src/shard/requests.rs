@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{Effect, ShardHost};
+use super::ShardHost;
 use crate::config::Limits;
 use crate::format::client::{PairCounts, ReadKind, RequestId, Response, SessionId, SessionRequest};
 use crate::format::codec::Reader;
@@ -236,7 +236,7 @@ impl ShardHost {
     }
 
     pub(super) fn respond(&mut self, log: &ShardLog, connection: ConnectionId, response: Response) {
-        self.defer_effect(log, Effect::Respond(connection, Box::new(response)));
+        self.responses.push_back((log.get_covering_index(), connection, response));
     }
 
     fn read_actor(

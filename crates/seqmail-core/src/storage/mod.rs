@@ -24,7 +24,7 @@ use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
 use crate::image::Update;
 use crate::journal::{Journal, JournalWrite, Lsn};
-use crate::placement::{Table, TableDelta};
+use crate::placement::{Stored, Table, TableDelta};
 use crate::time::Instant;
 
 /// A write costs about the same CPU time whatever its size, but one that takes long looks like a
@@ -56,8 +56,11 @@ enum EntryHeader {
     },
     /// Has no content. Its batch proves that the one before it was synced, and so is not torn.
     SyncMarker,
-    /// Replaces the previous entry of this kind.
-    Evidence,
+    /// Only read. Its body starts with a list of floors.
+    Version1Evidence,
+    Evidence {
+        is_checkpoint: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,7 +97,6 @@ pub(crate) struct Storage {
     /// Full copies that are arriving from other replicas. Each becomes its shard's checkpoint.
     received_copies: BTreeMap<ShardId, Pin>,
     last_table_lsn: Option<Lsn>,
-    last_update_lsn: Option<Lsn>,
     /// The end of the journal at the last tick, and after the last sync marker.
     idle_end: Lsn,
     marked_end: Lsn,
@@ -120,7 +122,6 @@ impl Storage {
             recent_bytes: 0,
             received_copies: BTreeMap::new(),
             last_table_lsn: None,
-            last_update_lsn: None,
             idle_end: Lsn::default(),
             marked_end: Lsn::default(),
             write_started_at: None,
@@ -141,11 +142,6 @@ impl Storage {
         self.journal.get_durable_end()
     }
 
-    /// Whether an entry from `lsn` onward changes a replica, which a checkpoint does not.
-    pub fn has_update_from(&self, lsn: Lsn) -> bool {
-        self.last_update_lsn >= Some(lsn)
-    }
-
     /// Whether every epoch that the node knows of would survive a power loss.
     pub fn is_table_durable(&self) -> bool {
         self.last_table_lsn.is_none_or(|lsn| self.is_durable(lsn))
@@ -163,7 +159,6 @@ impl Storage {
         self.raise_priority(priority);
         let header = EntryHeader::Update { shard, base: update.base, end: update.end };
         let is_checkpoint = is_self_contained(update.base);
-        self.last_update_lsn = Some(self.journal.get_next_lsn());
         if is_checkpoint {
             self.cancel_checkpoint(shard);
         }
@@ -185,7 +180,6 @@ impl Storage {
         self.raise_priority(Priority::Immediate);
         self.cancel_checkpoint(shard);
         let lsn = self.journal.get_next_lsn();
-        self.last_update_lsn = Some(lsn);
         self.received_copies
             .entry(shard)
             .or_insert(Pin { lsn, checkpoint_bytes: 0 })
@@ -209,13 +203,13 @@ impl Storage {
     }
 
     pub fn append_table(&mut self, table: &Table) {
-        let body = vec![encode_value(table).into()];
+        let body = vec![table.encode_stored().into()];
         self.last_table_lsn =
             Some(self.append_entry(Owner::Table, true, &EntryHeader::Table, body));
     }
 
     pub fn append_table_delta(&mut self, delta: &TableDelta) {
-        let body = vec![encode_value(delta).into()];
+        let body = vec![delta.encode_stored().into()];
         let lsn = self.append_entry(Owner::Table, false, &EntryHeader::TableDelta, body);
         self.last_table_lsn = Some(lsn);
     }
@@ -225,8 +219,16 @@ impl Storage {
         self.append_entry(Owner::Consensus, is_checkpoint, &header, vec![bytes.into()])
     }
 
-    pub fn append_evidence(&mut self, bytes: Vec<u8>) -> Lsn {
-        self.append_entry(Owner::Evidence, true, &EntryHeader::Evidence, vec![bytes.into()])
+    pub fn append_evidence(&mut self, body: Vec<Bytes>, is_checkpoint: bool) -> Lsn {
+        let header = EntryHeader::Evidence { is_checkpoint };
+        self.append_entry(Owner::Evidence, is_checkpoint, &header, body)
+    }
+
+    /// Raises the priority of the entries that no write holds yet.
+    pub fn hasten_write(&mut self, priority: Priority) {
+        if self.journal.has_unwritten_entry() {
+            self.raise_priority(priority);
+        }
     }
 
     /// Call once for each tick. Recovery takes a corrupt last batch for a torn write, so a batch

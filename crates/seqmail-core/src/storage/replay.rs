@@ -6,12 +6,12 @@ use bytes::Bytes;
 
 use super::{EntryHeader, Owner, Pin, Storage, is_self_contained};
 use crate::config::NodeConfig;
+use crate::format::DecodeError;
 use crate::format::codec::Reader;
-use crate::format::{DecodeError, decode_value};
 use crate::id::{Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage};
 use crate::journal::{Journal, JournalError, Lsn};
-use crate::placement::Table;
+use crate::placement::{Stored, Table, TableDelta};
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryError {
@@ -19,14 +19,16 @@ pub enum RecoveryError {
     Journal(#[from] JournalError),
     #[error("a journal entry has a valid checksum and invalid content: {0}")]
     Entry(#[from] DecodeError),
+    #[error("the journal has records that the cluster's current history lacks")]
+    Diverged,
 }
 
 impl RecoveryError {
-    /// Whether the disk has lost or changed data. The node must then return as an empty disk.
+    /// Whether the node must keep this journal unchanged and return as an empty disk.
     pub fn is_damage(&self) -> bool {
         match self {
             Self::Journal(error) => error.is_damage(),
-            Self::Entry(_) => true,
+            Self::Entry(_) | Self::Diverged => true,
         }
     }
 }
@@ -36,7 +38,9 @@ pub(crate) struct Recovered {
     pub images: BTreeMap<ShardId, ShardImage>,
     pub table: Option<Table>,
     pub consensus_entries: Vec<Bytes>,
-    pub evidence: Option<Bytes>,
+    pub version_1_evidence: Option<Bytes>,
+    /// From the last checkpoint onward.
+    pub evidence_entries: Vec<Bytes>,
 }
 
 struct StoredUpdate {
@@ -92,19 +96,27 @@ impl Storage {
                     }
                 }
                 EntryHeader::Table => {
-                    let table: Table = decode_value(&body)?;
+                    let table = Table::decode_stored(&body)?;
                     table.validate()?;
                     recovered.table = Some(table);
                     storage.pins.insert(Owner::Table, pin);
                 }
                 EntryHeader::SyncMarker => {}
-                EntryHeader::Evidence => {
-                    recovered.evidence = Some(body);
+                EntryHeader::Version1Evidence => {
+                    recovered.version_1_evidence = Some(body);
                     storage.pins.insert(Owner::Evidence, pin);
+                }
+                EntryHeader::Evidence { is_checkpoint } => {
+                    if is_checkpoint {
+                        (recovered.version_1_evidence, recovered.evidence_entries) =
+                            Default::default();
+                        storage.pins.insert(Owner::Evidence, pin);
+                    }
+                    recovered.evidence_entries.push(body);
                 }
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {
-                        table.apply_delta(&decode_value(&body)?);
+                        table.apply_delta(&TableDelta::decode_stored(&body)?);
                     }
                 }
                 EntryHeader::Consensus { is_checkpoint } => {
@@ -117,6 +129,10 @@ impl Storage {
                     }
                 }
             }
+        }
+        let diverged_nodes = recovered.table.as_ref().map(|table| &table.recovery.diverged_nodes);
+        if diverged_nodes.is_some_and(|nodes| nodes.contains_key(&config.node_id)) {
+            return Err(RecoveryError::Diverged);
         }
         for (shard, history) in histories {
             // Without a checkpoint, these are the last entries of a replica that was removed.

@@ -20,11 +20,6 @@ impl TableChecker {
         self.tables.values().next_back()
     }
 
-    pub fn has_changed_controllers(&self) -> bool {
-        let newest = self.get_newest().map(|table| &table.controllers);
-        self.tables.values().any(|table| Some(&table.controllers) != newest)
-    }
-
     pub fn check_table(&mut self, table: &Table) -> Result<(), Violation> {
         let version = table.version;
         if let Some(known) = self.tables.get(&version) {
@@ -71,6 +66,7 @@ impl TableChecker {
             let [first, second] = entry.complete.map(Some);
             let is_valid = self.is_apart(first, second)
                 && self.is_apart(entry.primary, entry.backup)
+                && [first, second].iter().all(|replica| self.is_apart(*replica, entry.witness))
                 && entry.primary.is_none_or(|primary| entry.complete.contains(&primary))
                 && entry.primary_epoch.max(entry.complete_epoch) <= entry.epoch
                 // A pair is recorded on the evidence of a record of its own epoch.
@@ -127,19 +123,22 @@ pub(crate) fn describe_nodes(node_ids: &[NodeId]) -> String {
 }
 
 pub(crate) fn describe_assignment(entry: &Assignment) -> String {
-    let [primary, backup, standby] = [entry.primary, entry.backup, entry.standby]
-        .map(|id| id.map_or("none".into(), describe_node));
+    let [primary, backup, standby, witness] =
+        [entry.primary, entry.backup, entry.standby, entry.witness]
+            .map(|id| id.map_or("none".into(), describe_node));
     let Assignment { epoch, primary_epoch, complete_epoch, floor, .. } = entry;
     format!(
         "{:?} in epoch {}, primary {primary} since {}, backup {backup}, standby {standby}, \
-         complete {} since {}, floor {}.{}",
+         witness {witness}, complete {} since {}, floor {}.{}{}{}",
         entry.get_health(),
         epoch.0,
         primary_epoch.0,
         describe_nodes(&entry.complete),
         complete_epoch.0,
         floor.epoch.0,
-        floor.index
+        floor.index,
+        if entry.unconfirmed_position.is_some() { ", unconfirmed" } else { "" },
+        if entry.is_floor_final() { " (final)" } else { "" },
     )
 }
 

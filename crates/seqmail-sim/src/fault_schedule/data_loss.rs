@@ -1,82 +1,99 @@
-//! Faults that destroy data, and when the fault guarantee covers one.
+//! Faults that destroy data. The guarantee covers one machine's at a time, whatever else fails.
+
+use std::time::Duration;
 
 use super::{FaultSchedule, Kind};
 use crate::checker::Violation;
-use crate::random::{Draw, millis};
+use crate::random::{Draw, micros, millis};
 use crate::world::Fault;
 
+/// The longest boot delay or pause beside a disk fault. It is far above every timeout.
+const MAX_ABSENCE: Duration = Duration::from_secs(60);
+
 impl FaultSchedule<'_> {
-    /// Returns whether the guarantee covers losing the machine's disks now, and if so expects it.
-    pub(super) fn claim_data_loss(&mut self, machine: usize) -> bool {
-        if self.is_repair_pending && self.world.find_missing_redundancy().is_some() {
-            return false;
-        }
-        let is_covered = self.can_run_without(machine);
-        self.is_repair_pending |= is_covered;
-        is_covered
+    /// Returns whether the previous loss of data is repaired, and if so expects another.
+    pub(super) fn claim_data_loss(&mut self) -> bool {
+        let is_repaired = !self.is_repair_pending || self.world.find_missing_redundancy().is_none();
+        self.is_repair_pending = true;
+        is_repaired
+    }
+
+    /// Whether two machines remain, and the previous loss is repaired.
+    pub(super) fn claim_machine_loss(&mut self) -> bool {
+        self.list_machines().len() > 2 && self.claim_data_loss()
     }
 
     /// Whether two machines and a controller quorum remain without `machine`.
     pub(super) fn can_run_without(&self, machine: usize) -> bool {
-        // Only a leader knows the voters, unless they have never changed.
-        let founders = (!self.world.has_changed_controllers())
-            .then(|| self.world.get_table().controllers.clone());
-        let Some(voters) = founders.or_else(|| self.world.get_settled_voters()) else {
-            return false;
-        };
+        let Some(voters) = self.world.get_settled_voters() else { return false };
         let survivor_count = (voters.iter().filter_map(|node_id| self.world.find_node(*node_id)))
             .filter(|node| self.world.get_machine(*node) != machine)
             .count();
         2 * survivor_count > voters.len() && self.list_machines().len() > 2
     }
 
-    pub(super) fn wipe(&mut self, target: usize) -> Result<(), Violation> {
+    /// Empties, restores or corrupts some of the disks of `target`'s machine.
+    pub(super) fn change_disks(&mut self, kind: Kind, target: usize) -> Result<(), Violation> {
         let machine = self.world.get_machine(target);
+        // A copy that lacks only the last few writes is the hardest to tell from a current disk.
+        if kind == Kind::OldDisk && (self.rng.bool() || !self.disk_copies.contains_key(&target)) {
+            for node in self.list_nodes(machine) {
+                self.disk_copies.insert(node, self.world.copy_disk(node));
+            }
+            let age = self.rng.draw_duration(micros(200), millis(2000));
+            self.advance(age, false)?;
+        }
+        if !self.claim_data_loss() {
+            return Ok(());
+        }
         let duration = self.draw_fault_duration();
         self.inject_for(Fault::PowerLoss(machine), duration)?;
+        self.remove_other_machines(machine)?;
         for node in self.list_nodes(machine) {
-            if node == target || self.rng.bool() {
-                self.world.wipe_disk(node);
+            if node != target && self.rng.draw_bool(0.3) {
+                continue;
+            }
+            match kind {
+                Kind::Wipe => self.world.wipe_disk(node),
+                Kind::Corruption if self.rng.bool() => self.world.corrupt_disk(node),
+                Kind::Corruption => self.world.corrupt_last_write(node),
+                _ => {
+                    if let Some(copy) = self.disk_copies.insert(node, self.world.copy_disk(node)) {
+                        self.world.restore_disk(node, copy);
+                    }
+                }
+            }
+        }
+        let duration = self.draw_absence();
+        self.advance(duration, false)
+    }
+
+    pub(super) fn draw_absence(&mut self) -> Duration {
+        let max_duration = if self.rng.draw_bool(0.2) { MAX_ABSENCE } else { millis(10_000) };
+        let min_duration = if self.rng.draw_bool(0.7) { max_duration / 8 } else { millis(1) };
+        self.rng.draw_duration(min_duration, max_duration)
+    }
+
+    /// Takes none, one or all of the others away, often for longer than any timeout.
+    fn remove_other_machines(&mut self, machine: usize) -> Result<(), Violation> {
+        let mut others: Vec<_> = self.list_machines().into_iter().collect();
+        others.retain(|other| *other != machine);
+        self.rng.shuffle(&mut others);
+        let absent_count = [0, 1, 1, 1, 2, others.len()][self.rng.usize(..6)];
+        let is_power_loss_total = self.rng.draw_bool(0.3);
+        for (rank, other) in others.into_iter().enumerate() {
+            let is_absent = rank < absent_count;
+            let duration = if is_absent { self.draw_absence() } else { self.draw_fault_duration() };
+            if is_power_loss_total || (is_absent && self.rng.draw_bool(0.4)) {
+                self.inject_for(Fault::PowerLoss(other), duration)?;
+            } else if is_absent && self.rng.draw_bool(0.3) {
+                self.partition(other, 0.0, duration)?;
+            } else if is_absent {
+                for node in self.list_nodes(other) {
+                    self.inject_for(Fault::Pause(node), duration)?;
+                }
             }
         }
         Ok(())
-    }
-
-    /// Restores or corrupts the machine's disks. Such a disk can look like one that is up to date,
-    /// so the guarantee needs the other copy within `cold_start`: only a short fault overlaps.
-    pub(super) fn roll_back_disks(&mut self, kind: Kind, machine: usize) -> Result<(), Violation> {
-        self.heal()?;
-        if !self.claim_data_loss(machine) {
-            return Ok(());
-        }
-        let mut machines = vec![machine];
-        if self.rng.draw_bool(0.4) {
-            machines.extend(self.list_machines().into_iter().filter(|other| *other != machine));
-        }
-        machines.iter().try_for_each(|machine| self.world.inject(Fault::PowerLoss(*machine)))?;
-        for node in self.list_nodes(machine) {
-            if kind == Kind::Corruption {
-                self.world.corrupt_disk(node);
-            } else if let Some(copy) = self.disk_copies.insert(node, self.world.copy_disk(node)) {
-                self.world.restore_disk(node, copy);
-            }
-        }
-        let downtime = self.draw_fault_duration();
-        self.world.run_for(downtime)?;
-        // The bad machine boots first, and the others follow within the controller's wait for them.
-        let max_interval = self.world.get_config().timeouts.cold_start / 2 / machines.len() as u32;
-        for machine in machines {
-            self.world.lift(&Fault::PowerLoss(machine))?;
-            let interval = self.rng.draw_duration(millis(1), max_interval);
-            self.world.run_for(interval)?;
-        }
-        if self.rng.bool() {
-            let node = self.draw_target();
-            let fault = if self.rng.bool() { Fault::Kill(node) } else { Fault::Pause(node) };
-            self.world.inject(fault)?;
-            let duration = self.rng.draw_duration(millis(50), millis(1200));
-            self.world.run_for(duration)?;
-        }
-        self.heal()
     }
 }

@@ -23,6 +23,7 @@ impl FaultSchedule<'_> {
             return Ok(());
         }
         let duration = Duration::MAX;
+        let initial_voter_count = self.world.get_table().controllers.len();
         match self.rng.u8(..8) {
             0 => self.inject_for(Fault::Kill(node), duration)?,
             1 => self.inject_for(Fault::PowerLoss(machine), duration)?,
@@ -33,7 +34,9 @@ impl FaultSchedule<'_> {
         }
         let load_time = self.rng.draw_duration(millis(300), millis(3000));
         self.world.run_for(load_time)?;
-        if self.rng.bool() {
+        // Two of three controller members cannot tell whether the restarted one has an old disk.
+        let has_shrunk = self.world.get_settled_voters().is_some_and(|voters| voters.len() == 2);
+        if self.rng.bool() && (initial_voter_count > 3 || has_shrunk) {
             let restarted = Fault::PowerLoss(self.world.get_machine(peer));
             self.world.inject(restarted.clone())?;
             self.world.run_for(load_time / 4)?;
@@ -42,6 +45,37 @@ impl FaultSchedule<'_> {
         self.world.wait_until_delivered()?;
         self.world.set_load(true);
         self.world.lift_all()
+    }
+
+    /// Checks that four or more machines recover by themselves, however late each one boots.
+    pub(super) fn check_unattended_recovery(
+        &mut self,
+        lost_machine: usize,
+    ) -> Result<(), Violation> {
+        self.heal()?;
+        let load_time = self.rng.draw_duration(millis(10), millis(1000));
+        self.world.run_for(load_time)?;
+        let is_redundant = self.world.find_missing_redundancy().is_none();
+        let voter_count = self.world.get_settled_voters().map_or(0, |voters| voters.len());
+        if !is_redundant || voter_count < 4 || !self.claim_machine_loss() {
+            return Ok(());
+        }
+        self.world.set_operator(false);
+        self.world.destroy_machine(lost_machine)?;
+        let mut max_boot_delay = Duration::ZERO;
+        for machine in self.list_machines() {
+            let boot_delay = if self.rng.draw_bool(0.2) {
+                self.draw_absence()
+            } else {
+                self.draw_fault_duration()
+            };
+            self.inject_for(Fault::PowerLoss(machine), boot_delay)?;
+            max_boot_delay = max_boot_delay.max(boot_delay);
+        }
+        self.advance(max_boot_delay, false)?;
+        self.heal()?;
+        self.world.set_operator(true);
+        Ok(())
     }
 
     pub(super) fn check_isolation(&mut self) -> Result<(), Violation> {

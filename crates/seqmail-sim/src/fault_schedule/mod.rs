@@ -1,7 +1,7 @@
 //! Draws faults for one seed, and keeps them within the fault guarantee.
 //!
-//! Faults that keep their disks overlap freely. A fault that destroys data hits one machine, and
-//! only after the previous one is repaired. Each seed enables a random subset of the kinds, which
+//! All faults overlap freely, except that one which destroys data hits one machine, and only after
+//! the previous one is repaired. Each seed enables a random subset of the kinds, which
 //! reaches deeper states than always mixing all of them.
 
 mod data_loss;
@@ -15,6 +15,7 @@ use seqmail_core::placement::ShardHealth;
 use seqmail_core::time::Instant;
 
 use crate::checker::{Violation, ensure};
+use crate::config::draw_any_timeouts;
 use crate::disk::{DiskCondition, DiskImage};
 use crate::network::HostId;
 use crate::random::{Draw, Rng, micros, millis};
@@ -43,6 +44,10 @@ enum Kind {
     Destroy,
     OldDisk,
     Corruption,
+    /// Nodes restart with timeouts under which the cluster may make no progress.
+    Timeouts,
+    /// A total power loss after which one machine never returns, and no operator helps.
+    UnattendedRecovery,
     /// One fault that lasts until the cluster has worked around it.
     Outage,
     /// An actor that is flooded and handles nothing, until all other traffic is delivered.
@@ -50,7 +55,7 @@ enum Kind {
 }
 
 /// Each kind with its relative frequency.
-const KIND_WEIGHTS: [(Kind, usize); 21] = [
+const KIND_WEIGHTS: &[(Kind, usize)] = &[
     (Kind::Kill, 6),
     (Kind::PowerLoss, 4),
     (Kind::TotalPowerLoss, 2),
@@ -68,8 +73,10 @@ const KIND_WEIGHTS: [(Kind, usize); 21] = [
     (Kind::AddNode, 1),
     (Kind::Wipe, 2),
     (Kind::Destroy, 1),
-    (Kind::OldDisk, 1),
-    (Kind::Corruption, 1),
+    (Kind::OldDisk, 4),
+    (Kind::Corruption, 2),
+    (Kind::Timeouts, 2),
+    (Kind::UnattendedRecovery, 1),
     (Kind::Outage, 2),
     (Kind::StalledActor, 1),
 ];
@@ -79,6 +86,7 @@ enum Action {
     Lift(Fault),
     PlaceGraph,
     CopyDisks,
+    RestoreTimeouts,
 }
 
 struct FaultSchedule<'a> {
@@ -109,6 +117,10 @@ pub(crate) fn inject_random_faults(world: &mut World) -> Result<bool, Violation>
     let kind_probability = [0.15, 0.4, 0.4, 1.0][rng.usize(..4)];
     let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
     let kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
+    if kinds.contains(&Kind::OldDisk) || kinds.contains(&Kind::Corruption) {
+        world.allow_undone_commits();
+    }
+    world.set_operator(true);
     world.set_load(true);
     world.start_creation()?;
     if kinds.contains(&Kind::PowerLoss) && rng.bool() {
@@ -167,7 +179,8 @@ impl FaultSchedule<'_> {
             }
         }
         let delay = self.rng.draw_duration(millis(10), millis(2000));
-        self.advance(delay, false)
+        self.advance(delay, false)?;
+        self.world.restore_timeouts()
     }
 
     /// Lets `duration` pass while the agenda runs.
@@ -190,6 +203,7 @@ impl FaultSchedule<'_> {
                 Action::Inject(fault) => self.world.inject(fault)?,
                 Action::Lift(fault) => self.world.lift(&fault)?,
                 Action::PlaceGraph => self.world.place_graph(),
+                Action::RestoreTimeouts => self.world.restore_timeouts()?,
                 Action::CopyDisks => {
                     let nodes = self.world.iter_surviving_nodes();
                     self.disk_copies =
@@ -247,10 +261,11 @@ impl FaultSchedule<'_> {
                 return Ok(());
             }
             Kind::AddNode => return self.add_node(machine),
-            Kind::Wipe | Kind::Destroy if !self.claim_data_loss(machine) => return Ok(()),
-            Kind::Wipe => return self.wipe(node),
+            Kind::Timeouts => return self.change_timeouts(node),
+            Kind::UnattendedRecovery => return self.check_unattended_recovery(machine),
+            Kind::Destroy if !self.claim_machine_loss() => return Ok(()),
             Kind::Destroy => return self.world.destroy_machine(machine),
-            Kind::OldDisk | Kind::Corruption => return self.roll_back_disks(kind, machine),
+            Kind::Wipe | Kind::OldDisk | Kind::Corruption => return self.change_disks(kind, node),
         };
         self.inject_for(fault, duration)
     }
@@ -357,13 +372,27 @@ impl FaultSchedule<'_> {
 
     /// Machines return one by one, and `lost_machine` sometimes never.
     fn cut_all_power(&mut self, lost_machine: usize) -> Result<(), Violation> {
-        if self.rng.draw_bool(0.3) && self.claim_data_loss(lost_machine) {
+        if self.rng.draw_bool(0.3) && self.claim_machine_loss() {
             self.world.destroy_machine(lost_machine)?;
         }
         for machine in self.list_machines() {
             let duration = self.draw_fault_duration();
             self.inject_for(Fault::PowerLoss(machine), duration)?;
         }
+        Ok(())
+    }
+
+    /// Restarts `target`, or every node, with timeouts from zero upward.
+    fn change_timeouts(&mut self, target: usize) -> Result<(), Violation> {
+        let is_everywhere = self.rng.draw_bool(0.7);
+        let timeouts = draw_any_timeouts(&mut self.rng);
+        for node in self.world.iter_surviving_nodes().collect::<Vec<_>>() {
+            if is_everywhere || node == target {
+                self.world.restart_with_timeouts(node, Some(timeouts.clone()))?;
+            }
+        }
+        let duration = self.rng.draw_duration(millis(500), millis(20_000));
+        self.schedule(duration, Action::RestoreTimeouts);
         Ok(())
     }
 
@@ -390,6 +419,7 @@ impl FaultSchedule<'_> {
     /// Ends every fault, and runs until the cluster has repaired itself.
     fn heal(&mut self) -> Result<(), Violation> {
         self.agenda.retain(|_, action| matches!(action, Action::PlaceGraph | Action::CopyDisks));
+        self.world.restore_timeouts()?;
         self.world.lift_all()?;
         self.world.wait_until_redundant()
     }

@@ -65,6 +65,7 @@ impl World {
             if assignment.get_health() != ShardHealth::Redundant
                 || assignment.iter_replicas().any(|node_id| self.find_node(node_id).is_none())
                 || (assignment.standby.is_none() && eligible_machines.len() > 2)
+                || assignment.witness.is_some_and(|node_id| self.find_node(node_id).is_none())
             {
                 return Some(format!(
                     "shard {shard} is not redundant: {}",
@@ -76,11 +77,9 @@ impl World {
             let expected = describe_nodes(&table.controllers);
             return Some(format!("no controller leader has the voters {expected}"));
         }
-        let is_replaceable = eligible_machines.len() >= table.controllers.len();
         let mut members = table.members.iter();
         let lost = members.find(|(id, member)| {
-            self.find_node(**id).is_none()
-                && (member.is_up || (is_replaceable && table.controllers.contains(id)))
+            self.find_node(**id).is_none() && (member.is_up || table.controllers.contains(id))
         });
         lost.map(|(node_id, _)| {
             format!("lost disk {} is up or is a controller member", describe_node(*node_id))

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use seqmail_core::client::ClientCore;
+use seqmail_core::config::Timeouts;
 use seqmail_core::format::client::Administration;
 use seqmail_core::id::ActorId;
 
@@ -97,7 +98,8 @@ impl World {
     /// Gives a node that is down an earlier copy of its disk.
     pub fn restore_disk(&mut self, node_index: usize, image: DiskImage) {
         self.record_fault(format_args!("old disk {} in node {node_index}", image.node_id));
-        self.get_idle_disk(node_index).image = image;
+        let disk = self.get_idle_disk(node_index);
+        (disk.image, disk.was_changed) = (image, true);
     }
 
     /// Gives a node that is down an empty disk, and so a new `NodeId`.
@@ -112,6 +114,37 @@ impl World {
         self.record_fault(format_args!("bit flip in node {node_index}"));
         let mut rng = self.environment.rng.fork();
         self.get_idle_disk(node_index).flip_bit(&mut rng);
+    }
+
+    /// Flips a bit in the last synced write of a node that is down.
+    pub fn corrupt_last_write(&mut self, node_index: usize) {
+        self.record_fault(format_args!("bit flip in the last write of node {node_index}"));
+        let mut rng = self.environment.rng.fork();
+        self.get_idle_disk(node_index).flip_bit_in_last_write(&mut rng);
+    }
+
+    /// Call before the first turn of a run in which a disk may lose synced writes under load.
+    pub fn allow_undone_commits(&mut self) {
+        self.environment.workload.lock().history.may_undo_commits = true;
+    }
+
+    /// Restarts the node with other timeouts, or with the world's.
+    pub fn restart_with_timeouts(
+        &mut self,
+        node_index: usize,
+        timeouts: Option<Timeouts>,
+    ) -> Result<(), Violation> {
+        tracing::info!(us = self.get_time().0, "gives node {node_index} {timeouts:?}");
+        self.nodes[node_index].timeouts = timeouts;
+        self.inject(Fault::Kill(node_index))?;
+        self.lift(&Fault::Kill(node_index))
+    }
+
+    /// Restarts the nodes that do not have the world's timeouts.
+    pub fn restore_timeouts(&mut self) -> Result<(), Violation> {
+        let changed = self.nodes.iter().filter(|node| node.timeouts.is_some());
+        let indexes: Vec<_> = changed.map(|node| node.index).collect();
+        indexes.into_iter().try_for_each(|index| self.restart_with_timeouts(index, None))
     }
 
     /// Flips a bit in each occurrence of `pattern` on the disk of a node that is down, and returns

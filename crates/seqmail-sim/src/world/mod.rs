@@ -8,6 +8,7 @@ mod commands;
 mod convergence;
 mod fault;
 pub(crate) mod observation;
+mod operator;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use seqmail_core::turn::Application;
 
 use self::commands::Command;
 pub use self::fault::Fault;
+use self::operator::Operator;
 use crate::checker::bounds::Bounds;
 use crate::checker::history::SendOutcome;
 use crate::checker::tables::TableChecker;
@@ -53,6 +55,7 @@ pub struct World {
     clients: Vec<ClientProcess>,
     /// A client without a name, which no fault targets.
     administrator: ClientProcess,
+    operator: Operator,
     checkpoints: Option<CheckpointProcess>,
     commands: Vec<Command>,
     faults: Vec<Fault>,
@@ -122,6 +125,7 @@ impl World {
             environment,
             nodes,
             clients,
+            operator: Operator::default(),
             checkpoints: None,
             commands: Vec::new(),
             faults: Vec::new(),
@@ -380,10 +384,6 @@ impl World {
         }
     }
 
-    pub(crate) fn has_changed_controllers(&self) -> bool {
-        self.environment.tables.has_changed_controllers()
-    }
-
     pub(crate) fn draw_actor(&mut self) -> ActorId {
         self.environment.workload.lock().draw_actor()
     }
@@ -426,7 +426,7 @@ impl World {
         }
         self.update_drains();
         self.retry_commands();
-        Ok(())
+        self.run_operator()
     }
 
     fn get_bounds(&self) -> Bounds<'_> {
@@ -459,8 +459,11 @@ impl Environment {
         if self.tables.get_newest().is_none_or(|newest| newest.version < table.version) {
             self.workload.lock().shard_map = table.shard_map.clone();
         }
-        let get_machine = |node_id| self.node_machines[DiskImage::get_node_index(node_id)];
-        self.workload.lock().history.record_table(table, get_machine);
+        self.workload.lock().history.record_table(table, |node_id| self.get_machine(node_id));
         self.tables.check_table(table)
+    }
+
+    fn get_machine(&self, node_id: NodeId) -> usize {
+        self.node_machines[DiskImage::get_node_index(node_id)]
     }
 }

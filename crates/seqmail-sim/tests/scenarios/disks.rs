@@ -1,5 +1,7 @@
 //! Disks that are corrupt, full, old or empty, power loss, and truncation.
 
+use std::cell::Cell;
+
 use seqmail_core::id::ShardId;
 use seqmail_sim::{
     DiskCondition, Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario, run_scenario,
@@ -33,9 +35,15 @@ fn set_all_power(world: &mut World, is_on: bool) -> Outcome {
 #[test]
 fn bit_flip_at_the_start_middle_or_end_of_a_journal_is_repaired_from_the_other_replica() {
     for (record_index, role) in (0..3).flat_map(|index| [(index, 0), (index, 1)]) {
+        let undetected_count = Cell::new(0);
         assert_scenario(build_five_machines, |world| {
             world.create_cluster()?;
-            let subject = world.add_subject_apart(&world.list_client_nodes());
+            // The replicas of the client's shard write after the subject's last record.
+            let client_shard = world.get_table().shard_map.get_shard(world.get_client_actor(0));
+            let client_nodes = world.get_replicas(client_shard);
+            let subject = world.add_subject(|nodes| {
+                !nodes[..2].iter().any(|node| client_nodes.contains(&Some(*node)))
+            });
             let node = subject.list_replicas()[role];
             let node_id = world.get_node_id(node);
             let mut patterns = Vec::new();
@@ -47,12 +55,14 @@ fn bit_flip_at_the_start_middle_or_end_of_a_journal_is_repaired_from_the_other_r
             assert!(world.corrupt_pattern(node, &patterns[record_index]) > 0);
             world.lift(&Fault::PowerLoss(node))?;
             // Damage to the last write looks like a crash, so the node keeps its id and its role.
-            assert_eq!(world.get_node_id(node) == node_id, record_index == 2);
+            undetected_count.update(|count| count + u32::from(world.get_node_id(node) == node_id));
             world.run_for(seconds(1))?;
             world.check_convergence()?;
             assert_eq!(world.get_primary(subject.actor), subject.primary);
             Ok(())
         });
+        // The last record is in the last write, unless the node has stored a floor since.
+        assert_eq!(undetected_count.get() > 0, record_index == 2);
     }
 }
 
@@ -283,7 +293,8 @@ fn power_fails_at_each_write_between_a_checkpoint_and_its_truncation() {
             world.run_until("the node writes", |world| world.get_write_count(0) >= end_count)?;
             let node_id = world.get_node_id(0);
             set_all_power(world, false)?;
-            // Node 0 has the only complete copy of some shards.
+            // Node 0 has the only complete copy of some shards. Two of three need the operator.
+            world.set_operator(true);
             world.destroy_machine(world.get_replicas(ShardId(0))[1].unwrap())?;
             world.check_convergence()?;
             assert_eq!(world.get_node_id(0), node_id);
@@ -344,13 +355,16 @@ fn journal_at_its_target_still_drains_full_queues() {
 fn pair_that_has_lost_a_message_halts_and_is_reported() {
     // The copies know nothing of the pair, or have its first message.
     for copied_count in [0, 1] {
-        let mut config = WorldConfig::new(copied_count, 8);
-        config.timeouts.standby_interval = seconds(60);
+        let mut config = WorldConfig::new(copied_count, 40);
+        (config.timeouts.standby_interval, config.timeouts.failure) = (seconds(60), seconds(3));
         let report = run_scenario(config, |world| {
             world.create_cluster()?;
             let client_nodes = world.list_client_nodes();
             let sender = world.add_subject(|nodes| nodes[..2] == client_nodes);
-            let recipient = world.add_subject_apart(&client_nodes);
+            let leader = world.find_leader().unwrap();
+            let mut excluded = list_partners(world, leader);
+            excluded.extend(client_nodes);
+            let recipient = world.add_subject_apart(&excluded);
             let mut copies = Vec::new();
             for count in 0..2 {
                 if count == copied_count {
@@ -365,6 +379,15 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
                 world.inject(Fault::PowerLoss(node))?;
                 world.restore_disk(node, copy);
             }
+            // Any of their partners would show that all three replicas are old.
+            let replicas = recipient.list_replicas();
+            let others = (0..40).filter(|node| *node != leader && !replicas.contains(node));
+            let epoch = world.get_assignment(recipient.shard).epoch;
+            world.inject(world.build_block(&others.collect::<Vec<_>>(), &replicas))?;
+            replicas.into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+            world.run_until("the shard continues", |world| {
+                world.get_assignment(recipient.shard).complete_epoch > epoch
+            })?;
             world.lift_all()?;
             world.send_and_wait(0, &[sender.actor, recipient.actor])?;
             world.run_for(seconds(20))
@@ -375,4 +398,12 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
             "{report}"
         );
     }
+}
+
+/// Returns the controller members, and the nodes that share a shard with `node`.
+fn list_partners(world: &World, node: usize) -> Vec<usize> {
+    let table = world.get_table();
+    let shards = table.iter_assignments().map(|(shard, _)| world.get_replicas(shard));
+    let partners = shards.filter(|replicas| replicas.contains(&Some(node))).flatten().flatten();
+    partners.chain(table.controllers.iter().filter_map(|id| world.find_node(*id))).collect()
 }

@@ -1,6 +1,7 @@
 //! Scripted scenarios. Each asserts that it reached the situation that it names, runs under all the
 //! checkers for several timings, and ends with `check_convergence` unless the cluster must stop.
 
+mod absent_machines;
 mod disks;
 mod flow_control;
 mod interleavings;

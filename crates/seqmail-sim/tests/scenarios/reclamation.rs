@@ -95,6 +95,47 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
         world.run_for(millis(100))?;
         world.lift(&Fault::Pause(sender.primary))?;
         world.run_for(millis(500))?;
+        world.check_convergence()?;
+        assert_eq!(world.list_attempts(message).len(), 1);
+        Ok(())
+    });
+}
+
+/// An evicted node's frames are dropped as a whole. These are from a node that stays up.
+#[test]
+fn frame_of_a_moved_primary_arrives_after_its_pair_is_reclaimed() {
+    let build_config = |seed| {
+        let mut config = build_config(seed);
+        config.timeouts.failure = seconds(15);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        let sender = world.add_subject(|[primary, ..]| primary != leader);
+        let client_nodes = world.list_client_nodes();
+        let recipient = world.add_subject(|nodes| {
+            !nodes.contains(&sender.primary)
+                && nodes[..2] != client_nodes
+                && nodes[0] != leader
+                && !sender.list_replicas().contains(&nodes[0])
+        });
+        world.start_capture();
+        let request = world.send(0, &[sender.actor, recipient.actor]);
+        let message = world.wait_for_attempt(request)?.unwrap();
+        let block = world.build_block(&[sender.primary], &[recipient.primary]);
+        world.inject(block.clone())?;
+        let count_transmissions =
+            |world: &World| world.count_transmissions(sender.primary, recipient.primary, message);
+        world.run_until("the message is sent", |world| count_transmissions(world) == 1)?;
+        world.inject(Fault::Drain(sender.primary))?;
+        world.wait_for_takeover(sender)?;
+        world.wait_for_attempt(message)?;
+        world
+            .run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+        world.start_capture();
+        world.lift(&block)?;
+        world.run_for(millis(500))?;
         let is_rewind =
             |lane: &_| matches!(lane, LaneMessage::Rewind { holds, .. } if holds.is_empty());
         assert!(world.count_lane_messages(is_rewind) > 0, "the stale copy never arrived");
@@ -107,7 +148,7 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
 #[test]
 fn lane_within_a_node_waits_for_the_table_that_a_close_requires() {
     let build_config = |seed| {
-        let mut config = build_five_machines(seed);
+        let mut config = WorldConfig::new(seed, 8);
         (config.timeouts.idle_pair, config.timeouts.failure) = (seconds(2), seconds(15));
         config.timeouts.rebalance_delay = seconds(15);
         config
@@ -116,10 +157,16 @@ fn lane_within_a_node_waits_for_the_table_that_a_close_requires() {
         world.create_cluster()?;
         // The leader pushes tables, so it must be neither of the sender's primaries.
         let leader = world.find_leader().unwrap();
-        let sender = world.add_subject(|[.., standby]| standby == leader);
-        let majority = sender.list_replicas();
-        let recipient =
-            world.add_subject(|nodes| !nodes[..2].iter().any(|node| majority.contains(node)));
+        // Four controller members remain, which a restart of one of them needs.
+        let controllers = &world.get_table().controllers;
+        let members: Vec<_> = controllers.iter().filter_map(|id| world.find_node(*id)).collect();
+        // So does the root of the tree, which has the lowest id.
+        let root = (0..8).min_by_key(|node| world.get_node_id(*node)).unwrap();
+        let sender = world.add_subject(|[_, backup, standby]| standby == leader && backup != root);
+        let recipient = world.add_subject(|nodes| {
+            !nodes[..2].iter().all(|node| members.contains(node))
+                && !nodes[..2].iter().any(|node| sender.list_replicas().contains(node))
+        });
         let [slow, neighbor] = [(); 2].map(|()| world.add_actor(recipient.shard));
         world.inject(Fault::SlowActor(slow, seconds(12)))?;
         world.send_and_wait(0, &[sender.actor, recipient.actor])?;
@@ -128,8 +175,10 @@ fn lane_within_a_node_waits_for_the_table_that_a_close_requires() {
         world.run_for(millis(3500))?;
         // The recipient's node gets the new primary's close, and cannot ask for its table.
         let minority = [recipient.primary, recipient.backup];
+        let mut majority: Vec<_> = (0..8).filter(|node| !minority.contains(node)).collect();
         world.inject(world.build_block(&minority, &majority))?;
-        world.inject(world.build_block(&[sender.primary, sender.standby], &minority))?;
+        majority.retain(|node| *node != sender.backup);
+        world.inject(world.build_block(&majority, &minority))?;
         world.restart_machine(sender.primary)?;
         world.wait_for_takeover(sender)?;
         world.run_for(seconds(10))?;

@@ -137,6 +137,7 @@ fn new_cluster_survives_the_loss_of_a_machine_although_a_founder_missed_the_firs
         world.lift_all()?;
         world.finish_creation()?;
         world.destroy_machine(0)?;
+        world.set_operator(true);
         (1..3).try_for_each(|machine| world.inject(Fault::PowerLoss(machine)))?;
         world.check_convergence()
     });
@@ -457,7 +458,7 @@ fn leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cann
         world.run_until("every shard commits", |world| {
             world.get_table().assignments.iter().all(|assignment| assignment.is_active())
         })?;
-        assert!(world.find_leader() == Some(leader) && !is_up(world, leader));
+        assert!(!is_up(world, leader));
         world.check_convergence()
     });
 }

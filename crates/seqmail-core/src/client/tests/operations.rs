@@ -48,6 +48,8 @@ impl Script {
             let index = self.connections[&connection];
             let voters = (index < durable_count).then(|| self.get_table().controllers.clone());
             let status = NodeStatus {
+                awaited_voters: Vec::new(),
+                has_lost_writes: false,
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,
                 application: String::new(),

@@ -84,6 +84,7 @@ pub struct Cluster {
     /// A hash of every output and its time.
     pub trace: FxHasher,
     desired_voters: Vec<NodeId>,
+    lost_members: Vec<NodeId>,
     messages: BTreeMap<(Instant, u64), (NodeId, NodeId, Vec<u8>)>,
     sequence_number: u64,
 }
@@ -119,6 +120,7 @@ impl Cluster {
             leaders_by_term: BTreeMap::new(),
             trace: FxHasher::default(),
             desired_voters: Vec::new(),
+            lost_members: Vec::new(),
             messages: BTreeMap::new(),
             sequence_number: 0,
         }
@@ -139,7 +141,12 @@ impl Cluster {
 
     pub fn found(&mut self, node: NodeId, voters: &[NodeId]) {
         let seed = self.random.u64(..);
-        self.install(node, Consensus::found(node, voters, HashChain::default(), seed, self.now));
+        let mut process = Consensus::found(node, voters, HashChain::default(), seed, self.now);
+        if let Some(blank) = self.members.get(&node).and_then(|member| member.process.as_ref()) {
+            process.inherit_vote(blank);
+            self.crash(node);
+        }
+        self.install(node, process);
     }
 
     /// Starts `node` from its disk, which is empty for a new node.
@@ -182,6 +189,13 @@ impl Cluster {
         self.desired_voters = voters.to_vec();
         for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
             process.set_desired_voters(voters);
+        }
+    }
+
+    pub fn set_lost_members(&mut self, members: &[NodeId]) {
+        self.lost_members = members.to_vec();
+        for process in self.members.values_mut().filter_map(|member| member.process.as_mut()) {
+            process.set_lost_members(members);
         }
     }
 
@@ -230,7 +244,7 @@ impl Cluster {
         self.members[&node].process.as_ref().is_some_and(|process| {
             process.get_voters() == voters
                 && process.get_members() == voters
-                && process.recovering_since.is_none()
+                && !process.is_recovering
                 && process.get_state() == self.history.last()
         })
     }
@@ -296,6 +310,7 @@ impl Cluster {
 
     fn install(&mut self, node: NodeId, mut process: Consensus<HashChain>) {
         process.set_desired_voters(&self.desired_voters);
+        process.set_lost_members(&self.lost_members);
         self.members.entry(node).or_default().process = Some(process);
         self.call(node, |_, _| {});
     }
@@ -392,13 +407,13 @@ impl Cluster {
         for process in self.members.values().filter_map(|member| member.process.as_ref()) {
             let raft = &process.node.raft;
             text += &format!(
-                "node {}: {:?} in term {}, last {:?}, commit {}, recovering since {:?}, {:?}\n",
+                "node {}: {:?} in term {}, last {:?}, commit {}, recovering {}, {:?}\n",
                 raft.id,
                 raft.state,
                 raft.term,
                 process.get_last_position(),
                 raft.raft_log.committed,
-                process.recovering_since,
+                process.is_recovering,
                 process.get_log().membership,
             );
         }

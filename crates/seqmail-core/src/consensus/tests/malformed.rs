@@ -5,7 +5,7 @@ use fastrand::Rng;
 
 use super::cluster::{Cluster, HashChain, create_ids, to_duration};
 use crate::consensus::format::{
-    Body, Eligibility, Envelope, LogEntry, LogPosition, Payload, RaftMessage, Report, Snapshot,
+    Body, Envelope, LogEntry, LogPosition, Payload, RaftMessage, Report, Snapshot,
 };
 use crate::consensus::membership::{Membership, MembershipChange};
 use crate::consensus::{Consensus, Output, StateMachine};
@@ -105,7 +105,6 @@ impl Generator<'_> {
             },
             3 => Body::Resignation { term, successor: Some(self.create_id()) },
             4 => Body::RecoveryComplete { member: own_incarnation },
-            5 => Body::CommittedState { term, snapshot: self.create_snapshot() },
             _ => Body::Raft { term, message: self.create_raft_message() },
         };
         let incarnation = Incarnation(self.random.u64(..8) / 7);
@@ -157,14 +156,12 @@ impl Generator<'_> {
     }
 
     fn create_report(&mut self) -> Report {
-        let eligibilities =
-            [Eligibility::Recovering, Eligibility::RecoveringPastGrace, Eligibility::Current];
         Report {
             term: self.create_term(),
             last: self.create_position(),
             commit: self.create_position(),
             observed_version: 0,
-            eligibility: self.random.choice(eligibilities).unwrap(),
+            can_vote: true,
         }
     }
 

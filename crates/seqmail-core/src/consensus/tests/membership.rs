@@ -52,6 +52,7 @@ fn quorum_survives_the_loss_of_a_voter_and_its_replacement() {
         if cluster.random.bool() {
             cluster.crash_all();
             nodes[1..].iter().for_each(|&node| cluster.restart(node));
+            cluster.set_lost_members(&[nodes[0], NEW_NODE]);
         }
         cluster.run_for(to_duration(3000));
         cluster.commit_commands(1);
@@ -144,7 +145,7 @@ fn voters_are_added_under_continuous_proposals() {
 }
 
 #[test]
-fn removed_voter_passes_on_what_an_old_disk_has_lost() {
+fn removal_commits_only_once_the_remaining_voters_hold_it() {
     run_scenario(&[3], |mut cluster| {
         let leader = cluster.get_leader();
         let (removed, lagging) = (cluster.get_followers()[0], cluster.get_followers()[1]);
@@ -155,7 +156,7 @@ fn removed_voter_passes_on_what_an_old_disk_has_lost() {
         cluster.commit_commands(1);
         cluster.set_desired_voters(&voters);
         cluster.run_for(to_duration(150));
-        assert_eq!(cluster.get_process(removed).get_voters(), voters);
+        assert_eq!(cluster.get_process(removed).get_voters(), cluster.get_ids());
 
         cluster.crash(leader);
         cluster.get_member_mut(leader).disk = old_disk;
@@ -184,7 +185,8 @@ fn two_voters_wait_for_a_third_that_they_may_have_promoted() {
         cluster.get_member_mut(leader).disk = old_disk;
         cluster.restart(leader);
         cluster.restart(follower);
-        cluster.run_for(to_duration(1000));
+        cluster.run_for(to_duration(10_000));
+        assert_eq!(cluster.get_process(follower).list_awaited_members(), voters[2..]);
         cluster.restart(voters[2]);
         cluster.commit_commands(1);
         cluster.wait_for_convergence(to_duration(500), &voters);

@@ -5,13 +5,13 @@ use std::ops::Range;
 use std::panic;
 
 use super::cluster::{Cluster, create_ids, to_duration};
-use crate::consensus::election::RECOVERY_GRACE;
 use crate::id::NodeId;
 
 const DEFAULT_SEEDS: Range<u64> = 0..50;
 const STEP_COUNT: usize = 600;
 const MAX_STEP_MILLISECONDS: u64 = 100;
 const CLUSTER_SIZE: usize = 7;
+const GROUP_SIZES: [u64; 6] = [2, 3, 3, 4, 5, 5];
 
 #[test]
 fn random_faults_preserve_safety_and_liveness() {
@@ -43,7 +43,7 @@ fn run_schedule(seed: u64) -> u64 {
         schedule.run_step();
     }
     schedule.repair_all();
-    // Long enough for the recovery grace and for replacing every voter.
+    // Long enough for replacing every voter.
     for _ in 0..200 {
         schedule.run_step();
     }
@@ -58,30 +58,37 @@ fn run_schedule(seed: u64) -> u64 {
 struct Schedule {
     cluster: Cluster,
     founders: Vec<NodeId>,
-    /// The nodes that have not been wiped.
+    /// The nodes that have not been lost.
     nodes: Vec<NodeId>,
     desired_voters: Vec<NodeId>,
-    /// Rollbacks and wipes are separate schedules: together they exceed the fault guarantee.
-    has_rollbacks: bool,
-    /// The node that has been rolled back and has not yet recovered.
-    old_disk_node: Option<NodeId>,
-    has_unreplaced_voter: bool,
+    /// The one disk fault that has not been repaired.
+    disk_fault: Option<DiskFault>,
+}
+
+#[derive(Clone, Copy)]
+enum DiskFault {
+    Rollback(NodeId),
+    Loss(NodeId),
 }
 
 impl Schedule {
     fn new(seed: u64) -> Self {
         let mut cluster = Cluster::new(seed);
-        let founders = create_ids(cluster.random.choice([2, 3, 3, 5, 5]).unwrap());
+        let founders = create_ids(cluster.random.choice(GROUP_SIZES).unwrap());
         let mut schedule = Self {
-            has_rollbacks: cluster.random.bool(),
             cluster,
             desired_voters: founders.clone(),
             founders,
             nodes: create_ids(CLUSTER_SIZE as u64),
-            old_disk_node: None,
-            has_unreplaced_voter: false,
+            disk_fault: None,
         };
-        schedule.nodes.clone().into_iter().for_each(|node| schedule.restart(node));
+        for node in schedule.nodes.clone() {
+            if schedule.founders.contains(&node) {
+                schedule.cluster.found(node, &schedule.founders);
+            } else {
+                schedule.cluster.restart(node);
+            }
+        }
         schedule
     }
 
@@ -93,24 +100,21 @@ impl Schedule {
             cluster.propose_command();
             if command_count > 1 {
                 cluster.run_for(to_duration(4));
-                Self::restart_before_grace(cluster, &mut self.old_disk_node);
             }
         }
         let max_step = cluster.random.choice([2, 20, MAX_STEP_MILLISECONDS, MAX_STEP_MILLISECONDS]);
         let step = to_duration(cluster.random.u64(..max_step.unwrap()));
         cluster.run_for(step);
-        Self::restart_before_grace(cluster, &mut self.old_disk_node);
-    }
-
-    /// After the grace, safety rests on observed versions. This schedule reports none, and instead
-    /// checks that the quorum rules alone tolerate the old disk.
-    fn restart_before_grace(cluster: &mut Cluster, old_disk_node: &mut Option<NodeId>) {
-        let Some(node) = *old_disk_node else { return };
-        let step_end = cluster.now + to_duration(MAX_STEP_MILLISECONDS);
-        match cluster.members[&node].process.as_ref().map(|process| process.recovering_since) {
-            Some(Some(since)) if step_end - since >= RECOVERY_GRACE => cluster.restart(node),
-            Some(None) => *old_disk_node = None,
-            _ => {}
+        let is_repaired = match self.disk_fault {
+            Some(DiskFault::Rollback(node)) => {
+                cluster.members[&node].process.as_ref().is_some_and(|member| !member.is_recovering)
+            }
+            Some(DiskFault::Loss(_)) => self.is_membership_converged(),
+            None => false,
+        };
+        if is_repaired {
+            self.disk_fault = None;
+            self.cluster.set_lost_members(&[]);
         }
     }
 
@@ -124,7 +128,7 @@ impl Schedule {
         };
         let node = *cluster.random.choice(candidates).unwrap();
         let other = *cluster.random.choice(&self.nodes).unwrap();
-        match cluster.random.u8(..24) {
+        match cluster.random.u8(..26) {
             0 => cluster.crash(node),
             1 => {
                 cluster.crash(node);
@@ -152,20 +156,28 @@ impl Schedule {
             14 => cluster.get_member_mut(node).is_disk_hung = true,
             15 => cluster.call(node, |process, _| process.request_checkpoint()),
             16 | 17 => self.change_desired_voters(),
-            18 | 19 if self.has_rollbacks => self.roll_back_disk(node),
-            18 | 19 => self.wipe(node),
+            18 | 19 => self.roll_back_disk(node),
+            20 => self.lose_disk(node),
+            21 => {
+                if let Some(DiskFault::Loss(lost)) = self.disk_fault {
+                    cluster.call(node, |process, _| process.set_lost_members(&[lost]));
+                }
+            }
             _ => self.repair_all(),
         }
     }
 
     fn restart(&mut self, node: NodeId) {
-        self.cluster.crash(node);
-        if self.founders.contains(&node) && self.cluster.members[&node].disk.is_empty() {
-            // A client repeats an interrupted creation.
-            self.cluster.found(node, &self.founders);
-        } else {
-            self.cluster.restart(node);
+        self.cluster.restart(node);
+        let is_blank = self.cluster.get_process(node).get_state().is_none();
+        if is_blank && self.founders.contains(&node) && self.cluster.random.bool() {
+            self.repeat_creation(node);
         }
+    }
+
+    fn repeat_creation(&mut self, node: NodeId) {
+        self.cluster.found(node, &self.founders);
+        self.cluster.call(node, |process, _| process.start_recovery());
     }
 
     fn report_failure(&mut self, failed: NodeId) {
@@ -175,47 +187,44 @@ impl Schedule {
     }
 
     fn change_desired_voters(&mut self) {
-        if !self.has_unreplaced_voter || self.is_membership_converged() {
-            self.has_unreplaced_voter = false;
-            let mut voters = self.nodes.clone();
-            self.cluster.random.shuffle(&mut voters);
-            voters.truncate(self.cluster.random.choice([2, 3, 3, 5, 5]).unwrap());
-            voters.sort_unstable();
-            self.cluster.set_desired_voters(&voters);
-            self.desired_voters = voters;
-        }
+        let mut voters = self.nodes.clone();
+        self.cluster.random.shuffle(&mut voters);
+        voters.truncate(self.cluster.random.choice(GROUP_SIZES).unwrap() as usize);
+        voters.sort_unstable();
+        self.cluster.set_desired_voters(&voters);
+        self.desired_voters = voters;
     }
 
+    /// Drops the last writes of `node`, up to all of them.
     fn roll_back_disk(&mut self, node: NodeId) {
-        if self.old_disk_node.is_some() || self.cluster.members[&node].disk.is_empty() {
+        if self.disk_fault.is_some() {
             return;
         }
         self.cluster.crash(node);
         let length = self.cluster.members[&node].disk.len();
-        let lost_count = self.cluster.random.choice([3, 20, length]).unwrap().min(length);
-        let old_length = length - self.cluster.random.usize(..lost_count);
+        let lost_count = self.cluster.random.choice([3, 20, length, 2 * length]).unwrap();
+        let old_length = length.saturating_sub(self.cluster.random.usize(..=lost_count));
         self.cluster.get_member_mut(node).disk.truncate(old_length);
-        self.old_disk_node = Some(node);
+        self.disk_fault = Some(DiskFault::Rollback(node));
         if self.cluster.random.bool() {
-            self.cluster.restart(node);
+            self.restart(node);
         }
     }
 
-    /// Replaces a voter by a blank node with a new id, if the others still form a majority.
-    fn wipe(&mut self, node: NodeId) {
-        if self.desired_voters.len() < 3
-            || !self.desired_voters.contains(&node)
-            || !self.is_membership_converged()
-        {
+    /// Replaces `node` by a blank one with a new id. The declaration follows later.
+    fn lose_disk(&mut self, node: NodeId) {
+        if self.disk_fault.is_some() {
             return;
         }
         self.cluster.crash(node);
         let replacement = NodeId(self.cluster.members.len() as u64 + 1);
         for nodes in [&mut self.nodes, &mut self.desired_voters] {
-            nodes.retain(|&other| other != node);
-            nodes.push(replacement);
+            if nodes.contains(&node) {
+                nodes.retain(|&other| other != node);
+                nodes.push(replacement);
+            }
         }
-        self.has_unreplaced_voter = true;
+        self.disk_fault = Some(DiskFault::Loss(node));
         self.cluster.set_desired_voters(&self.desired_voters);
         self.cluster.restart(replacement);
     }
@@ -236,11 +245,21 @@ impl Schedule {
         self.cluster.loss_percent = 0;
         self.cluster.latency_micros = healthy.latency_micros;
         self.cluster.write_micros = healthy.write_micros;
+        if let Some(DiskFault::Loss(lost)) = self.disk_fault {
+            self.cluster.set_lost_members(&[lost]);
+        }
         for node in self.nodes.clone() {
             self.cluster.get_member_mut(node).is_disk_hung = false;
             self.cluster.resume(node);
             if self.cluster.members[&node].process.is_none() {
                 self.restart(node);
+            }
+        }
+        if self.nodes.iter().all(|&node| self.cluster.get_process(node).get_state().is_none()) {
+            let mut founders = self.founders.clone();
+            founders.retain(|node| self.nodes.contains(node));
+            for node in founders {
+                self.repeat_creation(node);
             }
         }
     }

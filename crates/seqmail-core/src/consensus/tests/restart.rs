@@ -1,9 +1,8 @@
 //! Restarts with current, old and empty disks. All durations are virtual time.
 
-use super::cluster::{Cluster, create_ids, to_duration};
+use super::cluster::{Cluster, HashChain, create_ids, to_duration};
 use super::failover::run_scenario;
 use crate::consensus::Consensus;
-use crate::consensus::election::RECOVERY_GRACE;
 use crate::consensus::log::RETAINED_ENTRY_COUNT;
 use crate::id::NodeId;
 
@@ -91,26 +90,30 @@ fn old_disk_does_not_give_a_deposed_leader_a_majority() {
         cluster.restart(voter);
         // The deposed leader holds an uncommitted proposal from `commit_commands`.
         assert!(cluster.get_process(deposed).is_leader());
-        assert_no_election(&mut cluster, to_duration(1400));
+        assert_no_election(&mut cluster, to_duration(10_000));
         assert_eq!(cluster.get_process(deposed).get_state(), Some(&cluster.history[3]));
     });
 }
 
 #[test]
-fn whole_cluster_restart_needs_one_more_than_a_majority() {
-    run_scenario(&[2, 3, 5], |mut cluster| {
+fn whole_cluster_restart_needs_an_overlap_of_two_members() {
+    run_scenario(&[2, 3, 4, 5], |mut cluster| {
         let mut voters = cluster.get_ids();
         cluster.random.shuffle(&mut voters);
-        let required_count = voters.len().min(voters.len() / 2 + 2);
+        let required_count = [2, 3, 3, 4][voters.len() - 2];
         cluster.propose_command();
         cluster.crash_all();
         for &voter in &voters[..required_count - 1] {
             cluster.restart(voter);
         }
-        assert_no_election(&mut cluster, to_duration(1000));
+        assert_no_election(&mut cluster, to_duration(10_000));
+        let mut expected = voters[required_count - 1..].to_vec();
+        expected.sort_unstable();
+        assert_eq!(cluster.get_process(voters[0]).list_awaited_members(), expected);
         cluster.restart(voters[required_count - 1]);
         cluster.wait_for_leader(to_duration(100), None);
         cluster.commit_commands(1);
+        assert_eq!(cluster.get_process(voters[0]).list_awaited_members(), []);
     });
 }
 
@@ -121,7 +124,7 @@ fn whole_cluster_restart_tolerates_one_old_disk() {
         let stale = create_stale_majority(&mut cluster);
         cluster.crash_all();
         stale.iter().for_each(|&node| cluster.restart(node));
-        assert_no_election(&mut cluster, to_duration(1400));
+        assert_no_election(&mut cluster, to_duration(10_000));
         cluster.restart(leader);
         assert_eq!(cluster.wait_for_leader(to_duration(100), None), leader);
         cluster.commit_commands(1);
@@ -129,20 +132,61 @@ fn whole_cluster_restart_tolerates_one_old_disk() {
 }
 
 #[test]
-fn bare_majority_elects_after_the_grace() {
-    run_scenario(&[3, 5], |mut cluster| {
+fn leader_readmits_a_follower_if_the_running_voters_overlap_every_majority_twice() {
+    run_scenario(&[2, 3, 4, 5], |mut cluster| {
+        let followers = cluster.get_followers();
+        let failed_count = usize::from(followers.len() >= 3);
+        followers[..failed_count].iter().for_each(|&node| cluster.crash(node));
+        followers[failed_count..].iter().for_each(|&node| cluster.restart(node));
+        assert_no_election(&mut cluster, to_duration(300));
+        let voters = cluster.get_ids();
+        assert!(followers[failed_count..].iter().all(|&node| cluster.is_converged(node, &voters)));
+    });
+}
+
+#[test]
+fn bare_majority_elects_once_a_voter_is_declared_lost() {
+    run_scenario(&[2, 3, 5], |mut cluster| {
         // Only the former leader knows that the last command has committed.
         cluster.commit_commands(1);
-        let version = cluster.history.last().unwrap().version;
-        let followers = cluster.get_followers();
+        let (leader, followers) = (cluster.get_leader(), cluster.get_followers());
         cluster.crash_all();
-        for &follower in &followers[..=cluster.members.len() / 2] {
-            cluster.restart(follower);
-            cluster.call(follower, |process, _| process.observe_version(version));
-        }
-        assert_no_election(&mut cluster, RECOVERY_GRACE - to_duration(1));
-        cluster.wait_for_leader(to_duration(250), None);
+        followers.iter().take(3).for_each(|&node| cluster.restart(node));
+        assert_no_election(&mut cluster, to_duration(10_000));
+        assert!(cluster.get_process(followers[0]).list_awaited_members().contains(&leader));
+        cluster.set_lost_members(&[leader]);
+        cluster.wait_for_leader(to_duration(500), None);
         cluster.commit_commands(1);
+    });
+}
+
+#[test]
+fn survivor_of_two_voters_replaces_the_lost_one() {
+    run_scenario(&[2], |mut cluster| {
+        let mut nodes = cluster.get_ids();
+        cluster.random.shuffle(&mut nodes);
+        let voters = [nodes[0], NodeId(3)];
+        cluster.crash(nodes[1]);
+        if cluster.random.bool() {
+            cluster.restart(nodes[0]);
+        }
+        cluster.set_lost_members(&nodes[1..]);
+        cluster.commit_commands(1);
+        cluster.restart(voters[1]);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_for_convergence(to_duration(500), &voters);
+    });
+}
+
+#[test]
+fn declaration_has_no_effect_while_the_member_answers() {
+    run_scenario(&[2], |mut cluster| {
+        let (leader, follower) = (cluster.get_leader(), cluster.get_followers()[0]);
+        cluster.set_lost_members(&[follower]);
+        cluster.get_member_mut(follower).is_disk_hung = true;
+        cluster.propose_command();
+        cluster.run_for(to_duration(1500));
+        assert_eq!(cluster.get_process(leader).get_state(), Some(&cluster.history[3]));
     });
 }
 
@@ -159,6 +203,8 @@ fn bare_majority_does_not_elect_behind_an_observed_version() {
                     cluster.restart(node);
                 }
             }
+            // The declaration is wrong, so only the observed version stops the election.
+            cluster.set_lost_members(&[leader]);
             let version = cluster.history.last().unwrap().version;
             let observer = *cluster.random.choice(&stale).unwrap();
             cluster.call(observer, |process, _| process.observe_version(version));
@@ -181,7 +227,7 @@ fn command_that_keeps_the_version_does_not_cover_a_newer_one() {
 }
 
 #[test]
-fn blank_founder_does_not_vote_but_catches_up() {
+fn blank_founder_votes_as_a_recovering_member_and_catches_up() {
     run_scenario(&[3], |mut cluster| {
         let (leader, blank) = (cluster.get_leader(), cluster.get_followers()[0]);
         cluster.crash(leader);
@@ -193,8 +239,31 @@ fn blank_founder_does_not_vote_but_catches_up() {
         cluster.restart(blank);
         assert_eq!(cluster.get_process(blank).get_state(), None);
         cluster.restart(leader);
-        cluster.wait_for_convergence(to_duration(2500), &create_ids(3));
+        cluster.wait_for_convergence(to_duration(500), &create_ids(3));
     });
+}
+
+#[test]
+fn vote_of_a_blank_member_survives_a_restart_and_the_founding() {
+    let mut cluster = Cluster::new(0);
+    let voters = create_ids(2);
+    cluster.found(voters[0], &voters);
+    cluster.restart(voters[1]);
+    cluster.wait_until(to_duration(100), |cluster| cluster.get_process(voters[0]).is_leader());
+    cluster.partition(&voters[1..]);
+    let expected = (cluster.get_process(voters[0]).node.raft.term, voters[0].0);
+    cluster.crash(voters[0]);
+    cluster.crash(voters[1]);
+    cluster.run_for(to_duration(10));
+    cluster.restart(voters[1]);
+    assert_eq!(cluster.get_process(voters[1]).get_state(), None);
+    let founding_index = cluster.members[&voters[1]].disk.len();
+    cluster.found(voters[1], &voters);
+    cluster.run_for(to_duration(10));
+    let entries = &cluster.members[&voters[1]].disk[..=founding_index];
+    let recovered = Consensus::<HashChain>::recover(voters[1], entries, 0, cluster.now).unwrap();
+    assert!(recovered.get_state().is_some());
+    assert_eq!((recovered.node.raft.term, recovered.node.raft.vote), expected);
 }
 
 #[test]

@@ -1,0 +1,50 @@
+//! Members whose disks are known to be gone, and the members that an election waits for.
+
+use std::time::Duration;
+
+use super::quorum::{Quorum, Support};
+use super::{Consensus, StateMachine};
+use crate::id::NodeId;
+
+/// A member counts as lost only after this much silence. That limits the harm of a wrong
+/// declaration; a right one is safe with any value.
+const LOST_MEMBER_TIMEOUT: Duration = Duration::from_millis(300);
+
+impl<S: StateMachine> Consensus<S> {
+    /// Sets the nodes whose disks are gone for good. A voter among them is the one disk fault, so
+    /// a bare majority of the others, or the survivor of two, may elect and commit. The list is not
+    /// persisted, and an entry has no effect while that member answers.
+    pub fn set_lost_members(&mut self, members: &[NodeId]) {
+        self.lost_members.retain(|member, _| members.contains(member));
+        for &member in members.iter().filter(|&&member| member != self.node_id) {
+            self.lost_members.entry(member).or_insert(self.now);
+        }
+    }
+
+    /// Returns the voters that do not answer, if there is no leader and the others are no quorum.
+    /// Lost voters are listed only if no other voter is silent.
+    pub fn list_awaited_members(&self) -> Vec<NodeId> {
+        if self.get_leader().is_some() || !self.has_polled_repeatedly() {
+            return Vec::new();
+        }
+        let lost_members = self.lost_members.keys().copied();
+        let quorum = self.get_log().build_quorum(lost_members);
+        if quorum.is_reached(|voter| self.get_potential_support(voter)) {
+            return Vec::new();
+        }
+        let (lost, awaited): (Vec<_>, Vec<_>) = (quorum.list_voters().into_iter())
+            .filter(|&voter| self.get_potential_support(voter) == Support::Absent)
+            .partition(|voter| self.lost_members.contains_key(voter));
+        if awaited.is_empty() { lost } else { awaited }
+    }
+
+    pub(super) fn build_quorum(&self) -> Quorum {
+        self.get_log().build_quorum(self.iter_silent_lost_members())
+    }
+
+    pub(super) fn iter_silent_lost_members(&self) -> impl Iterator<Item = NodeId> {
+        (self.lost_members.iter())
+            .filter(|(_, silent_since)| self.now - **silent_since >= LOST_MEMBER_TIMEOUT)
+            .map(|(&member, _)| member)
+    }
+}

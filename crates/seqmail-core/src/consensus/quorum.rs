@@ -1,0 +1,117 @@
+//! The one rule by which votes elect a leader and acknowledgements commit an entry.
+//!
+//! Any two quorums must share a member that remembers its part in the earlier one. At most one disk
+//! is faulty, and only a restart can make a member forget. A set of `n` voters therefore needs:
+//!
+//! - a majority that is [`Support::Confirmed`]; or
+//! - `n - majority + 2` supporters, which overlap every majority in two members: 4 of 5, 3 of 4,
+//!   3 of 3 or 2 of 2; or
+//! - if a voter is lost, any majority, or the survivor of two. The lost disk is the faulty one.
+//!
+//! No rule depends on time.
+
+use std::collections::BTreeSet;
+
+use raft::majority;
+
+use super::membership::{Membership, MembershipChange};
+use crate::id::NodeId;
+
+/// What one member contributes to a quorum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Support {
+    Absent,
+    /// The member has restarted, and may have forgotten votes and entries.
+    Recovering,
+    /// The member has been running since it founded the group or a leader confirmed its recovery.
+    Confirmed,
+}
+
+pub struct Quorum {
+    /// Each set must satisfy the rule.
+    voter_sets: Vec<Vec<NodeId>>,
+    lost_voters: Vec<NodeId>,
+}
+
+impl Quorum {
+    /// `pending_change` is in the log but not in `membership`. Another member may have applied it,
+    /// so the voters before and after it both count.
+    pub fn new(
+        membership: &Membership,
+        pending_change: Option<MembershipChange>,
+        lost_members: impl IntoIterator<Item = NodeId>,
+    ) -> Self {
+        let mut voter_sets = membership.get_voter_sets().to_vec();
+        voter_sets.extend(pending_change.and_then(|change| membership.compute_voters(change)));
+        let is_voter = |member: &NodeId| voter_sets.iter().any(|set| set.contains(member));
+        let lost_voters = lost_members.into_iter().filter(is_voter).collect();
+        Self { voter_sets, lost_voters }
+    }
+
+    pub fn list_voters(&self) -> BTreeSet<NodeId> {
+        self.voter_sets.iter().flatten().copied().collect()
+    }
+
+    pub fn is_reached(&self, get_support: impl Fn(NodeId) -> Support) -> bool {
+        self.voter_sets.iter().all(|voters| {
+            let count_voters =
+                |support| voters.iter().filter(|&&voter| get_support(voter) == support).count();
+            let supporter_count = voters.len() - count_voters(Support::Absent);
+            let majority = majority(voters.len());
+            if self.lost_voters.is_empty() {
+                count_voters(Support::Confirmed) >= majority
+                    || supporter_count >= voters.len().min(voters.len() - majority + 2)
+            } else {
+                let is_lost_pair = voters.len() == 2
+                    && voters.iter().any(|voter| self.lost_voters.contains(voter));
+                supporter_count >= if is_lost_pair { 1 } else { majority }
+            }
+        })
+    }
+
+    /// Returns the highest index that a quorum holds, or 0. `get_progress` returns the last index
+    /// that a voter has acknowledged, and its support.
+    pub fn find_replicated_index(&self, get_progress: impl Fn(NodeId) -> (u64, Support)) -> u64 {
+        let is_replicated = |index: &u64| {
+            self.is_reached(|voter| match get_progress(voter) {
+                (match_index, support) if match_index >= *index => support,
+                _ => Support::Absent,
+            })
+        };
+        let indexes = self.voter_sets.iter().flatten().map(|&voter| get_progress(voter).0);
+        indexes.filter(is_replicated).max().unwrap_or(0)
+    }
+}
+
+impl Support {
+    pub(super) fn from_recovery_flag(is_recovering: bool) -> Self {
+        if is_recovering { Self::Recovering } else { Self::Confirmed }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the least number of supporters, all with `support`, among voters 1 to `voter_count`.
+    fn count_required(voter_count: u64, support: Support, lost_member: Option<NodeId>) -> u64 {
+        let membership = Membership::new((1..=voter_count).map(NodeId), []);
+        let quorum = Quorum::new(&membership, None, lost_member);
+        let is_enough = |count: &u64| {
+            quorum.is_reached(|voter| if voter.0 <= *count { support } else { Support::Absent })
+        };
+        (0..=voter_count).find(is_enough).unwrap()
+    }
+
+    #[test]
+    fn required_supporter_counts() {
+        let sizes = [2, 3, 4, 5];
+        let count_all = |support, lost| sizes.map(|size| count_required(size, support, lost));
+        assert_eq!(count_all(Support::Confirmed, None), [2, 2, 3, 3]);
+        assert_eq!(count_all(Support::Recovering, None), [2, 3, 3, 4]);
+        // A lost node that is not a voter says nothing about the voters' disks.
+        assert_eq!(count_all(Support::Recovering, Some(NodeId(9))), [2, 3, 3, 4]);
+        let count_with_loss = |size| count_required(size, Support::Recovering, Some(NodeId(size)));
+        assert_eq!(sizes.map(count_with_loss), [1, 2, 3, 3]);
+    }
+}

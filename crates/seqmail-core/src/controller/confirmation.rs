@@ -1,0 +1,98 @@
+//! Decides when a restarted replica may continue while the other complete replica is away.
+//!
+//! Its disk may be an old copy, and no amount of silence shows that it is not. It continues once
+//! every node that is up has reported that it knows of no later commit, provided that those nodes
+//! include the shard's witness and a complete replica of every shard. Nothing that remains then
+//! depends on a commit that the replica lacks.
+//!
+//! All waiting replicas are confirmed together or not at all. An absent node that knows of a commit
+//! beyond a fork is never admitted again, so no shard may still need it by then.
+
+use super::eviction::is_admitted;
+use crate::format::peer::ControlReport;
+use crate::id::{NodeId, Position};
+use crate::placement::{Assignment, Fork, Table};
+
+/// Older forks of a shard are forgotten. Each takes a restart of one replica without the other.
+const MAX_FORK_COUNT: usize = 16;
+
+/// `next` is the plan that follows `table`, complete in every other respect.
+pub(super) fn confirm_replicas(table: &Table, next: &mut Table, reports: &[&ControlReport]) {
+    if !next.has_unconfirmed_replica() {
+        return;
+    }
+    let is_new_claim = |(old, new): (&Assignment, &Assignment)| {
+        new.unconfirmed_position.is_some() && old.unconfirmed_position != new.unconfirmed_position
+    };
+    if next.members != table.members
+        || table.assignments.iter().zip(&next.assignments).any(is_new_claim)
+    {
+        next.recovery.query_version = table.version + 1;
+        return;
+    }
+    let reports = reports.iter().filter(|report| is_admitted(table, report));
+    let reports = reports.filter_map(|report| report.floors.as_ref());
+    let mut report_count = 0;
+    for report in reports.filter(|report| report.query_version == table.recovery.query_version) {
+        report_count += 1;
+        for &(shard, floor) in &report.higher_floors {
+            if let Some(assignment) = next.assignments.get_mut(shard.to_index())
+                && assignment.unconfirmed_position.is_some_and(|position| position < floor)
+            {
+                halt_below_floor(assignment, floor);
+            }
+        }
+    }
+    if report_count == next.members.values().filter(|member| member.is_up).count() {
+        decide_on_all_reports(next);
+    }
+}
+
+pub(super) fn halt_below_floor(assignment: &mut Assignment, floor: Position) {
+    assignment.floor = assignment.floor.max(floor);
+    (assignment.is_halted, assignment.unconfirmed_position) = (true, None);
+}
+
+fn decide_on_all_reports(table: &mut Table) {
+    let is_every_shard_heard = table.assignments.iter().all(|entry| entry.primary.is_some());
+    let has_evidence = |entry: &Assignment| is_every_shard_heard && is_witness_heard(entry, table);
+    let is_gone = |node_id: NodeId| !table.is_up(node_id) && table.is_lost(node_id);
+    let (mut is_blocked, mut is_undecided) = (false, false);
+    for entry in &table.assignments {
+        if entry.complete.iter().all(|node_id| table.is_up(*node_id)) {
+            continue;
+        }
+        if entry.primary.is_none() {
+            is_blocked |= !entry.complete.into_iter().all(is_gone);
+        } else if entry.unconfirmed_position.is_some() {
+            is_blocked |= !has_evidence(entry) && !entry.complete.into_iter().any(is_gone);
+        } else {
+            // The replica is known to be old, or its takeover has yet to finish or to report.
+            is_blocked |= entry.is_halted;
+            is_undecided = true;
+        }
+    }
+    let find_declared_peer = |entry: &Assignment| {
+        entry.complete.into_iter().find(|node_id| is_gone(*node_id) && !has_evidence(entry))
+    };
+    let declared_peers: Vec<_> = table.assignments.iter().map(find_declared_peer).collect();
+    for (entry, declared_peer) in table.assignments.iter_mut().zip(declared_peers) {
+        let Some(position) = entry.unconfirmed_position else { continue };
+        entry.is_halted = is_blocked;
+        if !is_blocked && !is_undecided {
+            if entry.forks.len() == MAX_FORK_COUNT {
+                entry.forks.remove(0);
+            }
+            entry.forks.push(Fork { position, epoch: entry.epoch, declared_peer });
+            (entry.floor, entry.unconfirmed_position) = (entry.floor.max(position), None);
+            table.recovery.fork_version = table.version + 1;
+        }
+    }
+}
+
+/// A disk fault may hit every node of one machine.
+fn is_witness_heard(assignment: &Assignment, table: &Table) -> bool {
+    let get_member = |node_id: Option<NodeId>| table.members.get(&node_id?);
+    let members = get_member(assignment.witness).zip(get_member(assignment.primary));
+    members.is_some_and(|(witness, primary)| witness.is_up && witness.machine != primary.machine)
+}

@@ -1,0 +1,85 @@
+//! What the table records about shards that continue without one of their complete replicas.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Assignment, Table};
+use crate::id::{Epoch, NodeId, Position, ShardId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecoveryState {
+    /// Names the current request for floor reports. Reports for an earlier one are void.
+    pub query_version: u64,
+    /// The table version that last added a [`Fork`]. A node is admitted only once it has checked
+    /// its data against that version.
+    pub fork_version: u64,
+    /// The nodes that returned with records beyond a fork. They are never admitted again.
+    pub diverged_nodes: BTreeMap<NodeId, Divergence>,
+}
+
+/// A shard continued from a restarted replica while its other complete replica was away.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fork {
+    /// The end of the restarted replica's copy.
+    pub position: Position,
+    /// The first epoch of the continued history.
+    pub epoch: Epoch,
+    /// The other replica, if the evidence was incomplete and it had been declared lost instead.
+    pub declared_peer: Option<NodeId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Divergence {
+    pub machine: String,
+    pub records: Vec<LostRecords>,
+}
+
+/// Records of one shard that its current history lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LostRecords {
+    pub shard: ShardId,
+    /// The position from which the shard continued.
+    pub base: Position,
+    pub end: Position,
+    /// If false, they may also be records that never committed.
+    pub is_committed: bool,
+}
+
+impl Divergence {
+    pub fn has_lost_commit(&self) -> bool {
+        self.records.iter().any(|records| records.is_committed)
+    }
+}
+
+impl Table {
+    /// Whether a restarted replica waits for the floors of all nodes.
+    pub fn has_unconfirmed_replica(&self) -> bool {
+        self.assignments.iter().any(|assignment| assignment.unconfirmed_position.is_some())
+    }
+
+    pub fn is_lost(&self, node_id: NodeId) -> bool {
+        self.members.get(&node_id).is_none_or(|member| member.is_lost)
+    }
+
+    /// Returns the nodes that stopped shards wait for: each must return or be declared lost.
+    pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
+        let is_stopped = |entry: &&Assignment| entry.primary.is_none() || entry.is_halted;
+        let replicas = self.assignments.iter().filter(is_stopped).flat_map(|entry| entry.complete);
+        replicas.filter(|node_id| !self.is_up(*node_id) && !self.is_lost(*node_id)).collect()
+    }
+}
+
+impl Assignment {
+    /// Whether `floor` is known to cover every commit on which anything depends. It is so from a
+    /// fork until the shard next releases output.
+    pub fn is_floor_final(&self) -> bool {
+        self.forks.last().map_or(Epoch(0), |fork| fork.epoch) > self.complete_epoch
+            || self.complete_epoch == Epoch(0)
+    }
+
+    /// Returns the fork that left `position` out of the shard's history.
+    pub fn find_excluding_fork(&self, position: Position) -> Option<&Fork> {
+        self.forks.iter().find(|fork| position > fork.position && position.epoch < fork.epoch)
+    }
+}

@@ -1,0 +1,77 @@
+//! Tells a node that its disk has lost synced writes, so that the operator learns of it. No decision
+//! depends on this.
+//!
+//! A node's *mark* is how far its journal is durable. Its partners remember the last one, and return
+//! it to the node's next run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use crate::format::peer::{DiskMark, EvidenceMessage, PeerMessage};
+use crate::id::{Incarnation, NodeId};
+use crate::link::Links;
+use crate::placement::Table;
+use crate::storage::Storage;
+
+/// The last mark of each partner, and the run that announced it.
+pub(super) type PartnerMarks = BTreeMap<NodeId, (DiskMark, Incarnation)>;
+
+#[derive(Default)]
+pub(super) struct DiskMarks {
+    pub partner_marks: PartnerMarks,
+    recovered_mark: DiskMark,
+    announced_mark: DiskMark,
+    /// The partners whose current connection has carried `announced_mark`.
+    informed_partners: BTreeSet<NodeId>,
+    pub has_lost_writes: bool,
+}
+
+impl DiskMarks {
+    pub fn new(recovered_mark: DiskMark, partner_marks: PartnerMarks) -> Self {
+        Self { recovered_mark, partner_marks, ..Self::default() }
+    }
+
+    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &Links) {
+        if let Some(hello) = links.get_link(peer).and_then(|link| link.get_hello()) {
+            self.partner_marks.insert(peer, (mark, hello.incarnation));
+        }
+    }
+
+    /// `mark` is from an earlier run of this node.
+    pub fn handle_observed_mark(&mut self, peer: NodeId, mark: DiskMark) {
+        let recovered_mark = self.recovered_mark;
+        if mark > recovered_mark && !mem::replace(&mut self.has_lost_writes, true) {
+            tracing::error!(%peer, ?mark, ?recovered_mark, "the disk has lost synced writes");
+        }
+    }
+
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
+        self.informed_partners.remove(&peer);
+    }
+
+    pub fn handle_tick(&mut self, table: &Table, storage: &Storage, links: &mut Links) {
+        self.partner_marks.retain(|&peer, &mut (mark, incarnation)| {
+            let hello = links.get_link(peer).and_then(|link| link.get_hello());
+            if hello.is_some_and(|hello| hello.incarnation != incarnation) {
+                links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(mark)), vec![]);
+                return false;
+            }
+            table.members.contains_key(&peer)
+        });
+        if !storage.is_table_durable() {
+            return;
+        }
+        let mark =
+            DiskMark { table_version: table.version, durable_end: storage.get_durable_end() };
+        if mem::replace(&mut self.announced_mark, mark) != mark {
+            self.informed_partners.clear();
+        }
+        let connected = links.iter_links().filter(|(_, link)| link.get_hello().is_some());
+        let partners = connected.map(|(peer, _)| peer).filter(|peer| links.is_partner(*peer));
+        let informed_partners = mem::replace(&mut self.informed_partners, partners.collect());
+        for &peer in self.informed_partners.difference(&informed_partners) {
+            let message = PeerMessage::Evidence(EvidenceMessage::Synced(mark));
+            links.send_with_next_frame(peer, message, vec![]);
+        }
+    }
+}

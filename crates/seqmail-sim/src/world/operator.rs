@@ -1,0 +1,104 @@
+//! What an operator does about the machines that `status` names, and the check that it names only
+//! what a fault explains.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use seqmail_core::client::OperationId;
+use seqmail_core::format::client::Administration;
+use seqmail_core::id::NodeId;
+use seqmail_core::time::Instant;
+
+use super::{Fault, World};
+use crate::checker::{Violation, ensure};
+
+/// How long a destroyed machine is awaited before it is declared lost.
+const REACTION_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub(super) struct Operator {
+    is_enabled: bool,
+    awaited_since: BTreeMap<NodeId, Instant>,
+    declarations: BTreeMap<NodeId, OperationId>,
+}
+
+impl World {
+    /// With an operator, each destroyed machine that the cluster waits for is declared lost, and
+    /// each diverged node is restarted.
+    pub fn set_operator(&mut self, is_enabled: bool) {
+        self.operator.is_enabled = is_enabled;
+    }
+
+    /// Starts to declare the disk lost, rightly or not.
+    pub fn declare_lost(&mut self, node_id: NodeId) {
+        let previous = self.operator.declarations.get(&node_id);
+        if previous.is_none_or(|operation| !self.administrator.is_outstanding(*operation)) {
+            tracing::info!(us = self.get_time().0, "declares {node_id} lost");
+            let request = Administration::DeclareLost { node_id };
+            let administrator = &mut self.administrator;
+            let operation = administrator
+                .start_operation(&mut self.environment, |core| core.administer(request));
+            self.operator.declarations.insert(node_id, operation);
+        }
+    }
+
+    /// Returns the nodes for which a shard or the controller says that it waits.
+    pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
+        let statuses = (0..self.nodes.len()).filter_map(|index| self.get_status(index));
+        let mut awaited: BTreeSet<_> = statuses.flat_map(|status| status.awaited_voters).collect();
+        awaited.extend(
+            self.environment
+                .tables
+                .get_newest()
+                .iter()
+                .flat_map(|table| table.list_awaited_nodes()),
+        );
+        awaited
+    }
+
+    pub(super) fn run_operator(&mut self) -> Result<(), Violation> {
+        self.check_disk_reports()?;
+        if !self.operator.is_enabled || self.environment.tables.get_newest().is_none() {
+            return Ok(());
+        }
+        let now = self.get_time();
+        let is_destroyed = |node_id: &NodeId| {
+            let machine = self.environment.get_machine(*node_id);
+            self.destroyed_machines.contains(&machine)
+        };
+        let awaited: Vec<_> = self.list_awaited_nodes().into_iter().filter(is_destroyed).collect();
+        self.operator.awaited_since.retain(|node_id, _| awaited.contains(node_id));
+        for node_id in awaited {
+            if now - *self.operator.awaited_since.entry(node_id).or_insert(now) >= REACTION_TIME {
+                self.declare_lost(node_id);
+            }
+        }
+        let diverged = self.get_table().recovery.diverged_nodes.keys();
+        for node in diverged.filter_map(|node_id| self.find_node(*node_id)).collect::<Vec<_>>() {
+            self.inject(Fault::Kill(node))?;
+            self.lift(&Fault::Kill(node))?;
+        }
+        Ok(())
+    }
+
+    /// Only a disk that has lost synced writes may be reported, or may cost a commit.
+    fn check_disk_reports(&self) -> Result<(), Violation> {
+        for node in &self.nodes {
+            let is_reported =
+                self.get_status(node.index).is_some_and(|status| status.has_lost_writes);
+            let is_valid = !is_reported || node.disk.was_changed;
+            ensure!(
+                is_valid,
+                Recovery,
+                "the intact disk of node {} is reported as old",
+                node.index
+            );
+        }
+        let diverged =
+            self.environment.tables.get_newest().map(|table| &table.recovery.diverged_nodes);
+        let is_valid = diverged.is_none_or(BTreeMap::is_empty)
+            || self.nodes.iter().any(|node| node.disk.was_changed);
+        ensure!(is_valid, Recovery, "every disk is intact, and nodes have diverged: {diverged:?}");
+        Ok(())
+    }
+}
