@@ -19,24 +19,6 @@ use super::{Consensus, Sender, StateMachine};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
 
-/// The silence after which the first follower polls, and after which a leader steps down.
-pub const ELECTION_TIMEOUT: Duration = Duration::from_millis(600);
-
-/// For how long a heartbeat or a vote makes a member refuse polls. More than a heartbeat interval
-/// shorter than [`ELECTION_TIMEOUT`], because followers may have received different last heartbeats.
-const LEASE_DURATION: Duration = Duration::from_millis(450);
-
-/// The delay between the first polls of consecutive ranks.
-const RANK_DELAY: Duration = Duration::from_millis(20);
-
-/// Polls repeat at doubling intervals. The first is short because the other members usually learn
-/// of a leader's failure within milliseconds.
-const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
-const MAX_POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// For how long a candidate counts votes. It allows for two slow disk writes in sequence.
-const CANDIDACY_TIMEOUT: Duration = Duration::from_secs(5);
-
 /// A term is a round followed by this many random bits. Concurrent candidates therefore have
 /// different terms and cannot split the vote, and a forgotten vote is not cast again in its term.
 const TERM_RANDOM_BITS: u32 = 24;
@@ -112,7 +94,7 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn release_lease_of(&mut self, peer: NodeId) {
         if let Some(lease) = self.election.lease.take_if(|lease| lease.holder == peer) {
-            let expires_at = self.now + MAX_POLL_INTERVAL;
+            let expires_at = self.now + self.timeouts.max_poll_interval;
             self.election.revoked_lease = Some(Lease { expires_at, ..lease });
             self.start_election(Some(peer));
         }
@@ -170,7 +152,7 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn handle_election_timeout(&mut self) {
         self.node.raft.leader_id = INVALID_ID;
-        if self.now - self.election.campaigned_at >= CANDIDACY_TIMEOUT {
+        if self.now - self.election.campaigned_at >= self.timeouts.candidacy {
             self.end_candidacy();
         }
         if self.election.poll_interval.is_zero() {
@@ -180,8 +162,9 @@ impl<S: StateMachine> Consensus<S> {
         if self.campaign_if_supported() {
             return;
         }
-        let interval =
-            (2 * self.election.poll_interval).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
+        let interval = (2 * self.election.poll_interval)
+            .max(self.timeouts.min_poll_interval)
+            .min(self.timeouts.max_poll_interval);
         self.election.poll_interval = interval;
         self.election.deadline = self.now + interval;
         if self.can_poll() {
@@ -261,7 +244,7 @@ impl<S: StateMachine> Consensus<S> {
 
     /// Returns whether every reachable voter has had time to answer.
     pub(super) fn has_polled_repeatedly(&self) -> bool {
-        self.can_poll() && self.election.poll_interval == MAX_POLL_INTERVAL
+        self.can_poll() && self.election.poll_interval == self.timeouts.max_poll_interval
     }
 
     /// Returns what `voter` would contribute to the election of a member with the best log.
@@ -274,15 +257,15 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     fn grant_lease(&mut self, holder: NodeId, incarnation: Incarnation) {
-        let lease = Lease { holder, incarnation, expires_at: self.now + LEASE_DURATION };
-        let delay = ELECTION_TIMEOUT + self.get_rank_delay(Some(holder));
+        let lease = Lease { holder, incarnation, expires_at: self.now + self.timeouts.lease };
+        let delay = self.timeouts.election + self.get_rank_delay(Some(holder));
         self.election.restart(self.now, Some(lease), delay);
     }
 
     /// Gives another member time to win. Once per election, because that member may never win.
     fn defer_first_poll(&mut self) {
         if !self.election.has_deferred {
-            let deadline = self.now + MAX_POLL_INTERVAL + self.get_rank_delay(None);
+            let deadline = self.now + self.timeouts.max_poll_interval + self.get_rank_delay(None);
             self.election.deadline = self.election.deadline.max(deadline);
             self.election.has_deferred = true;
         }
@@ -303,7 +286,7 @@ impl<S: StateMachine> Consensus<S> {
         };
         let own_key = get_sort_key(self.node_id);
         let rank = self.get_voters().iter().filter(|&&voter| get_sort_key(voter) < own_key).count();
-        RANK_DELAY * rank as u32
+        self.timeouts.rank_delay * rank as u32
     }
 
     fn build_report(&self) -> Report {
@@ -353,7 +336,7 @@ impl<S: StateMachine> Consensus<S> {
 
     fn get_response(&self, member: NodeId) -> Option<&Response> {
         let response = self.election.responses.get(&member);
-        response.filter(|response| self.now - response.polled_at < ELECTION_TIMEOUT)
+        response.filter(|response| self.now - response.polled_at < self.timeouts.election)
     }
 
     /// Returns whether a campaign has started.

@@ -6,25 +6,15 @@
 //! it may have voted for can still win.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use raft::{INVALID_ID, Progress, RawNode, SnapshotStatus, StateRole};
 
-use super::election::ELECTION_TIMEOUT;
 use super::format::{Body, Payload};
 use super::log::Log;
 use super::quorum::{Quorum, Support};
 use super::{Consensus, MAX_INFLIGHT_APPENDS, Sender, StateMachine};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
-
-const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
-
-/// After this time the leader probes whether a snapshot has arrived. Only a rejection resends it.
-const SNAPSHOT_TIMEOUT: Duration = Duration::from_millis(300);
-
-/// For how long the leader's write may be pending while the followers commit without it.
-const LEADER_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Leadership {
     term: u64,
@@ -88,7 +78,7 @@ impl<S: StateMachine> Consensus<S> {
                 term,
                 first_index: self.get_last_position().index,
                 elected_at: self.now,
-                heartbeat_deadline: self.now + HEARTBEAT_INTERVAL,
+                heartbeat_deadline: self.now + self.timeouts.heartbeat,
                 followers: BTreeMap::new(),
             });
         }
@@ -103,18 +93,18 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn handle_heartbeat_timeout(&mut self) {
         let Some(leadership) = &mut self.leadership else { return };
-        leadership.heartbeat_deadline = self.now + HEARTBEAT_INTERVAL;
+        leadership.heartbeat_deadline = self.now + self.timeouts.heartbeat;
         for (member, follower) in &mut leadership.followers {
-            let is_due = |sent_at: &mut Instant| self.now - *sent_at >= SNAPSHOT_TIMEOUT;
+            let is_due = |sent_at: &mut Instant| self.now - *sent_at >= self.timeouts.snapshot;
             if follower.snapshot_sent_at.take_if(is_due).is_some() {
                 self.node.report_snapshot(member.0, SnapshotStatus::Finish);
             }
         }
-        let is_isolated = self.now - leadership.elected_at >= ELECTION_TIMEOUT
+        let is_isolated = self.now - leadership.elected_at >= self.timeouts.election
             && !self.has_active_quorum(&self.build_quorum());
         // If the followers cannot commit without this disk, no other leader would do better.
         let raft_log = &self.node.raft.raft_log;
-        let is_disk_slow = self.get_write_delay() >= LEADER_WRITE_TIMEOUT
+        let is_disk_slow = self.get_write_delay() >= self.timeouts.leader_write
             && raft_log.committed > raft_log.persisted;
         if is_isolated || is_disk_slow || self.is_disk_stalled() {
             self.resign(None);
@@ -193,7 +183,7 @@ impl<S: StateMachine> Consensus<S> {
     pub(super) fn is_active(&self, member: NodeId) -> bool {
         let responded_at = self.get_follower(member).and_then(|follower| follower.responded_at);
         member == self.node_id
-            || responded_at.is_some_and(|time| self.now - time < ELECTION_TIMEOUT)
+            || responded_at.is_some_and(|time| self.now - time < self.timeouts.election)
     }
 
     pub(super) fn has_active_quorum(&self, quorum: &Quorum) -> bool {

@@ -1,14 +1,8 @@
 //! Members whose disks are known to be gone, and the members that an election waits for.
 
-use std::time::Duration;
-
 use super::quorum::{Quorum, Support};
 use super::{Consensus, StateMachine};
 use crate::id::NodeId;
-
-/// A member counts as lost only after this much silence. That limits the harm of a wrong
-/// declaration; a right one is safe with any value.
-const LOST_MEMBER_TIMEOUT: Duration = Duration::from_millis(300);
 
 impl<S: StateMachine> Consensus<S> {
     /// Sets the nodes whose disks are gone for good. A voter among them is the one disk fault, so
@@ -44,7 +38,7 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn iter_silent_lost_members(&self) -> impl Iterator<Item = NodeId> {
         (self.lost_members.iter())
-            .filter(|(_, silent_since)| self.now - **silent_since >= LOST_MEMBER_TIMEOUT)
+            .filter(|(_, silent_since)| self.now - **silent_since >= self.timeouts.lost_member)
             .map(|(&member, _)| member)
     }
 }

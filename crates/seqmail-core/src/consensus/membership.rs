@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::slice;
-use std::time::Duration;
 
 use raft::eraftpb::{
     ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
@@ -14,9 +13,6 @@ use super::quorum::Quorum;
 use super::{Consensus, StateMachine};
 use crate::format::DecodeError;
 use crate::id::NodeId;
-
-/// How long a leader stays before it hands over, in case its successor cannot win or hands back.
-const MIN_LEADERSHIP_DURATION: Duration = Duration::from_millis(500);
 
 /// How many entries a learner may lag when it is promoted. Under a steady stream of proposals, a
 /// learner that is slower than the voters never has the last one.
@@ -175,7 +171,7 @@ impl<S: StateMachine> Consensus<S> {
     fn select_successor(&self) -> Option<NodeId> {
         let elected_at = self.leadership.as_ref()?.get_election_time();
         if self.desired_voters.contains(&self.node_id)
-            || self.now - elected_at < MIN_LEADERSHIP_DURATION
+            || self.now - elected_at < self.timeouts.min_leadership
         {
             return None;
         }

@@ -17,6 +17,7 @@ mod persistence;
 pub mod quorum;
 #[cfg(test)]
 mod tests;
+mod timeouts;
 mod translation;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -31,6 +32,7 @@ use self::leadership::Leadership;
 use self::log::Log;
 use self::persistence::PendingWrite;
 use self::quorum::Support;
+pub use self::timeouts::Timeouts;
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::{Incarnation, NodeId};
 use crate::time::Instant;
@@ -68,6 +70,7 @@ pub struct Consensus<S: StateMachine> {
     node: RawNode<Log<S>>,
     random: fastrand::Rng,
     now: Instant,
+    timeouts: Timeouts,
     is_recovering: bool,
     /// The members that were declared lost, and since when each has been silent.
     lost_members: BTreeMap<NodeId, Instant>,
@@ -211,6 +214,12 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    /// Applies to the deadlines that are set from now on. With a zero timeout, a deadline can be
+    /// due again at once, so the caller must bound the rate of [`Self::handle_time`].
+    pub fn set_timeouts(&mut self, timeouts: Timeouts) {
+        self.timeouts = timeouts;
+    }
+
     /// Returns the voters and learners, sorted.
     pub fn get_members(&self) -> Vec<NodeId> {
         self.get_log().membership.get_members()
@@ -289,6 +298,7 @@ impl<S: StateMachine> Consensus<S> {
             node,
             random,
             now,
+            timeouts: Timeouts::default(),
             is_recovering: false,
             lost_members: BTreeMap::new(),
             observed_version: 0,

@@ -11,10 +11,6 @@ use crate::format::encode_value;
 use crate::id::NodeId;
 use crate::time::Instant;
 
-/// A member whose write has been pending for this long stops answering heartbeats and supporting
-/// candidates, so that others do not count on it.
-const DISK_STALL_TIMEOUT: Duration = Duration::from_secs(2);
-
 /// Bounds the memory behind a stalled disk. Further messages are dropped, which Raft tolerates.
 const MAX_HELD_MESSAGE_COUNT: usize = 256;
 
@@ -96,7 +92,7 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     pub(super) fn is_disk_stalled(&self) -> bool {
-        self.get_write_delay() >= DISK_STALL_TIMEOUT
+        self.get_write_delay() >= self.timeouts.disk_stall
     }
 
     /// Returns whether the current term or vote is not yet durable.

@@ -18,8 +18,9 @@ use super::membership::{Membership, MembershipChange};
 use crate::id::NodeId;
 
 /// What one member contributes to a quorum.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Support {
+    #[default]
     Absent,
     /// The member has restarted, and may have forgotten votes and entries.
     Recovering,
@@ -62,9 +63,12 @@ impl Quorum {
                 count_voters(Support::Confirmed) >= majority
                     || supporter_count >= voters.len().min(voters.len() - majority + 2)
             } else {
-                let is_lost_pair = voters.len() == 2
-                    && voters.iter().any(|voter| self.lost_voters.contains(voter));
-                supporter_count >= if is_lost_pair { 1 } else { majority }
+                // A response that the lost voter sent earlier does not stand in for the survivor's.
+                let is_survivor = |survivor, other| {
+                    self.lost_voters.contains(&other) && get_support(survivor) != Support::Absent
+                };
+                supporter_count >= majority
+                    || matches!(voters[..], [a, b] if is_survivor(a, b) || is_survivor(b, a))
             }
         })
     }
@@ -84,7 +88,7 @@ impl Quorum {
 }
 
 impl Support {
-    pub(super) fn from_recovery_flag(is_recovering: bool) -> Self {
+    pub fn from_recovery_flag(is_recovering: bool) -> Self {
         if is_recovering { Self::Recovering } else { Self::Confirmed }
     }
 }
@@ -101,6 +105,12 @@ mod tests {
             quorum.is_reached(|voter| if voter.0 <= *count { support } else { Support::Absent })
         };
         (0..=voter_count).find(is_enough).unwrap()
+    }
+
+    #[test]
+    fn lost_voter_of_two_is_no_quorum() {
+        let quorum = Quorum::new(&Membership::new([1, 2].map(NodeId), []), None, [NodeId(1)]);
+        assert_eq!(quorum.find_replicated_index(|voter| (9 - voter.0, Support::Confirmed)), 7);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
 
-use crate::consensus::{Consensus, Output, StateMachine};
+use crate::consensus::{Consensus, Output, StateMachine, Timeouts};
 use crate::format::{DecodeError, decode_value, encode_value};
 use crate::id::NodeId;
 use crate::time::Instant;
@@ -24,6 +24,8 @@ pub struct HashChain {
 
 /// Node `n` runs on machine `n % MACHINE_COUNT`.
 pub const MACHINE_COUNT: u64 = 5;
+
+const TIMER_RESOLUTION: Duration = to_duration(2);
 
 impl StateMachine for HashChain {
     /// A command that starts with a zero byte leaves the version unchanged.
@@ -60,6 +62,8 @@ pub struct Member {
     pub is_disk_hung: bool,
     pub is_paused: bool,
     pub wakeup_count: usize,
+    /// A zero timeout would otherwise stop the clock.
+    next_timer_at: Instant,
     pending_writes: VecDeque<(Instant, Bytes)>,
     /// Messages that arrived during a pause.
     socket_buffer: Vec<(NodeId, Vec<u8>)>,
@@ -78,6 +82,8 @@ pub struct Cluster {
     /// Drawn for each message, so messages are reordered.
     pub latency_micros: RangeInclusive<u64>,
     pub write_micros: RangeInclusive<u64>,
+    /// What a member gets when it starts.
+    pub timeouts: Timeouts,
     /// `history[n]` is the state after `n` commands.
     pub history: Vec<HashChain>,
     pub leaders_by_term: BTreeMap<u64, NodeId>,
@@ -116,6 +122,7 @@ impl Cluster {
             duplicate_percent: 0,
             latency_micros: 100..=500,
             write_micros: 500..=2000,
+            timeouts: Timeouts::default(),
             history: vec![HashChain::default()],
             leaders_by_term: BTreeMap::new(),
             trace: FxHasher::default(),
@@ -311,6 +318,7 @@ impl Cluster {
     fn install(&mut self, node: NodeId, mut process: Consensus<HashChain>) {
         process.set_desired_voters(&self.desired_voters);
         process.set_lost_members(&self.lost_members);
+        process.set_timeouts(self.timeouts);
         self.members.entry(node).or_default().process = Some(process);
         self.call(node, |_, _| {});
     }
@@ -371,7 +379,8 @@ impl Cluster {
         let mut next = delivery.unwrap_or((Instant::NEVER, Event::Delivery));
         for (&node, member) in self.members.iter().filter(|(_, member)| !member.is_paused) {
             if let Some(process) = &member.process {
-                next = next.min((process.get_deadline(), Event::Deadline(node)));
+                let deadline = process.get_deadline().max(member.next_timer_at);
+                next = next.min((deadline, Event::Deadline(node)));
             }
             if let (Some(write), false) = (member.pending_writes.front(), member.is_disk_hung) {
                 next = next.min((write.0, Event::Write(node)));
@@ -382,10 +391,13 @@ impl Cluster {
         match event {
             _ if time > end => return false,
             Event::Deadline(node) => {
-                self.get_member_mut(node).wakeup_count += 1;
+                let member = self.members.get_mut(&node).unwrap();
+                member.wakeup_count += 1;
+                member.next_timer_at = self.now + TIMER_RESOLUTION;
                 self.call(node, |process, now| {
                     process.handle_time(now);
-                    assert!(process.get_deadline() > now || !process.is_leader());
+                    let has_interval = process.is_leader() && !process.timeouts.heartbeat.is_zero();
+                    assert!(process.get_deadline() > now || !has_interval);
                 });
             }
             Event::Write(node) => {

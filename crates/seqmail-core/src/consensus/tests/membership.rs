@@ -192,3 +192,29 @@ fn two_voters_wait_for_a_third_that_they_may_have_promoted() {
         cluster.wait_for_convergence(to_duration(500), &voters);
     });
 }
+
+#[test]
+fn learner_with_the_longest_log_completes_its_own_promotion() {
+    run_scenario(&[2], |mut cluster| {
+        let (leader, follower) = (cluster.get_leader(), cluster.get_followers()[0]);
+        let voters = create_ids(3);
+        cluster.restart(voters[2]);
+        cluster.set_desired_voters(&voters);
+        cluster.wait_until(to_duration(500), |cluster| {
+            cluster.get_process(leader).build_quorum().list_voters().len() == 3
+        });
+        cluster.blocked_links.extend([(follower, leader), (voters[2], leader)]);
+        cluster.run_for(to_duration(10));
+        let old_disk = cluster.members[&leader].disk.clone();
+        cluster.crash(follower);
+        cluster.call(leader, |process, _| process.propose(vec![1]));
+        cluster.run_for(to_duration(10));
+
+        cluster.crash_all();
+        cluster.get_member_mut(leader).disk = old_disk;
+        cluster.blocked_links.clear();
+        voters.iter().for_each(|&node| cluster.restart(node));
+        assert_eq!(cluster.wait_for_leader(to_duration(300), None), voters[2]);
+        cluster.wait_for_convergence(to_duration(200), &voters);
+    });
+}

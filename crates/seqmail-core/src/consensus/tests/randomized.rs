@@ -3,8 +3,10 @@
 use std::hash::Hasher;
 use std::ops::Range;
 use std::panic;
+use std::time::Duration;
 
 use super::cluster::{Cluster, create_ids, to_duration};
+use crate::consensus::Timeouts;
 use crate::id::NodeId;
 
 const DEFAULT_SEEDS: Range<u64> = 0..50;
@@ -35,14 +37,23 @@ fn seed_determines_every_output() {
 /// Returns a hash of all outputs.
 fn run_schedule(seed: u64) -> u64 {
     let mut schedule = Schedule::new(seed);
+    let has_random_timeouts = schedule.cluster.random.bool();
     let fault_percent = schedule.cluster.random.u8(3..30);
     for _ in 0..STEP_COUNT {
         if schedule.cluster.random.u8(..100) < fault_percent {
             schedule.inject_fault();
+            if has_random_timeouts {
+                schedule.randomize_timeouts();
+            }
         }
         schedule.run_step();
     }
     schedule.repair_all();
+    // Safety holds with any timeouts, but progress does not.
+    schedule.cluster.timeouts = Timeouts::default();
+    for node in schedule.nodes.clone() {
+        schedule.cluster.call(node, |process, _| process.set_timeouts(Timeouts::default()));
+    }
     // Long enough for replacing every voter.
     for _ in 0..200 {
         schedule.run_step();
@@ -165,6 +176,21 @@ impl Schedule {
             }
             _ => self.repair_all(),
         }
+    }
+
+    /// Draws timeouts for one member, and for those that start next.
+    fn randomize_timeouts(&mut self) {
+        let random = &mut self.cluster.random;
+        let change_percent = random.choice([0, 10, 30, 100]).unwrap();
+        let timeouts = Timeouts::adjust_defaults(|default| match random.u8(..3) {
+            _ if random.u8(..100) >= change_percent => default,
+            0 => Duration::ZERO,
+            1 => default * random.u32(..100) / 1000,
+            _ => default * random.u32(..300) / 100,
+        });
+        let node = *random.choice(&self.nodes).unwrap();
+        self.cluster.timeouts = timeouts;
+        self.cluster.call(node, |process, _| process.set_timeouts(timeouts));
     }
 
     fn restart(&mut self, node: NodeId) {

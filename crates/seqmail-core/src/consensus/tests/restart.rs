@@ -1,5 +1,7 @@
 //! Restarts with current, old and empty disks. All durations are virtual time.
 
+use raft::StateRole;
+
 use super::cluster::{Cluster, HashChain, create_ids, to_duration};
 use super::failover::run_scenario;
 use crate::consensus::Consensus;
@@ -128,6 +130,36 @@ fn whole_cluster_restart_tolerates_one_old_disk() {
         cluster.restart(leader);
         assert_eq!(cluster.wait_for_leader(to_duration(100), None), leader);
         cluster.commit_commands(1);
+    });
+}
+
+/// The fourth supporter could otherwise complete a former leader's commit after its poll response.
+#[test]
+fn election_after_a_restart_needs_four_votes_and_not_only_four_poll_responses() {
+    run_scenario(&[5], |mut cluster| {
+        cluster.crash_all();
+        create_ids(4).into_iter().for_each(|node| cluster.restart(node));
+        let is_candidate = |process: &Consensus<_>| process.node.raft.state == StateRole::Candidate;
+        cluster.wait_until(to_duration(200), |cluster| {
+            !cluster.select_running(is_candidate).is_empty()
+        });
+        cluster.crash(cluster.select_running(|process| !is_candidate(process))[0]);
+        assert_no_election(&mut cluster, to_duration(10_000));
+    });
+}
+
+/// The fourth voter could otherwise elect a candidate that holds a forgotten vote.
+#[test]
+fn first_commit_after_a_restart_needs_four_acknowledgements() {
+    run_scenario(&[5], |mut cluster| {
+        cluster.crash_all();
+        create_ids(4).into_iter().for_each(|node| cluster.restart(node));
+        cluster.wait_until(to_duration(200), |cluster| cluster.get_followers().len() == 3);
+        cluster.crash(cluster.get_followers()[0]);
+        let leader = cluster.get_leader();
+        cluster.call(leader, |process, _| process.propose(vec![1]));
+        cluster.run_for(to_duration(10_000));
+        assert_eq!(cluster.history.len(), 4);
     });
 }
 

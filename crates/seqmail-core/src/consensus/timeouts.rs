@@ -1,0 +1,59 @@
+//! The timeouts of a member. They decide how soon it makes progress, never what is committed.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timeouts {
+    /// The silence after which the first follower polls, and after which a leader steps down.
+    pub(super) election: Duration,
+    /// For how long a heartbeat or a vote makes a member refuse polls. More than `heartbeat`
+    /// shorter than `election`, because followers may have received different last heartbeats.
+    pub(super) lease: Duration,
+    /// The delay between the first polls of consecutive ranks.
+    pub(super) rank_delay: Duration,
+    /// Polls repeat at doubling intervals. The first is short because the other members usually
+    /// learn of a leader's failure within milliseconds.
+    pub(super) min_poll_interval: Duration,
+    pub(super) max_poll_interval: Duration,
+    /// For how long a candidate counts votes. It allows for two slow disk writes in sequence.
+    pub(super) candidacy: Duration,
+    pub(super) heartbeat: Duration,
+    /// When the leader probes whether a snapshot has arrived. Only a rejection resends it.
+    pub(super) snapshot: Duration,
+    /// For how long the leader's write may be pending while the followers commit without it.
+    pub(super) leader_write: Duration,
+    /// A member whose write has been pending for this long stops answering heartbeats and
+    /// supporting candidates, so that others do not count on it.
+    pub(super) disk_stall: Duration,
+    /// How long a leader stays before it hands over, in case its successor loses or hands back.
+    pub(super) min_leadership: Duration,
+    /// The silence after which a declared loss takes effect. It limits the harm of a wrong one.
+    pub(super) lost_member: Duration,
+}
+
+impl Timeouts {
+    /// Replaces each default by the result of `adjust`.
+    pub fn adjust_defaults(mut adjust: impl FnMut(Duration) -> Duration) -> Self {
+        let mut adjust_millis = |milliseconds| adjust(Duration::from_millis(milliseconds));
+        Self {
+            election: adjust_millis(600),
+            lease: adjust_millis(450),
+            rank_delay: adjust_millis(20),
+            min_poll_interval: adjust_millis(5),
+            max_poll_interval: adjust_millis(100),
+            candidacy: adjust_millis(5000),
+            heartbeat: adjust_millis(100),
+            snapshot: adjust_millis(300),
+            leader_write: adjust_millis(1000),
+            disk_stall: adjust_millis(2000),
+            min_leadership: adjust_millis(500),
+            lost_member: adjust_millis(300),
+        }
+    }
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self::adjust_defaults(|timeout| timeout)
+    }
+}
