@@ -20,9 +20,9 @@ The alternatives in this table were rejected on paper, not built.
 | Choice | Alternative | Why |
 |-|-|-|
 | The crate is never ticked; the wrapper has deadlines | Ticks with a fixed timeout per member | No burst after a pause, no wakeup between heartbeats, and a lease that a failure report can end |
-| One *poll* is both the pre-vote and the exchange of log positions after a restart | The crate's pre-vote plus a recovery protocol | One round trip, and every quorum rule in one function |
+| One *poll* is both the pre-vote and the exchange of log positions after a restart | The crate's pre-vote plus a recovery protocol | One round trip |
 | A term is a round number followed by 24 random bits | Consecutive terms | Concurrent candidates cannot split the vote, and a forgotten vote is not cast again in its term |
-| A restarted voter counts only after a later entry has committed without it | Trust the first leader that it hears | A deposed leader plus a voter that forgot its vote would be a majority |
+| A restarted voter counts in full only once it holds a committed entry that is newer than its restart | Trust the first leader that it hears | A deposed leader plus a voter that forgot its vote would be a majority |
 | Membership changes are ordinary entries with our encoding | The crate's `ConfChange` entries | Those are protobuf on the wire |
 | Heartbeat responses do not wait for pending writes, up to 2 s | Hold every follower message | They promise nothing, and slow follower disks would depose the leader |
 | A leader with a slow disk resigns only if followers commit without it | Resign on any slow write | If all disks are slow, no successor is better |
@@ -30,7 +30,8 @@ The alternatives in this table were rejected on paper, not built.
 ## Measurements
 
 Virtual time from the fault until a new leader can propose, in ms, as median / maximum of 2,000
-seeds on the in-memory test cluster. Round trips take 0.2 to 1 ms.
+seeds on the in-memory test cluster. Round trips take 0.2 to 1 ms. These are the figures of the first
+release; [Positive evidence](#positive-evidence) has the later ones.
 
 | Fault | 3 voters, writes 0.5–2 ms | 5 voters, writes 0.5–2 ms | 5 voters, writes 5–20 ms |
 |-|-|-|-|
@@ -77,13 +78,103 @@ through a joint membership, and every quorum rule of a poll must hold in both of
 the voter on its own machine if there is one, or two simultaneous moves could still put two votes on a machine.
 Both tests for this fail with the joint step disabled, and 12,000 random schedules passed with it.
 
+## Positive evidence
+
+### Problem
+
+The first release let a bare majority elect once its restarted members had waited 1.5 s. If one of them
+ran on an old disk and the only other holder of an entry was paused, two tables got one version. This
+entry had listed that as a limit, and the random schedules hid it: they restarted an old disk before
+it reached the grace, never combined a rollback with a wipe, and changed no timeout.
+
+### The rule
+
+One function, `Quorum::is_reached`, now decides votes and commits. Two quorums must share a member that
+has been running since it was confirmed, or two members.
+
+| Voters | All confirmed | Any restarted | One declared lost |
+|-|-|-|-|
+| 2 | 2 | 2 | The survivor |
+| 3 | 2 | 3, or 2 confirmed | 2 |
+| 4 | 3 | 3 | 3 |
+| 5 | 3 | 4, or 3 confirmed | 3 |
+
+Four voters survive no more crashes than three, but they restart with one machine gone, and three do
+not. Two voters restart without the third machine that they have evicted, and three with one down do
+not. So the group is now the eligible machines, between two and five. The price: once a three-machine
+cluster has shrunk to two voters, the evicted machine's return does not help if one of those two fails
+before the group has grown again.
+
+### What it took
+
+Deleting the grace was not enough. The first four rows were found on paper, and the last by the model.
+
+| Defect | Fix |
+|-|-|
+| Four voters answered the poll, but `raft` elected with three votes. The fourth could meanwhile complete a former leader's commit that also counted an acknowledgement from before a rollback. | The votes themselves must be a quorum. We count them, and `raft` sees only rejections. |
+| An election ended the recovery of its voters. One of them may have voted, before its rollback, for a candidate of a higher term that still needs one vote. | Recovery always ends with a committed barrier, for the leader too. Until then its acknowledgements count as in the table. |
+| Quorums of consecutive memberships overlap in one member only. The poll of the pending third voter covered one case of that, and only for elections. | While a change is in the log but not applied, votes and commits need a quorum both before and after it. |
+| A blank member never voted, so three voters with one blank and one restarted would never elect without the grace. | It votes as a restarted member with an empty log, and persists the vote. |
+| **Committed entries lost.** "One supporter suffices if one of two voters is lost" accepted the lost voter's own earlier acknowledgement, when the leader was a third member. 12,000 random schedules passed with this defect. | The supporter must be the survivor. |
+
+Two consequences. A removal now commits only once the remaining voters hold it, so the message by which a
+removed voter passed on its state is gone. A learner whose promotion is pending can have the longest log
+while its vote is needed, so a learner that is polled by a shorter log campaigns, and resigns unless the
+promotion applies.
+
+`raft` commits with a bare majority and has no hook for another rule. The options, of which only the
+last was built:
+
+| Option | Why not |
+|-|-|
+| Withhold a restarted follower's responses, as the first release did | It then cannot catch up, and four restarted voters must all catch up before any of them counts |
+| The crate's group commit with no groups, which commits only what all voters hold | It ignores the pending membership |
+| Show the crate every member as a learner, with one voter that does not exist | Snapshots and membership changes would need a second representation |
+| Undo the crate's commit after each call, and set the commit index ourselves | Chosen: 15 lines, but it relies on public fields of `raft` 0.7 |
+
+A declared loss is the only input that can make the rule unsafe, if it is wrong and another disk is old,
+or if each of two voters is told that the other is lost. It is therefore ignored while that member
+answers, and a candidate must still cover every table version that it has heard of.
+
+### Checks
+
+The random schedules now use groups of two to five, roll a disk back to any length or lose it at any
+time, also during membership changes, declare a loss late and to one member at a time, and in half of
+the seeds redraw a member's twelve timeouts at every fault, zero included. One disk fault is unrepaired
+at a time. 20,000 seeds pass, at about 60 ms each.
+
+`cargo test -p seqmail-model election` visits 4.9 million states of 17 models in 30 s of CPU time. It has
+two or three terms, up to one extra entry and two extra restarts, and one rollback to any earlier state or
+one loss. It finds each of four planted defects:
+
+| Defect | Voters | States until found |
+|-|-|-|
+| A bare majority after the grace | 3, 5 | 55, 172 |
+| An election ends recovery | 5 | 1,161 |
+| A barrier from before the restart | 3 | 89 |
+| The pending change is ignored | 2, promoting a third | 6,052 |
+
+Larger bounds passed once and are too slow for every run: five voters with three terms (592,098 states),
+the promotion of a fourth voter with an extra entry (2.8 million, 21 s), the removal of a third with three
+terms (1.6 million), and a joint replacement with the outgoing or the incoming disk faulty (1.2 million
+each). The promotion of a fifth voter did not finish in 40 s.
+
+The model has no set of messages in flight. A request and the recording of its response are one action,
+and the response outlives a restart of its sender. That covers late votes and acknowledgements, but not
+a request that arrives after its sender has stepped down, or unsynced writes. Only the random schedules
+cover those.
+
+Time until a leader can propose, measured as above:
+
+| Fault | 3 voters, writes 0.5–2 ms | 5 voters, writes 0.5–2 ms | 5 voters, writes 5–20 ms |
+|-|-|-|-|
+| Restart of all members | 6 / 8 | 5 / 7 | 43 / 67 |
+| Restart of all but the leader, which is declared lost | 385 / 966 | 26 / 607 | 67 / 657 |
+| Leader dies, reported | 11 / 15 | 12 / 25 | 47 / 74 |
+| Leader dies silently | 555 / 606 | 556 / 606 | 592 / 651 |
+
 ## Limits
 
-- After the 1.5 s grace, a bare majority that includes an old disk is safe only as far as observed
-  versions reach. They are numbers, so an uncommitted command can stand in for a different committed
-  one of the same version. The random schedules keep old disks out of the grace; scenarios cover it.
-- A vote or acknowledgement sent just before a rollback can still be counted after it, by a leader
-  that has not heard from the restarted member. No schedule has turned that into a lost entry.
-- A member cannot tell an old disk from a current one, so every restart pays for the check. With only
-  a bare majority alive, one restart costs the 1.5 s grace.
-- Two voters cannot replace a wiped one.
+- A member cannot tell an old disk from a current one. With three voters, one restart while another
+  voter is down, and not yet evicted, waits for that voter or for the declaration of its loss.
+- A majority of the voters must exist, or one of two. Declaring two of three lost elects nobody.
