@@ -16,9 +16,9 @@ pub struct NodeStatus {
     /// Whether the controller has admitted this run of the process.
     pub is_joined: bool,
     pub is_controller_leader: bool,
-    /// The Raft voters that this node has on disk. Empty on a non-member, and during a write. They
-    /// trail `Table::controllers` during a change, and until all members have the same ones, the
-    /// loss of one more machine can cost the quorum.
+    /// The Raft voters that this node has on disk. Empty on a non-member, during a write, and
+    /// from a restart until a leader has confirmed its log. They trail `Table::controllers` during a
+    /// change, and until all members have the same ones, one more fault can cost the quorum.
     pub controller_voters: Vec<NodeId>,
     /// The voters whose return or declared loss this member needs to elect a leader.
     pub awaited_voters: Vec<NodeId>,

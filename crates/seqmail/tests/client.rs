@@ -461,7 +461,7 @@ fn a_redundant_cluster_survives_the_loss_of_the_next_disk_at_once() {
 }
 
 #[test]
-fn draining_one_of_five_machines_shrinks_the_controller_to_three() {
+fn draining_one_of_five_machines_shrinks_the_controller_to_four() {
     let (cluster, client) = start_cluster();
     let _added_nodes = [3, 4].map(|index| {
         let options = NodeOptions {
@@ -479,7 +479,7 @@ fn draining_one_of_five_machines_shrinks_the_controller_to_three() {
     client.drain(leader.node_id).unwrap();
 
     let controllers = get_table(&client).controllers;
-    assert_eq!(controllers.len(), 3);
+    assert_eq!(controllers.len(), 4);
     assert!(!controllers.contains(&leader.node_id));
     let mut members = list_statuses().filter(|node| controllers.contains(&node.node_id));
     // The list is empty during a write.

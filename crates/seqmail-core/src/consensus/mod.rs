@@ -231,6 +231,11 @@ impl<S: StateMachine> Consensus<S> {
         &self.get_log().membership.voters
     }
 
+    /// Whether this member has restarted, and no leader has confirmed its log yet.
+    pub fn is_recovering(&self) -> bool {
+        self.is_recovering
+    }
+
     pub fn is_leader(&self) -> bool {
         self.leadership.is_some()
     }

@@ -111,7 +111,10 @@ impl Controller {
     }
 
     pub fn get_durable_voters(&self) -> Vec<NodeId> {
-        let consensus = self.consensus.as_ref().filter(|_| self.unsynced.is_empty());
+        let consensus = self
+            .consensus
+            .as_ref()
+            .filter(|member| self.unsynced.is_empty() && !member.is_recovering());
         consensus.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
     }
 

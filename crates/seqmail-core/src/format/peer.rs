@@ -294,10 +294,7 @@ impl FrameBuilder {
 /// decoded one at a time, because a list of the shortest ones would take 48 times the frame's size.
 pub fn decode_frame(
     frame: &Bytes,
-) -> Result<
-    (FrameHeader, &[u8], impl Iterator<Item = Result<MessageWithBody, DecodeError>>),
-    DecodeError,
-> {
+) -> Result<(FrameHeader, &[u8], impl Iterator<Item = DecodedMessage>), DecodeError> {
     let mut reader = Reader::new(frame);
     let (header, floors) = (reader.read_value()?, reader.read_bytes()?);
     let mut remaining = Some(reader);
@@ -312,7 +309,7 @@ pub fn decode_frame(
 }
 
 /// The body refers into its frame.
-type MessageWithBody = (PeerMessage, Bytes);
+type DecodedMessage = Result<(PeerMessage, Bytes), DecodeError>;
 
 #[cfg(test)]
 mod tests {

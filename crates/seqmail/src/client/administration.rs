@@ -12,6 +12,15 @@ use super::{Client, ClientError, ClusterStatus};
 use crate::{ActorId, ClusterFile, NodeId, NodeStatus, Table};
 
 impl ClusterStatus {
+    /// Returns the nodes that a shard or the controller waits for. Each must return, or be passed to
+    /// [`Client::declare_lost`].
+    pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let voters = statuses.clone().flat_map(|status| status.awaited_voters.iter().copied());
+        let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters);
+        awaited.filter(|id| !statuses.clone().any(|status| status.node_id == *id)).collect()
+    }
+
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
     pub fn is_drained(&self, node_id: NodeId) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
@@ -49,6 +58,30 @@ impl Client {
             (!roles.is_empty())
                 .then(|| format!("node {node_id} still has {}", join_limited(roles.into_iter())))
         })
+    }
+
+    /// Says that the node's disk is gone for good, so that no shard and no election waits for it.
+    /// Returns once the table has recorded that, which it does only while the node is down.
+    ///
+    /// If that is wrong and another disk is old, commits can be lost. The node then keeps them when
+    /// it returns, and [`Client::audit`] reports them.
+    pub fn declare_lost(&self, node_ids: &[NodeId]) -> Result<(), ClientError> {
+        let deadline = self.shared.start_deadline("declare_lost");
+        let table = self.fetch_newest_table(deadline)?;
+        if let Some(node_id) = node_ids.iter().find(|id| !table.members.contains_key(id)) {
+            return Err(ClientError::UnknownNode(*node_id));
+        }
+        // An election may need any one of them, so none waits for another.
+        let start = |&node_id| {
+            self.shared
+                .start_operation(|core| core.administer(Administration::DeclareLost { node_id }))
+        };
+        for operation in node_ids.iter().map(start).collect::<Vec<_>>() {
+            operation.wait_with(deadline, |core| {
+                describe_controller(core, &self.shared.seed_addresses)
+            })?;
+        }
+        Ok(())
     }
 
     /// Lets a drained node take replicas again.
@@ -98,7 +131,7 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
         table.members.iter().filter(|(other, _)| **other != node_id && table.is_eligible(**other));
     let remaining_count =
         remaining.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
-    // The controller group shrinks to no fewer than three, and has one member on a machine at most.
+    // A drain must not take away the controller's tolerance of one lost machine.
     let (required_count, purpose) = if table.controllers.contains(&node_id) {
         (table.controllers.len().clamp(2, 3), "the controller needs")
     } else {
