@@ -40,7 +40,7 @@ pub struct ActorType {
     pub vote_format: Format,
     pub should_verify_every_save: bool,
     pub has_batch_handler: bool,
-    has_message_handler: bool,
+    pub has_message_handler: bool,
     has_request_handler: bool,
 }
 

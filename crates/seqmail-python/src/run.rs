@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use pyo3::prelude::*;
+use pyo3::types::PyBytes;
 use seqmail::ClusterFile;
 use seqmail_cli::{Config, Program};
 
@@ -12,7 +13,10 @@ use crate::address::Address;
 use crate::application::{Application, Registry};
 use crate::client::Client;
 use crate::errors::convert_error;
+use crate::format::Format;
 use crate::interpreter::{import_cached, run_blocking};
+use crate::message::Header;
+use crate::pending::Received;
 
 /// A connection to a launched run.
 #[pyclass(module = "seqmail", frozen)]
@@ -50,13 +54,22 @@ impl Run {
     #[classattr]
     const RESULTS_NAME: &str = seqmail_cli::Run::RESULTS_NAME;
 
-    /// A client for `place_graph`, reads, requests and outputs. It refuses sends, which would be
-    /// repeated when a hook runs again, as requests are. Supply input with `Run.send`.
+    /// The sender of the input, and the client name, for `Context.emit`, of `receive`.
+    #[classattr]
+    const INPUT_NAME: &str = seqmail_cli::Run::INPUT_NAME;
+
+    /// A client for `place_graph`, reads, queries and outputs. It refuses sends, which would be
+    /// repeated when a hook runs again.
+    ///
+    /// In the start hook, each read is recorded as by `record`, and requests are refused outside
+    /// `record` and `wait_until`: use `Run.request`.
     #[getter]
     fn client(&self) -> Client {
         Client::new(self.run.get_client().clone(), self.registry.clone())
     }
 
+    /// This driver's directory, which starts with the files of the previous driver and becomes
+    /// `results` in the run directory. Its path differs for each driver.
     #[getter]
     fn results_directory(&self) -> &Path {
         self.run.get_results_directory()
@@ -77,9 +90,50 @@ impl Run {
     /// The start hook runs again from its beginning after a failure or a checkpoint. It must send
     /// each recipient the same sequence every time, and those that were accepted before are skipped.
     fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
-        let payload = self.registry.encode_message(recipient.0.group, message)?;
+        let group = recipient.0.group;
+        let payload = match self.registry.get_type(group) {
+            Ok(actor_type)
+                if actor_type.has_message_handler
+                    && matches!(actor_type.message_format, Format::Pickle) =>
+            {
+                Header::Message.build_message(dump_input(message)?.as_bytes())
+            }
+            _ => self.registry.encode_message(group, message)?,
+        };
         run_blocking(message.py(), || self.run.send_to(recipient.0, &payload[..]))?
             .map_err(convert_error)
+    }
+
+    /// Like `Client.request`, as input: the actor handles the request exactly once, in order with
+    /// `send`, and a hook that runs again gets the same reply. It has no timeout.
+    fn request<'py>(
+        &self,
+        recipient: Address,
+        message: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let (Address(recipient), py) = (recipient, message.py());
+        self.registry.check_request_handler(recipient.group)?;
+        let body = dump_input(message)?.as_bytes().to_vec();
+        let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
+        let reply =
+            run_blocking(py, || self.run.request_to::<[u8], _, _>(recipient, build_message))?;
+        Format::Pickle.decode(py, &reply.map_err(convert_error)?.payload)
+    }
+
+    /// For the start hook: waits for the next output to `Run.INPUT_NAME`. A hook that runs again
+    /// gets the same outputs in the same order, so its input may depend on them.
+    fn receive(&self, py: Python<'_>) -> PyResult<Received> {
+        run_blocking(py, || self.run.receive())?.map(Received).map_err(convert_error)
+    }
+
+    /// For the start hook: returns a copy of `function()`, which may vary, as a sensor does. If an
+    /// earlier run of the hook has sent input after this point, it returns that run's result.
+    fn record<'py>(&self, py: Python<'py>, function: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
+        let compute = |py: Python<'_>| -> PyResult<_> {
+            Ok(Format::Pickle.encode(&function.bind(py).call0()?)?.read(<[u8]>::to_vec))
+        };
+        let value = py.detach(|| self.run.record_bytes(|| Ok(Python::attach(compute)?)));
+        Format::Pickle.decode(py, &value.map_err(convert_error)?)
     }
 
     /// For the start hook: waits until the input so far is accepted, and then until `condition()`
@@ -92,6 +146,12 @@ impl Run {
         run_blocking(py, || self.run.wait_until(|| Ok(Python::attach(check)?)))?
             .map_err(convert_error)
     }
+}
+
+fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
+    Ok(import_cached!(message.py(), "seqmail._input", "dump_input")?
+        .call1((message,))?
+        .cast_into()?)
 }
 
 #[derive(FromPyObject)]
