@@ -1,5 +1,6 @@
 """Finds where two loaded copies of a value differ."""
 
+import functools
 import reprlib
 from collections import deque
 from collections.abc import Iterator
@@ -69,6 +70,9 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
     elif not attributes[0]:
         yield path, _reduce_value(expected), _reduce_value(actual)
     for name in attributes[0] | attributes[1]:
+        is_lazy = type(getattr(type(expected), name, None)) is functools.cached_property
+        if is_lazy and not all(name in values for values in attributes):
+            continue
         first, second = (values.get(name, "<unset>") for values in attributes)
         yield f"{path}.{name}", first, second
 

@@ -1,7 +1,4 @@
-"""Finds the objects that the user's modules hold, and saves an instance among them by its name.
-
-Saved states name `restore_global`, so it keeps its name and signature.
-"""
+"""Finds the objects that the user's modules hold, and the path of each."""
 
 import functools
 import importlib
@@ -13,7 +10,6 @@ from collections.abc import Callable, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from seqmail._errors import StateError
 from seqmail._global_values import Description, describe_value
 from seqmail._main_module import get_import_name
 from seqmail._object_graph import ATOM_TYPES, UNORDERED_LABEL, Child, get_namespace
@@ -161,18 +157,12 @@ scan = GlobalScan(max_object_count=100_000)
 
 
 @functools.cache
-def restore_global(*path: str) -> Any:
+def resolve_path(path: Path) -> Any:
+    """Raises `ImportError` or `KeyError` if there is no such global."""
     module = importlib.import_module(path[0])
     value, description = module, Description(namespace=get_namespace(module))
     for label in path[1:]:
-        children = _iterate_children(description, lambda *_: True)
-        try:
-            value = next(child for other, child in children if other == label)
-        except StopIteration:
-            name = "".join(path)
-            raise StateError(
-                f"the state refers to the global {name}, which is not defined"
-            ) from None
+        value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
 

@@ -5,6 +5,7 @@ Saved states name the `restore_` and `share_` functions, so those keep their nam
 
 import copyreg
 import enum
+import pkgutil
 import sys
 from collections.abc import Callable
 from types import FunctionType
@@ -12,8 +13,14 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_scan import restore_global, scan
-from seqmail._object_graph import DEFINITION_TYPES, get_attributes, is_constant, list_slot_names
+from seqmail._global_references import reduce_global
+from seqmail._object_graph import (
+    DEFINITION_TYPES,
+    get_attributes,
+    get_namespace,
+    is_constant,
+    list_slot_names,
+)
 from seqmail._user_code import is_user_class
 
 Reducer = Callable[[Any], Any]
@@ -28,16 +35,33 @@ def choose_instance_reducer(value_type: type, reduce_content: Reducer | None) ->
             reduce_content = _reduce_hashable
         elif value_type.__dictoffset__ and not list_slot_names(value_type):
             reduce_content = _reduce_shared_attributes
-    if not is_user_class(value_type):
-        return reduce_content
+    if is_user_class(value_type):
+        return _chain_reducers(reduce_global, reduce_content)
+    return _chain_reducers(_create_sentinel_reducer(value_type), reduce_content)
 
-    def reduce_instance(value: Any) -> Any:
-        # A copy of a global would not be equal to it, or identical.
-        if path := scan.find_path(value):
-            return restore_global, path
-        return reduce_content(value) if reduce_content else NotImplemented
 
-    return reduce_instance
+def _chain_reducers(first: Reducer | None, second: Reducer | None) -> Reducer | None:
+    if first is None or second is None:
+        return first or second
+    return lambda value: second(value) if (reduced := first(value)) is NotImplemented else reduced
+
+
+def _create_sentinel_reducer(value_type: type) -> Reducer | None:
+    """For a library's instances without attributes, such as `dataclasses.MISSING`."""
+    if not _has_default_pickling(value_type) or value_type.__bases__ != (object,):
+        return None
+    module_name = value_type.__module__
+    reductions = {
+        id(value): (pkgutil.resolve_name, (f"{module_name}:{name}",))
+        for name, value in list((get_namespace(sys.modules.get(module_name)) or {}).items())
+        if type(value) is value_type and not get_attributes(value)
+    }
+
+    def reduce_sentinel(value: Any) -> Any:
+        reduced = reductions.get(id(value))
+        return reduced if reduced and not get_attributes(value) else NotImplemented
+
+    return reduce_sentinel if reductions else None
 
 
 def _has_default_pickling(value_type: type) -> bool:

@@ -6,7 +6,6 @@ replaced with a proxy instead, which forwards to the generator of the thread's a
 Saved states name `get_global_generator`, so it keeps its name and signature.
 """
 
-import array
 import functools
 import hashlib
 import importlib
@@ -19,6 +18,12 @@ from typing import Any
 
 import numpy as np
 
+from seqmail._mersenne_twister import (
+    encode_numpy_state,
+    encode_python_state,
+    set_numpy_state,
+    set_python_state,
+)
 from seqmail._native import clear_streams, get_streams
 from seqmail._references import list_bound_methods, replace_references
 
@@ -170,28 +175,20 @@ def _create_generator(library: str, sources: bytes) -> Any:
     return importlib.import_module("torch").Generator().manual_seed(int.from_bytes(digest[:7]))
 
 
-def _encode_state(library: str, generator: Any) -> tuple[Any, ...]:
-    """The part with a fixed length comes first, so that a save records little of it."""
+def _encode_state(library: str, generator: Any) -> Any:
     if library == "random":
-        version, words, gaussian = generator.getstate()
-        return array.array("I", words).tobytes(), version, gaussian
-    if library == "numpy":
-        state = generator.get_state(legacy=False)
-        return state["state"].pop("key").tobytes(), state
-    return (read_generator_state(generator),)
+        return encode_python_state(generator)
+    return encode_numpy_state(generator) if library == "numpy" else read_generator_state(generator)
 
 
-def _decode_state(library: str, saved: tuple[Any, ...]) -> Any:
+def _decode_state(library: str, saved: Any) -> Any:
     generator = _create_generator(library, b"")
     if library == "random":
-        generator.setstate((saved[1], tuple(array.array("I", saved[0])), saved[2]))
+        set_python_state(generator, saved)
     elif library == "numpy":
-        saved[1]["state"]["key"] = np.frombuffer(saved[0], np.uint32)
-        generator.set_state(saved[1])
+        set_numpy_state(generator, saved)
     else:
-        generator.set_state(
-            importlib.import_module("torch").tensor(np.frombuffer(saved[0], np.uint8))
-        )
+        generator.set_state(importlib.import_module("torch").tensor(np.frombuffer(saved, np.uint8)))
     return generator
 
 

@@ -3,6 +3,7 @@
 import dataclasses
 import io
 import math
+import pickle
 import random
 from typing import Any
 
@@ -11,6 +12,7 @@ import pytest
 
 import seqmail
 from seqmail import Address
+from seqmail._global_references import restore_global
 from seqmail._native import apply_set_layout, encode_set_layout
 from seqmail._state import restore_actor
 from seqmail.testing import StateRecorder
@@ -177,9 +179,16 @@ PHASES, RATES = [Phase(), {"test": Phase()}], {Phase(): 0.5}
 
 def test_global_instance_stays_the_same_object() -> None:
     nested: Any = PHASES[1]
-    expected = [TRAIN, Phase.DEFAULT, FAST, PHASES[0], nested["test"], *RATES]
+    expected = [TRAIN, Phase.DEFAULT, FAST, PHASES[0], nested["test"], *RATES, dataclasses.MISSING]
     assert list(map(id, reload_value(expected))) == list(map(id, expected))
     assert reload_value(Mode("fast")) is not FAST
+
+
+@pytest.mark.parametrize("name", ["FAST", "RENAMED"])
+def test_global_that_another_process_defines_differently_keeps_its_saved_value(name: str) -> None:
+    path = __name__, f".{name}"
+    assert restore_global(path, pickle.dumps(Mode("slow"))) == Mode("slow")
+    assert (restore_global(path, pickle.dumps(Mode("fast"), 4)) is FAST) == (name == "FAST")
 
 
 def test_global_that_could_change_unnoticed_is_saved_with_its_content() -> None:

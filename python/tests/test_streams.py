@@ -31,6 +31,14 @@ FEATURES, LABELS = np.random.default_rng(0).random((40, 5)), np.arange(40) % 3
 ACTOR_COUNT, STEP_COUNT = 6, 4
 
 
+class Phase:
+    def __init__(self, rate: float) -> None:
+        self.rate = rate
+
+
+TRAIN = Phase(0.5)
+
+
 @functools.cache
 def get_projection(index: int) -> float:
     return np.random.rand()
@@ -44,6 +52,7 @@ class Caller:
 
     def __init__(self, key: int) -> None:
         self.first_number = np.random.rand()
+        self.phase = TRAIN
         self.estimator = SGDClassifier()
         self.generator, self.choose = np.random.mtrand._rand, random.choice
 
@@ -53,6 +62,7 @@ class Caller:
 
 def draw_numbers(actor: Caller) -> list[Any]:
     numbers = [actor.first_number, random.random(), np.random.rand(), get_projection(1)]
+    assert actor.phase == TRAIN
     # Other turns run meanwhile.
     time.sleep(0.01)
     # Each of these keeps a second number for its next call.
