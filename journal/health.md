@@ -34,6 +34,10 @@ scenario caught each:
   12 s steps were `behind by 12 s`. That rule would also have missed a model that falls behind its clock actor, whose
   neighbors' votes are always fresh. The age of the oldest vote now counts, with the same allowance.
 
+Ten seconds without room to send was a stall at first. But a paused sender resumes only when half of the backlog is gone,
+which can take minutes in a pipeline that is working. That is now `behind`. The stall is reported at the recipient: a
+handler that does not return, a suspension, or a client that acknowledges nothing.
+
 A lock-step model that waits for input cannot be told from one in which a handler forgot to vote: in a ring, both end with
 no vote anywhere. Both are `stalled`, because a false `healthy` costs a six-hour run.
 

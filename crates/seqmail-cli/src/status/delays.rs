@@ -60,6 +60,10 @@ pub(super) fn describe_delay(delay: &Delay, machine: Option<&str>, app: &App) ->
         DelayCause::Outbox { recipient } => {
             format!("a message to {} undelivered for {time}", locate(recipient))
         }
+        DelayCause::Client { client } => {
+            let client = app.format_address(client);
+            format!("no acknowledgement from client {client} for {time}, with its senders waiting")
+        }
         DelayCause::Room { actor } => {
             format!("no room for the sends of {} for {time}", locate(actor))
         }

@@ -24,16 +24,18 @@ pub enum DelayCause {
     Commit { shard: ShardId },
     /// A handler has not returned.
     Turn { actor: ActorId },
-    /// A paced timer or a step waits for room for its sends.
+    /// A paced timer or a step waits for room for its sends. If that is a stall, it is the recipient's.
     Room { actor: ActorId },
     /// A committed message has not been acknowledged.
     Outbox { recipient: ActorId },
     /// A step lacks a vote for much longer than the waiter's recent steps did.
     Vote { voter: ActorId, sequence: u64, waiter: ActorId },
-    /// A received message could run, and waits for its turn.
+    /// A received message has not been handled.
     Mailbox { actor: ActorId },
     /// A timer is due and has not fired.
     Timer { actor: ActorId },
+    /// A client acknowledges nothing, while its backlog restricts its senders.
+    Client { client: ActorId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -61,18 +63,20 @@ impl Delay {
 
 impl DelayCause {
     /// A stall with an earlier cause leads to stalls with later ones.
-    pub const NAMES: [&str; 7] = ["commit", "turn", "outbox", "room", "vote", "mailbox", "timer"];
+    pub const NAMES: [&str; 8] =
+        ["commit", "turn", "client", "outbox", "vote", "room", "mailbox", "timer"];
 
     /// Returns the index in `NAMES`.
     pub fn get_index(self) -> usize {
         match self {
             Self::Commit { .. } => 0,
             Self::Turn { .. } => 1,
-            Self::Outbox { .. } => 2,
-            Self::Room { .. } => 3,
+            Self::Client { .. } => 2,
+            Self::Outbox { .. } => 3,
             Self::Vote { .. } => 4,
-            Self::Mailbox { .. } => 5,
-            Self::Timer { .. } => 6,
+            Self::Room { .. } => 5,
+            Self::Mailbox { .. } => 6,
+            Self::Timer { .. } => 7,
         }
     }
 
@@ -81,6 +85,7 @@ impl DelayCause {
         match self {
             Self::Commit { .. } => None,
             Self::Turn { actor }
+            | Self::Client { client: actor }
             | Self::Room { actor }
             | Self::Outbox { recipient: actor }
             | Self::Vote { voter: actor, .. }

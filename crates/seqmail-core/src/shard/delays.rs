@@ -2,10 +2,7 @@
 
 use std::time::Duration;
 
-use rustc_hash::FxHashSet;
-
 use super::inspection::iter_missing_pairs;
-use super::mailbox::Envelope;
 use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::id::CLIENT_GROUP;
@@ -14,10 +11,8 @@ use crate::metrics::DelayCause;
 use crate::time::{Instant, Now};
 
 /// A step actor is overdue after this multiple of its recent time between steps, so that a model
-/// with slow steps does not seem stalled.
+/// with slow steps seems neither stalled nor behind.
 const OVERDUE_STEP_FACTOR: u32 = 3;
-/// Finding when a step became ready reads the mailbox, which is skipped if its messages are younger.
-const MIN_VOTE_AGE: Duration = Duration::from_millis(100);
 
 impl ShardHost {
     /// Calls `visit` with the cause, the duration and the time without progress of each delay.
@@ -32,6 +27,11 @@ impl ShardHost {
             if cell.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
                 self.visit_actor_delays(now, cell, actor, visit);
             }
+        }
+        for (slot, since) in &self.flow.idle_clients {
+            let (client, idle_time) =
+                (self.cells[*slot as usize].schedule.id, now.monotonic - *since);
+            visit(DelayCause::Client { client }, idle_time, idle_time);
         }
     }
 
@@ -53,19 +53,19 @@ impl ShardHost {
             let lateness = Duration::from_micros(now.wall - due).saturating_sub(running_time);
             visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO);
         }
-        let mailbox_age = self
-            .find_ready_time(now.monotonic, cell, actor)
-            .map(|ready_at| (now.monotonic - ready_at).saturating_sub(running_time));
-        if let Some(age) = mailbox_age {
-            visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
-        }
         let step = cell.step.as_deref();
         let overdue_time = step.map_or(Duration::ZERO, |step| step.interval * OVERDUE_STEP_FACTOR);
+        if let Some(arrival_time) = self.find_oldest_arrival(cell, actor)
+            && let age = (now.monotonic - arrival_time).saturating_sub(running_time)
+            && age > overdue_time
+        {
+            visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
+        }
         if is_running {
             let idle_time = if turn_age > overdue_time { turn_age } else { Duration::ZERO };
             visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time);
         } else if cell.schedule.is_waiting_for_room {
-            visit(DelayCause::Room { actor: actor.id }, turn_age, turn_age);
+            visit(DelayCause::Room { actor: actor.id }, turn_age, Duration::ZERO);
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)
             && wait_time > overdue_time
@@ -78,26 +78,13 @@ impl ShardHost {
         }
     }
 
-    /// Returns since when the actor has had a message or a step to run. A vote that waits for the
-    /// other votes of its step is not late.
-    fn find_ready_time(&self, now: Instant, cell: &Cell, actor: &ActorImage) -> Option<Instant> {
-        let get_arrival_time =
-            |envelope: &Envelope| self.inbox.sections[envelope.section as usize].received_at;
-        let envelopes = &cell.mailbox.envelopes;
-        let oldest_time = get_arrival_time(envelopes.get(cell.mailbox.handled_count as usize)?);
-        let Some(step) = cell.step.as_deref() else { return Some(oldest_time) };
-        if now - oldest_time < MIN_VOTE_AGE {
+    /// Votes for an actor without voters wait for no step, and are not late.
+    fn find_oldest_arrival(&self, cell: &Cell, actor: &ActorImage) -> Option<Instant> {
+        let step = cell.step.as_deref();
+        if step.is_some_and(|step| actor.voters.is_empty() && !step.has_ordinary_message()) {
             return None;
         }
-        let ordinary =
-            envelopes.iter().filter(|envelope| !step.is_vote(envelope.pair_index, actor));
-        let ordinary_time =
-            ordinary.map(get_arrival_time).take(step.has_ordinary_message().into()).next();
-        let step_time = iter_missing_pairs(actor).next().is_none().then(|| {
-            let mut awaited: FxHashSet<_> = actor.voters.iter().copied().collect();
-            let first_votes = envelopes.iter().filter(|vote| awaited.remove(&vote.pair_index));
-            first_votes.take(actor.voters.len()).map(get_arrival_time).max()
-        });
-        ordinary_time.into_iter().chain(step_time.flatten()).min()
+        let envelope = cell.mailbox.envelopes.get(cell.mailbox.handled_count as usize)?;
+        Some(self.inbox.sections[envelope.section as usize].received_at)
     }
 }

@@ -35,6 +35,8 @@ pub(super) struct FlowControl {
     /// The lanes from which the current parking pass has dropped messages, with their new holds.
     /// One rewind for each actor would retransmit the lane as often as it has slow actors.
     returned_lanes: BTreeMap<NodeId, BTreeSet<Hold>>,
+    /// The clients with paused or holding senders, and since when each has acknowledged nothing.
+    pub idle_clients: BTreeMap<Slot, Instant>,
     messages: Vec<(NodeId, LaneMessage)>,
     /// Peers that have sent a malformed section.
     rejected: Vec<NodeId>,
@@ -89,6 +91,16 @@ impl ShardHost {
             true => (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES),
             false => 1,
         }
+    }
+
+    /// Call once for each tick of the node. Only monitoring reads the result.
+    pub(super) fn update_idle_clients(&mut self, now: Instant) {
+        let FlowControl { paused, holders, idle_clients, .. } = &mut self.flow;
+        let is_client =
+            |slot: &&Slot| self.cells[**slot as usize].schedule.id.group == CLIENT_GROUP;
+        let clients = paused.keys().chain(holders.keys()).filter(is_client);
+        *idle_clients =
+            clients.map(|slot| (*slot, *idle_clients.get(slot).unwrap_or(&now))).collect();
     }
 
     pub fn handle_link_reset(&mut self, peer: NodeId) {
@@ -147,6 +159,7 @@ impl ShardHost {
             _ => mailbox.parked_count > 0,
         };
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
+        self.flow.idle_clients.remove(&slot);
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
             let mut resume = |(sender, peer)| {

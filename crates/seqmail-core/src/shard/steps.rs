@@ -208,7 +208,7 @@ impl StepState {
         clippy::manual_contains,
         reason = "`contains` is a call that is tuned for long slices"
     )]
-    pub fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
+    fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
         let group = actor.inbound.get_peer(pair_index as usize).group;
         self.voter_groups.iter().any(|voter_group| *voter_group == group)
     }

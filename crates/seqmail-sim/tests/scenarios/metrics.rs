@@ -159,20 +159,88 @@ fn commits_and_deliveries_stall_without_a_controller_quorum() {
 }
 
 #[test]
-fn a_sender_without_room_is_stalled() {
-    assert_scenario(
-        |seed| shrink_buffers(build_five_machines(seed)),
-        |world| {
-            world.create_cluster()?;
-            let [sender, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
-            world.inject(Fault::FailingActor(recipient))?;
-            world.submit_command(sender, Reaction::Multicast(vec![vec![recipient]; 50]));
-            world.run_for(seconds(15))?;
-            let delays = list_late_delays(world);
-            let worst = delays.iter().max_by_key(|delay| delay.get_rank()).unwrap();
-            let expected = (DelayCause::Room { actor: sender }, Severity::Stalled);
-            assert_eq!((worst.cause, worst.severity), expected, "{delays:?}");
-            world.check_convergence()
-        },
-    );
+fn slow_regular_steps_are_not_late() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Each step of voter 1 takes longer than a stall.
+        config.workload.step_graph = build_graph(&[&[0, 1], &[0]], 8);
+        config.workload.step_graph.vertices[1].step_time = seconds(12);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_for(seconds(40))?;
+        let step_count = sum_counters(world).step_count;
+        for _ in 0..30 {
+            world.run_for(seconds(1))?;
+            assert_eq!(list_late_delays(world), []);
+        }
+        assert!(sum_counters(world).step_count > step_count);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn a_model_that_falls_behind_its_clock_is_behind() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Voter 1 is the clock. The actor's own vote is always fresh.
+        config.workload.step_graph = build_graph(&[&[0, 1], &[]], 60);
+        config.workload.step_graph.vertices[0].step_time = millis(200);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_for(seconds(6))?;
+        let [delay] = list_late_delays(world)[..] else { panic!("{:?}", list_late_delays(world)) };
+        let expected = (DelayCause::Mailbox { actor: get_vertex(world, 0) }, Severity::Behind);
+        assert_eq!((delay.cause, delay.severity), expected);
+        assert!(delay.duration > seconds(5), "{delay:?}");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn backpressure_is_a_stall_only_if_the_recipient_makes_no_progress() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        let limits = &mut config.limits;
+        (limits.actor_backlog_bytes, limits.client_backlog_bytes) = (8 << 10, 2 << 10);
+        (limits.shard_outbox_bytes, limits.shard_inbox_bytes) = (8 << 10, 32 << 10);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let [sender, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+        let slowness = Fault::SlowActor(recipient, seconds(4));
+        world.inject(slowness.clone())?;
+        world.submit_command(sender, Reaction::Multicast(vec![vec![recipient]; 1500]));
+        let is_long_wait = |delay: &Delay| {
+            delay.cause == DelayCause::Room { actor: sender } && delay.duration > seconds(10)
+        };
+        let mut delays = Vec::new();
+        for _ in 0..40 {
+            world.run_for(seconds(1))?;
+            delays.extend(list_late_delays(world));
+        }
+        assert!(delays.iter().any(is_long_wait), "{delays:?}");
+        assert!(delays.iter().all(|delay| delay.severity == Severity::Behind), "{delays:?}");
+        world.lift(&slowness)?;
+        world.run_until("nothing is late", |world| list_late_delays(world).is_empty())?;
+
+        let client = world.get_client_actor(1);
+        world.inject(Fault::PauseClient(1))?;
+        world.submit_command(sender, Reaction::Multicast(vec![vec![client]; 1500]));
+        world.run_for(seconds(15))?;
+        let worst = list_late_delays(world).into_iter().max_by_key(Delay::get_rank).unwrap();
+        assert_eq!(
+            (worst.cause, worst.severity),
+            (DelayCause::Client { client }, Severity::Stalled)
+        );
+        world.lift(&Fault::PauseClient(1))?;
+        world.run_until("nothing is late", |world| list_late_delays(world).is_empty())?;
+        world.check_convergence()
+    });
 }

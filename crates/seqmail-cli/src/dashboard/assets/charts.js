@@ -21,6 +21,7 @@ const formatRate = (rate) => formatOptional(rate, (value) => `${formatNumber(val
 const DELAY_CAUSES = {
   commit: "oldest commit",
   turn: "running turn",
+  client: "idle client",
   outbox: "oldest undelivered message",
   room: "wait for room to send",
   vote: "missing vote",

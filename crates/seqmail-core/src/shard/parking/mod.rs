@@ -38,6 +38,7 @@ impl ShardHost {
         config: &NodeConfig,
         log: &mut ShardLog,
     ) {
+        self.update_idle_clients(now);
         let long_delay = config.timeouts.park_delay;
         let short_delay = SHORT_PARK_DELAY.min(long_delay);
         let is_congested = self.inbox.is_congested();
