@@ -19,6 +19,7 @@ use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
 use self::results_directory::ResultsDirectory;
 use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
+use super::events::EventCopier;
 use super::lease::Terms;
 use super::monitor::{Monitor, describe_faults, spawn_final_task, start_checkpoints};
 use super::output_log::OutputStore;
@@ -54,6 +55,7 @@ impl DriveArguments {
         let client = Client::connect_anonymous(&cluster)?;
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
         let driver = Arc::new(Driver {
+            events: EventCopier::new(launch.get_cluster_launch(), &cluster)?,
             launch,
             app: program.app.clone(),
             cluster,
@@ -76,6 +78,7 @@ pub struct Driver {
     pub cluster: ClusterFile,
     pub client: Client,
     results: ResultsDirectory,
+    events: EventCopier,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -119,6 +122,7 @@ impl Driver {
         }
         self.link_cluster_file()?;
         Monitor::start(self.clone())?;
+        spawn_final_task("seqmail-events", self.clone(), |driver| driver.events.copy_forever())?;
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
         self.client.continue_run()?;
@@ -243,6 +247,7 @@ impl Driver {
             let checkpoint = self
                 .write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
                 .context("cannot write a checkpoint")?;
+            self.events.copy_events();
             let outcome = build_outcome(checkpoint)?;
             self.take_over_results()?;
             self.results.publish()?;

@@ -4,20 +4,35 @@ use std::collections::BTreeMap;
 use std::fs;
 use std::io::ErrorKind;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
 use seqmail::events::EventHistory;
+use seqmail::{Client, ClusterFile, summarize_error};
 
 use super::history::find_latest_launch;
+use super::lease::Terms;
 use super::outcome::format_outcome;
 use super::records::{LaunchDirectory, Outcome, Plan, Record, Status};
 use crate::format::{Timestamp, escape_controls};
 use crate::status::{EventRow, Health};
 
+/// The interval at which the driver copies the nodes' events.
+const COPY_INTERVAL: Duration = Duration::from_secs(2);
 /// The files of earlier launches and of drivers are read this often, or when a launch starts or ends.
 const READ_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Copies the nodes' events to the directory of the launch that created their cluster.
+pub struct EventCopier {
+    directory: LaunchDirectory,
+    client: Client,
+    /// The current one, and the one that was last saved.
+    histories: Mutex<[EventHistory; 2]>,
+    has_failed: AtomicBool,
+}
 
 /// What a run directory says about its run.
 #[derive(Clone)]
@@ -35,9 +50,47 @@ pub struct RunRecord {
 #[derive(Clone)]
 pub struct LaunchState {
     pub number: u32,
+    /// Whether its cluster exists, and is the one in the cluster file.
     pub is_cluster_created: bool,
     pub outcome: Option<Outcome>,
     directory: LaunchDirectory,
+}
+
+impl EventCopier {
+    pub fn new(directory: LaunchDirectory, cluster: &ClusterFile) -> Result<Self> {
+        let client = Client::connect_anonymous(cluster)?;
+        Ok(Self { directory, client, histories: Mutex::default(), has_failed: false.into() })
+    }
+
+    pub fn copy_forever(&self) -> ! {
+        loop {
+            thread::sleep(COPY_INTERVAL);
+            self.copy_events();
+        }
+    }
+
+    /// No run depends on its history, so an error is only logged, once for each outage.
+    pub fn copy_events(&self) {
+        let result = self.try_copy_events();
+        let had_failed = self.has_failed.swap(result.is_err(), Ordering::Relaxed);
+        if let (Err(error), false) = (result, had_failed) {
+            tracing::warn!("cannot save the event history: {error:#}");
+        }
+    }
+
+    fn try_copy_events(&self) -> Result<()> {
+        let [history, saved] = &mut *self.histories.lock().unwrap_or_else(PoisonError::into_inner);
+        self.client.get_status_with_history(history)?;
+        if saved.get_start_time().is_some() && saved.get_events() == history.get_events() {
+            return Ok(());
+        }
+        // An earlier driver has the events of nodes that have failed since.
+        load_history(&self.directory)?.into_iter().for_each(|stored| history.merge(stored));
+        let path = self.directory.get_path().join(EventHistory::FILE_NAME);
+        self.directory.writer.replace_bytes(&path, &history.encode_file()?)?;
+        saved.clone_from(history);
+        Ok(())
+    }
 }
 
 impl RunRecord {
@@ -50,7 +103,8 @@ impl RunRecord {
         };
         let launch = LaunchState {
             number: directory.number,
-            is_cluster_created: directory.is_cluster_created(&plan)?,
+            is_cluster_created: plan.cluster_launch == cluster_launch.number
+                && directory.is_cluster_created(&plan)?,
             outcome: directory.read()?,
             directory,
         };
@@ -134,6 +188,16 @@ fn list_launch_rows(directory: &LaunchDirectory) -> Result<Vec<EventRow>> {
     let noun = if hosts.len() == 1 { "host" } else { "hosts" };
     let text = format!("launch {number} started on {} {noun}{origin}", hosts.len());
     add_row(&directory.get_path().join(Plan::FILE_NAME), Health::Healthy, None, text)?;
+    let terms = Terms::list_records(directory)?;
+    for (index, term) in terms.iter().enumerate() {
+        if let Some((path, error)) = &term.error {
+            let text = format!("the driver failed: {}", summarize_error(error));
+            add_row(path, Health::Degraded, Some(&term.host), text)?;
+        } else if let Some(next) = terms.get(index + 1) {
+            let text = format!("the driver was lost, and {} started another", next.host);
+            add_row(&next.host_path, Health::Degraded, Some(&term.host), text)?;
+        }
+    }
     if let Some(Outcome { status, message, .. }) = directory.read()? {
         let verb = match status {
             Status::Finished => "finished",

@@ -15,6 +15,13 @@ use super::shared_file::{create_directory, list_numbers, publish_text, read_text
 /// The files of a launch's terms.
 pub struct Terms(PathBuf);
 
+/// Who claimed a term and how it failed, with the files that say so.
+pub struct TermRecord {
+    pub host: String,
+    pub host_path: PathBuf,
+    pub error: Option<(PathBuf, String)>,
+}
+
 /// One host's view of the lease. It compares no clocks of different hosts.
 pub struct Lease {
     pub terms: Terms,
@@ -28,8 +35,19 @@ pub struct Lease {
 
 impl Terms {
     pub fn open(launch: &LaunchDirectory) -> Result<Self> {
-        let path = launch.get_path().join("drivers");
+        let path = launch.get_path().join(DIRECTORY_NAME);
         create_directory(&path).map(|()| Self(path))
+    }
+
+    /// Returns every term of `launch`, oldest first. It creates no file, so any reader may call it.
+    pub fn list_records(launch: &LaunchDirectory) -> Result<Vec<TermRecord>> {
+        let terms = Self(launch.get_path().join(DIRECTORY_NAME));
+        let read_term = |term| {
+            let [host_path, error_path] = ["host", "error"].map(|name| terms.get_path(term, name));
+            let error = read_text(&error_path)?.map(|error| (error_path, error));
+            Ok(read_text(&host_path)?.map(|host| TermRecord { host, host_path, error }))
+        };
+        (1..).map_while(|term| read_term(term).transpose()).collect()
     }
 
     /// Returns 0 before the first claim.
@@ -100,5 +118,6 @@ impl Lease {
     }
 }
 
+const DIRECTORY_NAME: &str = "drivers";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);

@@ -53,7 +53,10 @@ fn check_existence(
     launch: Option<&LaunchState>,
 ) -> Option<Finding> {
     if let Some(LaunchState { number, is_cluster_created: false, .. }) = launch {
-        return Some(Finding::new(Health::Stopped, format!("launch {number} has not started yet")));
+        return Some(Finding::new(
+            Health::Stopped,
+            format!("launch {number} has not started, or uses another cluster file"),
+        ));
     } else if report.has_answers() {
         let text = "no reachable node belongs to a cluster; for a new cluster, run `create`";
         return report.table_version.is_none().then(|| Finding::new(Health::Stopped, text));

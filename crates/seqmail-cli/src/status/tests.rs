@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use seqmail::events::{Event, EventKind, Location, MemberChange, MemberEvent};
 use seqmail::metrics::MissingVote;
 use seqmail::{ActorFault, ActorId, App, NodeFailure, NodeId};
 use seqmail_core::id::Incarnation;
@@ -200,4 +201,32 @@ fn a_screen_shows_the_troubled_nodes_of_a_large_cluster() {
 fn a_line_that_is_wider_than_the_terminal_is_marked_as_cut() {
     let screen = super::draw_screen(&["1234".to_owned(), "12345".to_owned()], 4);
     assert_contains(&screen, &["1234\n", "123\u{2026}\n"]);
+}
+
+#[test]
+fn nodes_that_restart_together_are_one_event_and_each_restart_of_one_node_is_its_own() {
+    let mut poll = build_poll(Fixture::new(3).build_cluster());
+    let build_restart = |(index, id): (u64, u64)| Event {
+        time: poll.time + Duration::from_millis(100 * index),
+        location: Some(Location { machine: format!("host{id}"), address: format!("host{id}:1") }),
+        kind: EventKind::Member(MemberEvent {
+            change: MemberChange::Restarted,
+            node_id: NodeId(id),
+            join_version: index,
+            table_version: index,
+            downtime: Some(Duration::from_secs(id)),
+            silence: None,
+            recovery: None,
+        }),
+        is_ongoing: false,
+    };
+    let events: Vec<_> = (0..).zip([1, 2, 3, 3, 3]).map(build_restart).collect();
+    let history = serde_json::json!({ "start_time": poll.time, "events": events });
+    poll.history = serde_json::from_value(history).unwrap();
+    let expected = "\
+1970-01-02T00:00:00Z  host1, host2, host3: 3 nodes restarted after 3.0 s down
+1970-01-02T00:00:00Z  host3: node host3:1 restarted after 3.0 s down
+1970-01-02T00:00:00Z  host3: node host3:1 restarted after 3.0 s down
+";
+    assert_contains(&build_monitor().build_report(&poll).to_string(), &[expected]);
 }

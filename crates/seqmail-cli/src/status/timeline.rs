@@ -108,12 +108,7 @@ impl Timeline {
 
     fn add_events(&mut self, events: &[Event], app: &App) {
         let mut failure_times = BTreeMap::new();
-        let is_same_group = |first: &Event, second: &Event| {
-            get_member(first).is_some()
-                && get_member(first).map(|it| it.change) == get_member(second).map(|it| it.change)
-                && second.time.duration_since(first.time).is_ok_and(|gap| gap <= GROUPING_TIME)
-        };
-        for group in events.chunk_by(is_same_group) {
+        for group in group_events(events) {
             let (state, text, cost) = match &group[0].kind {
                 EventKind::Member(first) => {
                     self.describe_members(first.change, group, &mut failure_times)
@@ -213,6 +208,24 @@ impl Timeline {
         let state = if failure_count > 0 { Health::Degraded } else { Health::Healthy };
         (state, text, find_longest(&recoveries, |recovery| recovery.outage))
     }
+}
+
+/// Splits `events` into rows. A node is in a row at most once, so a crash loop shows each restart.
+fn group_events(mut events: &[Event]) -> impl Iterator<Item = &[Event]> {
+    std::iter::from_fn(move || {
+        let (first, others) = events.split_first()?;
+        let get_change = |event| get_member(event).map(|member| member.change);
+        let mut locations = BTreeSet::from([&first.location]);
+        let is_in_group = |event: &&Event| {
+            get_change(first).is_some()
+                && get_change(first) == get_member(event).map(|member| member.change)
+                && event.time.duration_since(first.time).is_ok_and(|gap| gap <= GROUPING_TIME)
+        };
+        let similar = others.iter().take_while(is_in_group);
+        let count =
+            similar.map_while(|event| locations.insert(&event.location).then_some(())).count();
+        events.split_off(..=count)
+    })
 }
 
 fn get_member(event: &Event) -> Option<&MemberEvent> {

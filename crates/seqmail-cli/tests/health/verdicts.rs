@@ -177,8 +177,16 @@ pub fn launches_are_stopped_failed_and_finished_with_their_history() {
     let report = workspace.wait_for_verdict(&dashboard, "finished", 0);
     assert_eq!(report["verdict"]["findings"].as_array().unwrap().len(), 1);
     assert_eq!(json!(dashboard.browser.list_texts("#nodes, .chart")), json!([]));
-    let events =
-        ["aunch 1 started", "aunch 1 was interrupted", "aunch 2 failed", "aunch 3 finished"];
+    let events = [
+        "aunch 1 started",
+        "a turn of Module/2 running",
+        "aunch 1 was interrupted",
+        " restarted",
+        "driver failed: the finish condition failed: planted hook bug",
+        "aunch 2 failed",
+        "aunch 3 finished",
+    ];
     workspace.wait_for_events("", &events);
+    workspace.wait_for_events("", &["launch 2 started", "the driver was lost", "launch 2 failed"]);
     dashboard.wait_for_element("#events", &events.into_iter().rev().collect::<Vec<_>>());
 }

@@ -9,7 +9,7 @@ use std::{io, mem};
 
 use serde::{Deserialize, Serialize};
 
-use super::log::{EventCursor, EventUpdate, read_history, write_history};
+use super::log::{EventCursor, EventUpdate, encode_history, read_history};
 use super::{Event, EventKind, Location, MemberEvent, Recovery};
 use crate::NodeId;
 use crate::metrics::Severity;
@@ -43,14 +43,16 @@ enum EventKey {
 }
 
 impl EventHistory {
+    pub const FILE_NAME: &str = super::log::FILE_NAME;
+
     /// Reads what one node has recorded. The node may be running or stopped.
     pub fn load(data_directory: &Path) -> io::Result<Self> {
         read_history(data_directory)
     }
 
-    /// Replaces the file that [`EventHistory::load`] reads from `directory`, atomically.
-    pub fn save(&self, directory: &Path) -> io::Result<()> {
-        write_history(directory, self)
+    /// Returns the content of the file `FILE_NAME`, which [`EventHistory::load`] reads.
+    pub fn encode_file(&self) -> io::Result<Vec<u8>> {
+        encode_history(self)
     }
 
     /// Returns the events, oldest first.

@@ -137,7 +137,11 @@ pub(super) fn read_history(data_directory: &Path) -> io::Result<EventHistory> {
     Ok(history)
 }
 
+pub(super) fn encode_history(history: &EventHistory) -> io::Result<Vec<u8>> {
+    Ok(serde_json::to_vec(&HistoryFile { format_version: FORMAT_VERSION, history })?)
+}
+
 pub(super) fn write_history(data_directory: &Path, history: &EventHistory) -> io::Result<()> {
-    let bytes = serde_json::to_vec(&HistoryFile { format_version: FORMAT_VERSION, history })?;
+    let bytes = encode_history(history)?;
     write_atomically(&data_directory.join(FILE_NAME), |file| file.write_all(&bytes))
 }
