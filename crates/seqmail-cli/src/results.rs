@@ -128,5 +128,6 @@ fn format_report(report: &AuditReport) -> String {
          queued    {queued_count} ({queued_output_count} for named clients)\n"
     );
     text.extend(report.mismatches.iter().map(|mismatch| format!("mismatch: {mismatch}\n")));
+    text.extend(report.possible_losses.iter().map(|loss| format!("warning: {loss}\n")));
     text
 }

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::{ActorRecord, DeliveryKind, Record};
 use crate::id::{ActorId, CLIENT_GROUP};
+use crate::placement::Divergence;
 
 const MAX_LISTED_MISMATCHES: usize = 100;
 
@@ -42,6 +43,8 @@ pub struct AuditReport {
     pub mismatch_count: u64,
     /// The first 100.
     pub mismatches: Vec<Mismatch>,
+    /// Machines that were declared lost, and returned with records that may have committed.
+    pub possible_losses: Vec<Divergence>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -66,11 +69,22 @@ pub enum Mismatch {
     DuplicateActor(ActorId),
     #[error("all pairs: {accepted} messages were accepted, {handled} handled and {queued} queued")]
     ClusterTotal { accepted: u64, handled: u64, queued: u64 },
+    #[error("{0}")]
+    LostCommits(Divergence),
 }
 
 impl AuditReport {
     pub fn is_balanced(&self) -> bool {
         self.mismatch_count == 0
+    }
+
+    /// A cut from which commits are missing as a whole still balances, so the table names them.
+    pub fn add_divergence(&mut self, divergence: Divergence) {
+        if divergence.has_lost_commit() {
+            self.add_mismatch(Mismatch::LostCommits(divergence));
+        } else {
+            self.possible_losses.push(divergence);
+        }
     }
 
     fn add_mismatch(&mut self, mismatch: Mismatch) {

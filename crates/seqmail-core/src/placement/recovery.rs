@@ -1,6 +1,7 @@
 //! What the table records about shards that continue without one of their complete replicas.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,14 +30,14 @@ pub struct Fork {
     pub declared_peer: Option<NodeId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Divergence {
     pub machine: String,
     pub records: Vec<LostRecords>,
 }
 
 /// Records of one shard that its current history lacks.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRecords {
     pub shard: ShardId,
     /// The position from which the shard continued.
@@ -49,6 +50,23 @@ pub struct LostRecords {
 impl Divergence {
     pub fn has_lost_commit(&self) -> bool {
         self.records.iter().any(|records| records.is_committed)
+    }
+}
+
+impl fmt::Display for Divergence {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.has_lost_commit() { "commits" } else { "possibly committed records" };
+        write!(formatter, "machine {} has {kind} that the run's history lacks:", self.machine)?;
+        for (index, LostRecords { shard, base, end, .. }) in self.records.iter().enumerate() {
+            let separator = if index == 0 { "" } else { "," };
+            write!(
+                formatter,
+                "{separator} shard {shard} from record {} to {}",
+                base.index + 1,
+                end.index
+            )?;
+        }
+        Ok(())
     }
 }
 

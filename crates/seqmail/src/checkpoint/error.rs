@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use seqmail_core::checkpoint::{FileError, ValidationError};
 use seqmail_core::format::DecodeError;
+use seqmail_core::placement::Divergence;
 
 use crate::ClientError;
 
@@ -20,6 +21,8 @@ pub enum CheckpointError {
     Unstable(u32),
     #[error("a node sent an invalid snapshot: {0}")]
     MalformedSnapshot(DecodeError),
+    #[error("the run's state is wrong, and can only be exported: {0}")]
+    LostCommits(Divergence),
     #[error("directory {0} has no checkpoint")]
     NotFound(PathBuf),
     #[error("cannot read checkpoint {path}: {error}")]

@@ -2,6 +2,7 @@
 
 use seqmail_core::checkpoint::{Auditor, Record};
 use seqmail_core::format::client::SnapshotContent;
+use seqmail_core::placement::Divergence;
 
 use super::Client;
 use crate::{AuditReport, Checkpoint, CheckpointError};
@@ -11,7 +12,16 @@ impl Client {
     /// exactly its handled and its queued ones. A mismatch is in the report, and is not an error.
     pub fn audit(&self) -> Result<AuditReport, CheckpointError> {
         let start = |_: &_| Ok(Auditor::default());
-        Ok(self.fold_snapshot("audit", SnapshotContent::Counters, start, add_record)?.finish())
+        let mut report =
+            self.fold_snapshot("audit", SnapshotContent::Counters, start, add_record)?.finish();
+        self.list_divergences().into_iter().for_each(|entry| report.add_divergence(entry));
+        Ok(report)
+    }
+
+    /// Call after a cut, which brings the client's table up to that of every primary.
+    pub(super) fn list_divergences(&self) -> Vec<Divergence> {
+        let table = self.shared.lock().core.get_table().cloned();
+        table.iter().flat_map(|table| table.recovery.diverged_nodes.values().cloned()).collect()
     }
 }
 

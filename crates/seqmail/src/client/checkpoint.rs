@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
-use seqmail_core::placement::ShardMap;
+use seqmail_core::placement::{Divergence, ShardMap};
 
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
@@ -136,6 +136,11 @@ impl Client {
                 }
                 SnapshotStep::Complete => {
                     self.check_fence()?;
+                    // A restore would forget the loss.
+                    let mut divergences = self.list_divergences().into_iter();
+                    if let Some(divergence) = divergences.find(Divergence::has_lost_commit) {
+                        return Err(CheckpointError::LostCommits(divergence));
+                    }
                     let checkpoint = pending.take().expect(STARTED_FIRST).publish()?;
                     if kind != SnapshotKind::Final {
                         return Ok(checkpoint);

@@ -1,0 +1,185 @@
+//! One disk fault beside absent machines, on real sockets and files.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::{
+    Actor, ActorId, Address, App, CheckpointError, Client, Context, Limits, Mismatch, NodeId,
+    ReplyTo,
+};
+use serde::{Deserialize, Serialize};
+
+const NAME: &str = "test";
+const COUNTER: Address<Counter> = Address::new(1);
+
+#[derive(Serialize, Deserialize)]
+struct Counter(u32);
+
+impl Actor for Counter {
+    const GROUP: u16 = 1;
+    type Message = ReplyTo<u32>;
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, reply_to: &ReplyTo<u32>) {
+        self.0 += 1;
+        context.reply(*reply_to, &self.0).unwrap();
+    }
+}
+
+/// The files of a data directory, by relative path.
+type DiskCopy = BTreeMap<PathBuf, Vec<u8>>;
+
+fn start_cluster(node_count: usize) -> TestCluster {
+    let app = App::new("recovery-test", 1).register::<Counter>();
+    let mut cluster = TestCluster::prepare_nodes(app, Limits::default(), node_count);
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    cluster.connect(NAME).wait_until_redundant().unwrap();
+    cluster
+}
+
+fn connect_anonymously(cluster: &TestCluster) -> Client {
+    let client = Client::connect_anonymous(&cluster.file).unwrap();
+    client.set_timeout(TIMEOUT);
+    client
+}
+
+fn increment_counter(cluster: &TestCluster) -> u32 {
+    cluster.connect(NAME).request(COUNTER, |reply_to| reply_to).unwrap()
+}
+
+fn get_node_id(cluster: &TestCluster, index: usize) -> NodeId {
+    let status = connect_anonymously(cluster).get_status().unwrap();
+    let node = status.nodes.iter().find(|node| node.address == cluster.file.get_addresses()[index]);
+    node.unwrap().status.as_ref().unwrap().node_id
+}
+
+fn read_files(root: &Path) -> DiskCopy {
+    let entries = fs::read_dir(root).unwrap().map(|entry| entry.unwrap());
+    let files = entries.flat_map(|entry| match entry.file_type().unwrap().is_dir() {
+        true => (read_files(&entry.path()).into_iter())
+            .map(|(path, content)| (Path::new(&entry.file_name()).join(path), content))
+            .collect(),
+        false => vec![(entry.file_name().into(), fs::read(entry.path()).unwrap())],
+    });
+    files.collect()
+}
+
+/// Restarts the node for a consistent copy.
+fn copy_disk(cluster: &mut TestCluster, index: usize) -> DiskCopy {
+    cluster.stop_node(index);
+    let copy = read_files(&cluster.get_data_directory(index));
+    cluster.start_node(index);
+    connect_anonymously(cluster).wait_until_redundant().unwrap();
+    copy
+}
+
+fn restore_disk(cluster: &TestCluster, index: usize, copy: &DiskCopy) {
+    cluster.wipe_node(index);
+    for (path, content) in copy {
+        let path = cluster.get_data_directory(index).join(path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, content).unwrap();
+    }
+}
+
+fn wait_until_awaited(client: &Client, node_id: NodeId) {
+    wait_until("the cluster waits for the node", || {
+        client.get_status().ok()?.list_awaited_nodes().contains(&node_id).then_some(())
+    });
+}
+
+/// Returns the indexes of the nodes that have the counter's commits.
+fn find_complete_replicas(cluster: &TestCluster) -> [usize; 2] {
+    let table = connect_anonymously(cluster).get_status().unwrap().table.unwrap();
+    let assignment = table.get_assignment(table.shard_map.get_shard(COUNTER.into())).unwrap();
+    assignment.complete.map(|node_id| {
+        let address = &table.members[&node_id].address;
+        cluster.file.get_addresses().iter().position(|other| other == address).unwrap()
+    })
+}
+
+#[test]
+fn old_disk_waits_for_its_peer_and_is_reported() {
+    let mut cluster = start_cluster(5);
+    let copies: Vec<_> = (0..5).map(|index| copy_disk(&mut cluster, index)).collect();
+    assert_eq!(increment_counter(&cluster), 1);
+    let [old, peer] = find_complete_replicas(&cluster);
+    let peer_id = get_node_id(&cluster, peer);
+    // Dropping them stops all nodes before any failover can end.
+    let nodes: Vec<_> = cluster.nodes.iter_mut().map(Option::take).collect();
+    std::thread::scope(|scope| nodes.into_iter().for_each(|node| _ = scope.spawn(|| drop(node))));
+    restore_disk(&cluster, old, &copies[old]);
+    (0..5).filter(|index| *index != peer).for_each(|index| cluster.start_node(index));
+    let client = connect_anonymously(&cluster);
+    wait_until_awaited(&client, peer_id);
+    wait_until("the old disk is reported", || {
+        let status = client.get_status().unwrap();
+        let mut statuses = status.nodes.iter().flat_map(|node| &node.status);
+        let old_id = get_node_id(&cluster, old);
+        statuses.any(|node| node.has_lost_writes && node.node_id == old_id).then_some(())
+    });
+    cluster.start_node(peer);
+    assert_eq!(increment_counter(&cluster), 2);
+    assert!(client.audit().unwrap().is_balanced());
+}
+
+#[test]
+fn two_machines_recover_from_one_wiped_disk() {
+    let mut cluster = start_cluster(2);
+    for (count, index) in (1..).zip([0, 1]) {
+        assert_eq!(increment_counter(&cluster), count);
+        cluster.stop_node(index);
+        cluster.wipe_node(index);
+        cluster.start_node(index);
+        connect_anonymously(&cluster).wait_until_redundant().unwrap();
+    }
+    assert_eq!(increment_counter(&cluster), 3);
+}
+
+#[test]
+fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit() {
+    let mut cluster = start_cluster(3);
+    let (old, peer, third) = (0, 1, 2);
+    let copy = copy_disk(&mut cluster, old);
+    cluster.stop_node(third);
+    assert_eq!(increment_counter(&cluster), 1);
+    let peer_id = get_node_id(&cluster, peer);
+    [old, peer].into_iter().for_each(|index| cluster.stop_node(index));
+    restore_disk(&cluster, old, &copy);
+    [old, third].into_iter().for_each(|index| cluster.start_node(index));
+    let client = connect_anonymously(&cluster);
+    wait_until_awaited(&client, peer_id);
+    client.declare_lost(&[peer_id]).unwrap();
+    assert_eq!(increment_counter(&cluster), 1);
+
+    cluster.start_node(peer);
+    let report = wait_until("the audit fails", || {
+        Some(client.audit().unwrap()).filter(|report| !report.is_balanced())
+    });
+    let [Mismatch::LostCommits(divergence)] = &report.mismatches[..] else { panic!("{report:?}") };
+    assert_eq!(divergence.machine, "machine-1");
+    let result = client.write_checkpoint(tempfile::tempdir().unwrap());
+    assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
+
+    // At its next start the node sets its journal aside, and rejoins with an empty one.
+    wait_until("the node has stored the report", || {
+        let status = client.get_status().unwrap();
+        let version = status.table?.version;
+        let mut statuses = status.nodes.iter().flat_map(|node| &node.status);
+        statuses.any(|node| node.node_id == peer_id && node.table_version == version).then_some(())
+    });
+    cluster.stop_node(peer);
+    let journal_path = cluster.get_data_directory(peer).join(format!("journal-{peer_id}"));
+    let journal = read_files(&journal_path);
+    cluster.start_node(peer);
+    client.wait_until_redundant().unwrap();
+    assert_ne!(get_node_id(&cluster, peer), peer_id);
+    assert!(read_files(&journal_path) == journal);
+    assert!(!client.audit().unwrap().is_balanced());
+}
