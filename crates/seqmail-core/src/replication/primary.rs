@@ -153,9 +153,11 @@ impl Primary {
         {
             environment.evidence.floors.record_commit(copy.shard, position);
             self.committed = self.committed.max(position);
-            copy.log.commit_index = self.committed.index;
+            let awaited_index = Some(self.committed.index);
+            copy.log.commit_index =
+                self.poll_witnessed_index(copy, awaited_index, &mut environment.links);
             while let Some(record) = self.uncommitted.front()
-                && record.index <= position.index
+                && record.index <= copy.log.commit_index
             {
                 self.uncommitted_bytes -= record.byte_count;
                 let latency = environment.now - record.sealed_at;
