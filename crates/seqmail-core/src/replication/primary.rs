@@ -153,11 +153,9 @@ impl Primary {
         {
             environment.evidence.floors.record_commit(copy.shard, position);
             self.committed = self.committed.max(position);
-            let awaited_index = Some(self.committed.index);
-            copy.log.commit_index =
-                self.poll_witnessed_index(copy, awaited_index, &mut environment.links);
+            copy.log.commit_index = self.committed.index;
             while let Some(record) = self.uncommitted.front()
-                && record.index <= copy.log.commit_index
+                && record.index <= position.index
             {
                 self.uncommitted_bytes -= record.byte_count;
                 let latency = environment.now - record.sealed_at;
