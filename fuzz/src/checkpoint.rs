@@ -77,7 +77,12 @@ fn build_records() -> Vec<Record> {
             accepted_total: 4,
             sequence_floor: 5,
             outbound: vec![(recipient, 7)],
-            timers: vec![Timer { id: 1, due: 2, pacing: Pacing::Recipient(recipient) }],
+            timers: vec![Timer {
+                id: 1,
+                due: 2,
+                pacing: Pacing::Recipient(recipient),
+                delay: Some(3),
+            }],
             state: Some(payload.clone()),
             ..ActorRecord::default()
         }),

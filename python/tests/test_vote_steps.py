@@ -83,5 +83,6 @@ def test_each_step_takes_its_own_votes(cluster: LocalCluster, first_key: int, mo
             module and STEP_COUNT - 1 in module.steps for module in client.read_many(Module, keys)
         )
     )
-    assert [module.steps for module in client.read_many(Module, keys)] == [expected] * MODULE_COUNT
+    actual = [module and module.steps for module in client.read_many(Module, keys)]
+    assert actual == [expected] * MODULE_COUNT
     cluster.wait_until(lambda: client.audit()["queued"] == 0)

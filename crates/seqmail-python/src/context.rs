@@ -160,13 +160,21 @@ impl Context {
     /// one also waits until the actor's recipients have room, so that its sends are not refused.
     #[pyo3(signature = (timer_id, delay, *, paced = false))]
     fn set_timer(&self, timer_id: TimerId, delay: f64, paced: bool) -> PyResult<()> {
-        self.schedule_timer(timer_id, SystemTime::now() + convert_seconds("delay", delay)?, paced)
+        let delay = convert_seconds("delay", delay)?;
+        self.use_context(|context| match paced {
+            true => context.set_paced_timer(timer_id, delay),
+            false => context.set_timer(timer_id, delay),
+        })
     }
 
     /// Like `set_timer`, with the Unix time at which the timer is due.
     #[pyo3(signature = (timer_id, due, *, paced = false))]
     fn set_timer_at(&self, timer_id: TimerId, due: f64, paced: bool) -> PyResult<()> {
-        self.schedule_timer(timer_id, SystemTime::UNIX_EPOCH + convert_seconds("due", due)?, paced)
+        let due = SystemTime::UNIX_EPOCH + convert_seconds("due", due)?;
+        self.use_context(|context| match paced {
+            true => context.set_paced_timer_at(timer_id, due),
+            false => context.set_timer_at(timer_id, due),
+        })
     }
 
     /// Sets a timer that fires as soon as a send to `recipient` would find room.
@@ -199,13 +207,6 @@ impl Context {
         };
         let loan = Loan { object: Bound::new(py, object)?, generator };
         Ok(run(&loan.object))
-    }
-
-    fn schedule_timer(&self, id: TimerId, due: SystemTime, is_paced: bool) -> PyResult<()> {
-        self.use_context(|context| match is_paced {
-            true => context.set_paced_timer_at(id, due),
-            false => context.set_timer_at(id, due),
-        })
     }
 
     #[inline]

@@ -191,9 +191,10 @@ impl Context<'_> {
         self.send_to(ActorId::for_client(client_name), output)
     }
 
-    /// Sets or replaces the durable timer `id`. It fires once, after at least `delay`.
+    /// Sets or replaces the durable timer `id`. It fires once, after `delay`, even if the actor
+    /// moves to a machine with another clock.
     pub fn set_timer(&mut self, id: TimerId, delay: Duration) {
-        self.turn.set_timer(id, compute_due_time(delay));
+        self.set_relative_timer(id, delay, Pacing::None);
     }
 
     /// Sets or replaces the durable timer `id`. It fires once, at `due` or later.
@@ -205,7 +206,7 @@ impl Context<'_> {
     /// Like [`Context::set_timer`], but once due the timer also waits until each of the actor's
     /// recent recipients has room. The sends of its turn are then not refused for a backlog.
     pub fn set_paced_timer(&mut self, id: TimerId, delay: Duration) {
-        self.turn.set_paced_timer(id, compute_due_time(delay), Pacing::AllRecipients);
+        self.set_relative_timer(id, delay, Pacing::AllRecipients);
     }
 
     /// Like [`Context::set_paced_timer`], with the time at which the timer is due.
@@ -217,14 +218,18 @@ impl Context<'_> {
     /// Sets or replaces the durable timer `id`. It fires once, as soon as a send to `recipient`
     /// would not be refused for lack of room.
     pub fn wake_when_room(&mut self, id: TimerId, recipient: impl Into<ActorId>) {
-        let pacing = Pacing::Recipient(recipient.into());
-        self.turn.set_paced_timer(id, compute_due_time(Duration::ZERO), pacing);
+        self.set_relative_timer(id, Duration::ZERO, Pacing::Recipient(recipient.into()));
     }
 
     /// Does nothing if the timer `id` is not set.
     #[inline]
     pub fn cancel_timer(&mut self, id: TimerId) {
         self.turn.cancel_timer(id);
+    }
+
+    fn set_relative_timer(&mut self, id: TimerId, delay: Duration, pacing: Pacing) {
+        let now = to_wall_time(SystemTime::now());
+        self.turn.set_relative_timer(id, now, to_microseconds(delay), pacing);
     }
 
     /// Calls `send`, unless `group` does not take this kind of message.
@@ -273,10 +278,6 @@ impl fmt::Display for Refusals {
             None => Ok(()),
         }
     }
-}
-
-fn compute_due_time(delay: Duration) -> WallTime {
-    to_wall_time(SystemTime::now()).saturating_add(to_microseconds(delay))
 }
 
 /// Saturates at both ends.

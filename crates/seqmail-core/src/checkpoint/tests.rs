@@ -215,7 +215,7 @@ fn file_without_a_whole_block_is_rejected() {
 fn encoding_is_stable() {
     let mut cut = Cut::new();
     let pacing = crate::turn::Pacing::Recipient(IDLE);
-    cut.recipient.timers.push(crate::turn::Timer { id: 1, due: 2, pacing });
+    cut.recipient.timers.push(crate::turn::Timer { id: 1, due: 2, pacing, delay: None });
     (cut.recipient.voters, cut.recipient.state) =
         (vec![SENDER], Some(Bytes::from_static(b"state")));
     cut.recipient.step_progress = Some(crate::turn::StepProgress {

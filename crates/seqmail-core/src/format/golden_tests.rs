@@ -152,6 +152,11 @@ impl Listing {
                 is_draining: true,
             }),
             PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
+            PeerMessage::Clock(ClockMessage::Request { sent_at: 1 }),
+        ]);
+        self.add_enum(&[
+            ClockMessage::Request { sent_at: 1 },
+            ClockMessage::Reply { sent_at: 1, wall_time: 2 },
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
         let (sender, recipient) = (PEER, ACTOR);
@@ -333,7 +338,7 @@ impl Listing {
             mailbox_count: 2,
             parked_count: 3,
             mailbox_age: Some(DURATION),
-            timers: vec![Timer { id: 4, due: 5, pacing: Pacing::None }],
+            timers: vec![Timer { id: 4, due: 5, pacing: Pacing::None, delay: Some(6) }],
             step: Some(StepInspection { voters, missing_voters, wait_time: DURATION }),
             accepted_total: 6,
             handled_total: 7,

@@ -17,6 +17,7 @@ use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::io::{Frame, FramePart};
 use crate::journal::Lsn;
 use crate::placement::{LostRecords, Table, TableDelta};
+use crate::time::WallTime;
 
 /// Smaller bodies are copied into the frame; larger ones are referenced.
 const MIN_REFERENCED_BYTES: usize = 1024;
@@ -59,6 +60,14 @@ pub enum PeerMessage {
     },
     Administer(Administration),
     Evidence(EvidenceMessage),
+    Clock(ClockMessage),
+}
+
+/// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum ClockMessage {
+    Request { sent_at: u64 },
+    Reply { sent_at: u64, wall_time: WallTime },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

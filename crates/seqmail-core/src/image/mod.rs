@@ -3,6 +3,7 @@
 //! A commit record, a standby's delta, a full copy and a checkpoint are all an [`Update`]: a list
 //! of operations that applies atomically. Replicas never run handlers.
 
+mod clock_offsets;
 mod operation;
 mod pending;
 mod record;
@@ -17,6 +18,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
+pub(crate) use clock_offsets::ClockSample;
 pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;
@@ -25,6 +27,7 @@ pub(crate) use timers::TimerSet;
 pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};
 
+use self::clock_offsets::ClockOffsets;
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
@@ -40,6 +43,7 @@ pub(crate) struct ShardImage {
     /// The last known position of recent earlier epochs in this history.
     ancestors: Vec<Position>,
     pub actors: Vec<ActorImage>,
+    clock_offsets: ClockOffsets,
     chunks: BTreeMap<ChunkId, Chunk>,
     outbox_bytes: usize,
     inbox_bytes: usize,

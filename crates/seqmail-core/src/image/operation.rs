@@ -7,7 +7,7 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, ShardImage, Slot, TimerSet};
+use super::{ActorImage, ChunkId, ClockOffsets, ShardImage, Slot, TimerSet};
 use crate::format::codec::{Reader, Writer};
 use crate::format::{DecodeError, append_value};
 use crate::id::Position;
@@ -52,6 +52,8 @@ pub(super) const GROUP_HEADER_BYTES: usize = 5;
 pub(super) const STEP_PROGRESS: u8 = 15;
 /// A count, then changes: 0 and the id of a timer to cancel, or 1 and a timer to set, as `postcard`.
 pub(super) const TIMER_CHANGES: u8 = 16;
+/// The shard's `ClockOffsets`, as `postcard`.
+const CLOCK_OFFSETS: u8 = 17;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -132,6 +134,11 @@ pub(super) fn write_value(
 ) {
     write_tag(buffer, tag, slot);
     append_value(buffer, value);
+}
+
+pub(super) fn write_clock_offsets(buffer: &mut Vec<u8>, offsets: &ClockOffsets) {
+    buffer.push(CLOCK_OFFSETS);
+    append_value(buffer, offsets);
 }
 
 /// The chunk's bytes must follow.
@@ -247,6 +254,7 @@ impl ShardImage {
                     }
                     removed.into_iter().for_each(|id| self.remove_chunk(id));
                 }
+                CLOCK_OFFSETS => self.clock_offsets = reader.read_value()?,
                 GROUP => drop(reader.read_u32()?),
                 _ => return Err(DecodeError("unknown operation")),
             }

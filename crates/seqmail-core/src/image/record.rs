@@ -10,11 +10,11 @@ use bytes::Bytes;
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, IncrementWriter, RECEIPTS, REMOVE_INBOUND, REMOVE_OUTBOUND, SENDS,
-    SET_INBOUND, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_pairs, write_put_chunk,
-    write_remove_chunk, write_reset_actor, write_tag, write_value,
+    SET_INBOUND, STATE, STEP_PROGRESS, TIMER_CHANGES, VOTERS, write_clock_offsets, write_pairs,
+    write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, PendingTransfer, ShardImage, Slot, Update};
+use super::{ActorImage, ChunkId, ClockOffsets, PendingTransfer, ShardImage, Slot, Update};
 use crate::format::append_value;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::codec::{Reader, Writer};
@@ -337,6 +337,12 @@ impl ShardLog {
         let progress = actor.step_progress.get_or_insert_default();
         change(progress, &actor.outbound);
         write_value(&mut self.operations, STEP_PROGRESS, slot, progress);
+    }
+
+    pub(super) fn record_clock_offsets(&mut self, offsets: ClockOffsets) {
+        self.request_commit();
+        write_clock_offsets(&mut self.operations, &offsets);
+        self.image.clock_offsets = offsets;
     }
 
     pub fn add_inbox_chunk(&mut self, bytes: Bytes) -> ChunkId {

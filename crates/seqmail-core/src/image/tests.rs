@@ -122,7 +122,12 @@ fn record_step(log: &mut ShardLog, states: &mut [Vec<u8>], step: Step) {
             log.record_sends(slot, &context);
         }
         Step::SetTimer { slot, due } => {
-            let timer = Timer { id: (due % 12) as u32, due, pacing: Pacing::None };
+            let timer = Timer {
+                id: (due % 12) as u32,
+                due,
+                pacing: Pacing::None,
+                delay: due.checked_sub(1 << 63),
+            };
             log.record_timers(slot, [(timer.id, (due % 5 > 0).then_some(timer))].into_iter());
         }
         Step::RemovePairs { slot, choice } => {

@@ -222,7 +222,7 @@ mod tests {
             1 => Pacing::AllRecipients,
             key => Pacing::Recipient(ActorId { group: 1, key }),
         };
-        Timer { id, due, pacing }
+        Timer { id, due, pacing, delay: None }
     }
 
     proptest! {

@@ -9,7 +9,8 @@ use bytes::{Bytes, BytesMut};
 
 use super::operation::{
     ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS, TIMERS, VOTERS,
-    write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks, write_tag, write_value,
+    write_clock_offsets, write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks,
+    write_tag, write_value,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{ActorImage, Chunk, ChunkId, PendingTransfer, SavedState, ShardImage, Slot, Update};
@@ -45,6 +46,7 @@ impl ShardImage {
                 writer.write_actor(slot as Slot, actor, base);
             }
         }
+        writer.write_group(None, |buffer| write_clock_offsets(buffer, &self.clock_offsets));
         writer.write_group(None, |buffer| write_retain_chunks(buffer, self.chunks.keys().copied()));
         let (mut outbox_ids, mut outbox_bytes) = (Vec::new(), 0);
         for (&id, chunk) in self.chunks.iter().filter(|(_, chunk)| is_changed(chunk.modified_index))

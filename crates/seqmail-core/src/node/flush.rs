@@ -39,6 +39,7 @@ impl Node {
             let Environment { evidence, storage, links, .. } = &mut self.environment;
             evidence.answer_witness_requests(storage, links);
             self.record_chunk_changes();
+            self.update_clock_offsets();
             self.flush_shards();
             self.answer_committed_imports();
             self.handle_link_events();
@@ -178,6 +179,8 @@ impl Node {
             let log = &mut local.replica.copy.log;
             let host = local.host.get_or_insert_with(|| {
                 tracing::debug!(shard = %local.id, epoch = primary_epoch.0, "started a primary");
+                log.adopt_timers(environment.config.node_id, self.wall_time);
+                self.clocks.last_update = None;
                 Box::new(ShardHost::new(
                     local.id,
                     primary_epoch,

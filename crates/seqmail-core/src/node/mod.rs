@@ -5,6 +5,7 @@
 
 mod batching;
 mod clients;
+mod clocks;
 mod delays;
 mod dispatch;
 mod divergence;
@@ -32,6 +33,7 @@ pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
+use self::clocks::PeerClocks;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::round::Round;
@@ -78,6 +80,7 @@ pub enum Output {
 pub struct Node {
     environment: Environment,
     wall_time: WallTime,
+    clocks: PeerClocks,
     application: Arc<Application>,
     tables: TableCopy,
     /// The table lists this incarnation as up. Until then the node acts for no shard.
@@ -160,6 +163,7 @@ impl Node {
             recovered.images.into_iter().map(|(shard, image)| Replica::new(shard, image));
         let mut node = Self {
             wall_time: now.wall,
+            clocks: PeerClocks::default(),
             application,
             tables: TableCopy::new(recovered.table),
             is_joined: false,

@@ -112,6 +112,7 @@ impl Node {
                 self.controller.handle_report(*report, recipients, environment)
             }
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
+            PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())

@@ -16,10 +16,25 @@ use crate::time::WallTime;
 pub type TimerId = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredTimer", into = "StoredTimer")]
 pub struct Timer {
     pub id: TimerId,
     pub due: WallTime,
     pub pacing: Pacing,
+    /// The microseconds for which a relative timer was set. Its `due` follows its actor's machine.
+    pub delay: Option<u64>,
+}
+
+/// The encoding of a `Timer`. Format version 1 has only the first three kinds.
+#[derive(Serialize, Deserialize)]
+struct StoredTimer(TimerId, WallTime, TimerKind);
+
+#[derive(Serialize, Deserialize)]
+enum TimerKind {
+    Unpaced,
+    AllRecipients,
+    Recipient(ActorId),
+    Relative(u64, Pacing),
 }
 
 /// What a timer waits for once it is due. It is deferred, never skipped.
@@ -123,7 +138,13 @@ impl TurnContext {
     }
 
     pub fn set_paced_timer(&mut self, id: TimerId, due: WallTime, pacing: Pacing) {
-        self.timer_changes.push((id, Some(Timer { id, due, pacing })));
+        self.timer_changes.push((id, Some(Timer { id, due, pacing, delay: None })));
+    }
+
+    /// Sets a timer that is due `delay` microseconds after `now`, whichever machine runs it.
+    pub fn set_relative_timer(&mut self, id: TimerId, now: WallTime, delay: u64, pacing: Pacing) {
+        let timer = Timer { id, due: now.saturating_add(delay), pacing, delay: Some(delay) };
+        self.timer_changes.push((id, Some(timer)));
     }
 
     /// Replaces the senders whose votes make this step actor's next steps.
@@ -203,6 +224,30 @@ impl TurnContext {
             end += 1;
         }
         self.recipients.truncate(end);
+    }
+}
+
+impl From<Timer> for StoredTimer {
+    fn from(Timer { id, due, pacing, delay }: Timer) -> Self {
+        let kind = match (delay, pacing) {
+            (Some(delay), _) => TimerKind::Relative(delay, pacing),
+            (None, Pacing::None) => TimerKind::Unpaced,
+            (None, Pacing::AllRecipients) => TimerKind::AllRecipients,
+            (None, Pacing::Recipient(recipient)) => TimerKind::Recipient(recipient),
+        };
+        Self(id, due, kind)
+    }
+}
+
+impl From<StoredTimer> for Timer {
+    fn from(StoredTimer(id, due, kind): StoredTimer) -> Self {
+        let (delay, pacing) = match kind {
+            TimerKind::Relative(delay, pacing) => (Some(delay), pacing),
+            TimerKind::Unpaced => (None, Pacing::None),
+            TimerKind::AllRecipients => (None, Pacing::AllRecipients),
+            TimerKind::Recipient(recipient) => (None, Pacing::Recipient(recipient)),
+        };
+        Self { id, due, pacing, delay }
     }
 }
 

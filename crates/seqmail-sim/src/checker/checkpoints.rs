@@ -9,6 +9,7 @@ use seqmail_core::id::{ActorId, CLIENT_GROUP};
 
 use super::{Violation, ensure, violation};
 use crate::workload::Workload;
+use crate::workload::pacing::remove_relative_due;
 
 /// A checkpoint that has been read back from its file.
 pub(crate) struct Checkpoint {
@@ -52,7 +53,14 @@ impl Checkpoint {
         for id in actors.keys().chain(earlier_actors.keys()) {
             let [found, expected] = [&actors, &earlier_actors].map(|actors| {
                 let actor = actors.get(id).copied().cloned().unwrap_or_default();
-                (actor.accepted_total, actor.handled_total, actor.timers, actor.state)
+                let timers =
+                    actor.timers.into_iter().map(|timer| (timer.id, remove_relative_due(timer)));
+                (
+                    actor.accepted_total,
+                    actor.handled_total,
+                    BTreeMap::from_iter(timers),
+                    actor.state,
+                )
             });
             ensure!(found == expected, Checkpoint, "{id} changed after the cluster had stopped");
         }

@@ -1,6 +1,6 @@
 //! The simulated application: one nondeterministic actor type that reports to the history checker.
 
-mod pacing;
+pub(crate) mod pacing;
 pub(crate) mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -47,6 +47,8 @@ pub enum Reaction {
     Amplify { cycle: Arc<[ActorId]>, hop_count: u8 },
     /// Sends to each of `recipients` on every tick of an unpaced timer, and skips no late tick.
     Tick { recipients: Vec<ActorId>, period: Duration, tick_count: u32 },
+    /// Sends to `recipient` from a relative timer.
+    SendLater { recipient: ActorId, delay: Duration },
     /// Replaces the state's data, and replies so that the turn is recorded at once.
     Store(Vec<u8>),
     /// Starts a vertex of the step graph, unless it has started.
@@ -371,6 +373,7 @@ impl Handler<'_> {
             Reaction::Tick { recipients, period, tick_count } => {
                 self.start_ticks(recipients, period, tick_count)
             }
+            Reaction::SendLater { recipient, delay } => self.send_later(recipient, delay),
             Reaction::Store(data) => {
                 (self.state.data, self.has_stored) = (data, true);
                 self.send(vec![sender], Reaction::Forward(vec![]));

@@ -13,6 +13,7 @@ use crate::random::Draw;
 
 const RETRY_TIMER: TimerId = 101;
 const TICK_TIMER: TimerId = 102;
+const LATER_TIMER: TimerId = 103;
 /// A pair with no more messages than this is never paused.
 const LIGHT_PAIR_COUNT: usize = 2;
 
@@ -28,7 +29,8 @@ impl Handler<'_> {
     pub(super) fn handle_timer(&mut self, timer: Timer) -> Result<(), Violation> {
         let actor = self.context.get_actor();
         let expected = self.state.timers.remove(&timer.id);
-        ensure!(expected == Some(timer), Timer, "{actor} got {timer:?}, not {expected:?}");
+        let is_expected = expected.map(remove_relative_due) == Some(remove_relative_due(timer));
+        ensure!(is_expected, Timer, "{actor} got {timer:?}, not {expected:?}");
         let max_wall = self.workload.turn.max_wall;
         ensure!(timer.due <= max_wall, Timer, "{actor} got {timer:?} at wall time {max_wall}");
         self.pacing = timer.pacing;
@@ -36,7 +38,9 @@ impl Handler<'_> {
             (VOTE_TIMER, _) => self.handle_vote_timer(),
             (TICK_TIMER, _) => self.handle_tick(timer.due),
             (RETRY_TIMER, _) => self.retry_sends(),
-            (_, Pacing::Recipient(recipient)) if self.workload.is_generating => {
+            (id, Pacing::Recipient(recipient))
+                if id == LATER_TIMER || self.workload.is_generating =>
+            {
                 self.send(vec![recipient], Reaction::Random { hop_count: 1 });
             }
             _ => self.react_randomly(actor, 2),
@@ -66,11 +70,28 @@ impl Handler<'_> {
             _ => Pacing::None,
         };
         let delay = self.workload.rng.draw_scaled(500, 2_000_000) as u64;
-        self.set_timer(id, self.workload.turn.wall + delay - 1000, pacing);
+        match id {
+            0 => self.set_relative_timer(id, delay, pacing),
+            _ => self.set_timer(id, self.workload.turn.wall + delay - 1000, pacing),
+        }
+    }
+
+    pub(super) fn send_later(&mut self, recipient: ActorId, delay: Duration) {
+        self.set_relative_timer(
+            LATER_TIMER,
+            delay.as_micros() as u64,
+            Pacing::Recipient(recipient),
+        );
+    }
+
+    fn set_relative_timer(&mut self, id: TimerId, delay: u64, pacing: Pacing) {
+        let now = self.workload.turn.wall;
+        self.state.timers.insert(id, Timer { id, due: now + delay, pacing, delay: Some(delay) });
+        self.context.set_relative_timer(id, now, delay, pacing);
     }
 
     pub(super) fn set_timer(&mut self, id: TimerId, due: WallTime, pacing: Pacing) {
-        self.state.timers.insert(id, Timer { id, due, pacing });
+        self.state.timers.insert(id, Timer { id, due, pacing, delay: None });
         self.context.set_paced_timer(id, due, pacing);
     }
 
@@ -134,4 +155,9 @@ impl Handler<'_> {
             }
         }
     }
+}
+
+/// A relative timer's due time changes when its actor moves.
+pub(crate) fn remove_relative_due(timer: Timer) -> Timer {
+    Timer { due: timer.delay.map_or(timer.due, |_| 0), ..timer }
 }

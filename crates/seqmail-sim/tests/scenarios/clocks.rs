@@ -1,0 +1,80 @@
+//! Relative timers whose actor moves between machines with clocks that are minutes apart.
+
+use std::time::Duration;
+
+use seqmail_core::id::{ActorId, ShardId};
+use seqmail_sim::{Fault, Reaction, Violation, World, assert_scenario};
+
+use crate::support::*;
+
+const DELAY: Duration = Duration::from_secs(15);
+const MAX_ERROR: Duration = Duration::from_millis(200);
+const MINUTE_MICROS: i64 = 60_000_000;
+
+/// Sets a timer on a machine whose clock is minutes ahead of, or behind, every other. The timer must
+/// fire on time after `move_actor`.
+fn check_delay_is_kept(move_actor: impl Fn(&mut World, ActorId) -> Result<(), Violation>) {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+        let first_primary = world.get_primary(actor);
+        let sign = if world.get_config().seed % 2 == 0 { 1 } else { -1 };
+        for (rank, machine) in (1..).zip((0..5).filter(|machine| *machine != first_primary)) {
+            world.inject(Fault::ClockStep(machine, sign * rank * 3 * MINUTE_MICROS))?;
+        }
+        world.run_for(seconds(6))?;
+        let start = world.get_time();
+        world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+        world.run_for(seconds(2))?;
+        move_actor(world, actor)?;
+        let has_fired = |world: &World| world.get_pair_totals(actor, recipient).admitted_count > 0;
+        world.run_for_at_most(start + DELAY + MAX_ERROR - world.get_time(), has_fired)?;
+        let elapsed = world.get_time() - start;
+        assert_ne!(world.get_primary(actor), first_primary);
+        assert!(has_fired(world) && elapsed.abs_diff(DELAY) < MAX_ERROR, "after {elapsed:?}");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_through_two_failovers() {
+    check_delay_is_kept(|world, actor| {
+        for _ in 0..2 {
+            world.inject(Fault::PowerLoss(world.get_primary(actor)))?;
+            world.run_for(seconds(5))?;
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_through_a_drain() {
+    check_delay_is_kept(|world, actor| world.inject(Fault::Drain(world.get_primary(actor))));
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_when_its_machine_does_not_return_from_a_power_loss() {
+    check_delay_is_kept(|world, actor| {
+        let primary = world.get_primary(actor);
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.run_for(seconds(1))?;
+        let mut others = (0..5).filter(|machine| *machine != primary);
+        others.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))
+    });
+}
+
+#[test]
+fn relative_timer_waits_at_most_its_delay_on_a_clock_that_stepped_back_during_a_restart() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+        world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: seconds(3) });
+        world.run_for(seconds(1))?;
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.inject_all((0..5).map(|machine| Fault::ClockStep(machine, -10 * MINUTE_MICROS)))?;
+        (0..5).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(10))?;
+        assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 1);
+        world.check_convergence()
+    });
+}
