@@ -131,6 +131,7 @@ impl ShardHost {
             }
             self.inbox.release_section(section.key);
         }
+        self.renumber_parked_messages(log);
         self.retire_sections(log);
         self.scheduler.sort_ready_actors(queued_count);
     }

@@ -38,6 +38,8 @@ pub(super) struct Reclamation {
     /// Closes of pairs whose messages are still in the mailbox, by recipient and sender. Each is
     /// also parked, since its sender never repeats it.
     deferred: BTreeMap<(Slot, ActorId), (PairClose, ChunkId)>,
+    /// By recipient and sender, how far the current deliveries have moved the pairs that restarted.
+    shifts: BTreeMap<Slot, FxHashMap<ActorId, u64>>,
 }
 
 #[derive(Clone, Copy)]
@@ -89,6 +91,7 @@ impl Reclamation {
             sweep_started_at: now,
             next_slot: usize::MAX,
             deferred: BTreeMap::new(),
+            shifts: BTreeMap::new(),
         }
     }
 }
@@ -163,14 +166,38 @@ impl ShardHost {
         previous: u64,
         log: &mut ShardLog,
     ) {
-        let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
+        let inbound = &log.image.actors[slot as usize].inbound;
         let (sender, count) = (inbound.get_peer(index), inbound.get_count(index));
-        let distance = previous - count - u64::from(inbound.get_pending_count(index));
-        // Only a parked message has a stored number.
-        let envelopes = self.cells[slot as usize].mailbox.envelopes.iter();
-        let chunk_ids: BTreeSet<_> = envelopes
-            .filter(|envelope| envelope.pair_index as usize == index)
-            .take(inbound.get_pending_count(index) as usize)
+        let pending_count = inbound.get_pending_count(index);
+        let distance = previous - count - u64::from(pending_count);
+        if pending_count > 0 {
+            *self.reclamation.shifts.entry(slot).or_default().entry(sender).or_default() +=
+                distance;
+        }
+        log.restart_sender(slot, index, count + distance);
+    }
+
+    /// Gives the parked messages of restarted pairs their new numbers, and rewrites each chunk once.
+    /// It must be in the same record as the restarts.
+    #[inline]
+    pub(super) fn renumber_parked_messages(&mut self, log: &mut ShardLog) {
+        while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
+            self.renumber_mailbox(slot, &distances, log);
+        }
+    }
+
+    fn renumber_mailbox(
+        &self,
+        slot: Slot,
+        distances: &FxHashMap<ActorId, u64>,
+        log: &mut ShardLog,
+    ) {
+        let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
+        let mailbox = &self.cells[slot as usize].mailbox;
+        let chunk_ids: BTreeSet<_> = (mailbox.envelopes.range(..mailbox.parked_count as usize))
+            .filter(|envelope| {
+                distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
+            })
             .filter_map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
                 Origin::Parked(id) => Some(id),
                 Origin::Lane(_) => None,
@@ -181,8 +208,9 @@ impl ShardHost {
             let (_, stored) = stored.expect("a parked message is in the image");
             let (mut deliveries, mut chunk) = (Vec::new(), ChunkWriter::default());
             ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {
-                let is_moved = (message.actor, tag.get_recipient()) == (sender, recipient);
-                let sequence = tag.get_sequence() + if is_moved { distance } else { 0 };
+                let distance =
+                    distances.get(&message.actor).filter(|_| tag.get_recipient() == recipient);
+                let sequence = tag.get_sequence() + distance.unwrap_or(&0);
                 let tag = DeliveryTag::new(tag.get_recipient(), sequence, tag.get_kind());
                 deliveries.push((offset, message, tag));
             });
@@ -191,7 +219,6 @@ impl ShardHost {
             }
             log.put_chunk(id, chunk.finish().into());
         }
-        log.restart_sender(slot, index, count + distance);
     }
 
     /// Returns false if the close has to wait: for the pair's messages, or for a caller with `moves`.

@@ -167,3 +167,35 @@ fn idle_pairs_of_an_actor_with_a_long_mailbox_are_reclaimed() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn pairs_that_restart_together_rewrite_their_parked_messages_once() {
+    const SENDER_COUNT: u64 = 100;
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.timeouts.idle_pair, config.timeouts.park_delay) = (millis(300), millis(100));
+        config.workload.max_state_bytes = 1;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let stalled = world.add_subject(|_| true);
+        let other = world.add_subject(|[primary, ..]| primary != stalled.primary);
+        let senders: Vec<_> = (0..SENDER_COUNT).map(|_| world.add_actor(other.shard)).collect();
+        world.inject(Fault::FailingActor(stalled.actor))?;
+        // The longer pair raises the number at which the other starts its next life.
+        let first = vec![vec![stalled.actor, other.actor], vec![other.actor]];
+        let mut byte_counts = Vec::new();
+        for lists in [first, vec![vec![stalled.actor]]] {
+            world.take_traffic();
+            for sender in &senders {
+                world.send_reaction(0, *sender, Reaction::Multicast(lists.clone()));
+            }
+            world.run_for(seconds(2))?;
+            byte_counts.push(world.take_traffic().0[stalled.primary].byte_count);
+        }
+        assert!(byte_counts[1] < 2 * byte_counts[0], "{byte_counts:?}");
+        world.destroy_machine(stalled.primary)?;
+        world.check_convergence()
+    });
+}

@@ -174,7 +174,7 @@ impl ShardHost {
             let sequence = actor.inbound.get_count(pair_index) + u64::from(distance);
             let tag = DeliveryTag::new(actor.id, sequence, DeliveryKind::Next);
             let (message, payload_bytes) = self.locate_message(envelope);
-            plan.push(PlannedDelivery { slot, tag, message }, payload_bytes);
+            plan.push(PlannedDelivery { slot, tag, message, payload_bytes });
         }
     }
 

@@ -15,6 +15,8 @@ use crate::time::Instant;
 
 /// Copying a shorter payload costs about as much as the chunks that sharing it would add.
 const MIN_SHARED_BYTES: usize = 1024;
+/// Bounds what one unhandled message keeps stored, and what the restart of its pair rewrites.
+const MAX_CHUNK_BYTES: usize = 64 << 10;
 
 /// Where a received message is. Ordered by arrival.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +31,7 @@ pub(super) struct PlannedDelivery {
     pub slot: Slot,
     pub tag: DeliveryTag,
     pub message: MessageKey,
+    pub payload_bytes: usize,
 }
 
 #[derive(Default)]
@@ -42,9 +45,9 @@ pub(super) struct ParkingPlan {
 }
 
 impl ParkingPlan {
-    pub fn push(&mut self, delivery: PlannedDelivery, payload_bytes: usize) {
-        self.byte_count += self.get_added_bytes(delivery.message, payload_bytes);
-        if payload_bytes >= MIN_SHARED_BYTES {
+    pub fn push(&mut self, delivery: PlannedDelivery) {
+        self.byte_count += self.get_added_bytes(delivery.message, delivery.payload_bytes);
+        if delivery.payload_bytes >= MIN_SHARED_BYTES {
             *self.delivery_counts.entry(delivery.message).or_default() += 1;
         }
         self.deliveries.push(delivery);
@@ -71,7 +74,16 @@ impl ParkingPlan {
             for queue in queues {
                 let own_count = queue.iter().position(is_shared).unwrap_or(queue.len());
                 let (own, others) = queue.split_at(own_count);
-                chunks.extend((!own.is_empty()).then(|| own.to_vec()));
+                let mut byte_count = 0;
+                let ends_chunk = |delivery: &PlannedDelivery| {
+                    byte_count += delivery.payload_bytes + DELIVERY_OVERHEAD_BYTES;
+                    let is_full = byte_count >= MAX_CHUNK_BYTES;
+                    if is_full {
+                        byte_count = 0;
+                    }
+                    is_full
+                };
+                chunks.extend(own.split_inclusive(ends_chunk).map(<[_]>::to_vec));
                 if let Some(next) = others.first() {
                     waiting.entry(next.message).or_default().push(others);
                 }
@@ -99,8 +111,13 @@ mod tests {
         for (slot, offsets) in (0..).zip(mailboxes) {
             for &offset in *offsets {
                 let message = MessageKey { received_at: Instant(0), section: 0, offset };
-                let delivery = PlannedDelivery { slot, tag: DeliveryTag::default(), message };
-                plan.push(delivery, if offset >= 100 { MIN_SHARED_BYTES } else { 1 });
+                let payload_bytes = if offset >= 100 { MAX_CHUNK_BYTES / 2 } else { 1 };
+                plan.push(PlannedDelivery {
+                    slot,
+                    tag: DeliveryTag::default(),
+                    message,
+                    payload_bytes,
+                });
             }
         }
         let describe = |delivery: &PlannedDelivery| (delivery.slot, delivery.message.offset);
@@ -118,6 +135,12 @@ mod tests {
             vec![(0, 3)],
         ];
         assert_eq!(plan_chunks(&[&[1, 300, 200, 3], &[1, 100, 2, 200], &[100, 100]]), expected);
+    }
+
+    #[test]
+    fn long_mailbox_is_divided() {
+        let expected = [vec![(0, 100), (0, 1), (0, 200)], vec![(0, 300)]];
+        assert_eq!(plan_chunks(&[&[100, 1, 200, 300]]), expected);
     }
 
     #[test]
