@@ -1,9 +1,10 @@
-//! The cluster file and the identity file, through the calls that read them.
+//! The cluster file, the identity file and the event history, through the calls that read them.
 
 use std::fs;
 use std::sync::LazyLock;
 
 use crc_fast::crc32_iscsi;
+use seqmail::events::EventHistory;
 use seqmail::{ClusterFile, verify_journal};
 use seqmail_core::format::{FORMAT_VERSION, encode_value};
 use tempfile::tempdir;
@@ -25,6 +26,22 @@ pub fn fuzz_cluster_file(input: &[u8]) {
     fs::write(&path, apply_edits(&parse_input(input), VALID_FILE.clone())).unwrap();
     if let Ok(cluster) = ClusterFile::load(&path) {
         assert!(cluster.get_addresses().len() >= 2);
+    }
+}
+
+/// Edits a file of format version 1, which must stay readable.
+pub fn fuzz_events_file(input: &[u8]) {
+    let directory = tempdir().unwrap();
+    let load = |content: &[u8]| {
+        fs::write(directory.path().join(EventHistory::FILE_NAME), content).unwrap();
+        EventHistory::load(directory.path())
+    };
+    let valid_file = include_bytes!("events-version-1.json");
+    assert_eq!(load(valid_file).unwrap().get_events().len(), 4);
+    if let Ok(mut history) = load(&apply_edits(&parse_input(input), valid_file.to_vec())) {
+        history.merge(history.clone());
+        let copy = load(&history.encode_file().unwrap()).unwrap();
+        assert_eq!(copy.get_events(), history.get_events());
     }
 }
 

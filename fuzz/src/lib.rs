@@ -22,7 +22,7 @@ use seqmail_core::fuzzing::apply_updates;
 
 pub use crate::checkpoint::fuzz_checkpoint_file;
 use crate::cluster::run_cluster;
-pub use crate::files::{fuzz_cluster_file, fuzz_identity_file};
+pub use crate::files::{fuzz_cluster_file, fuzz_events_file, fuzz_identity_file};
 use crate::interceptor::Traffic;
 pub use crate::journal::fuzz_journal_files;
 pub use crate::launch_files::{fuzz_input_digests, fuzz_stored_outputs};
@@ -101,6 +101,7 @@ mod tests {
             fuzz_config_file,
             fuzz_consensus_messages,
             fuzz_edge_list,
+            fuzz_events_file,
             fuzz_framing,
             fuzz_hello,
             fuzz_identity_file,

@@ -7,14 +7,13 @@ use serde_json::Value;
 
 use super::report::{ActorReport, Details, Pair, Step, Timer};
 use crate::format::{
-    cut_line, escape_controls, format_seconds, format_table, format_variant, limit_entries,
+    Timestamp, cut_line, escape_controls, format_seconds, format_table, format_variant,
+    limit_entries,
 };
 
 const MAX_LIST_LENGTH: usize = 30;
 const MAX_STATE_LINE_COUNT: usize = 40;
 const MAX_STATE_LINE_LENGTH: usize = 160;
-/// The end of the year 9999, which is the last that RFC 3339 can express.
-const MAX_TIMESTAMP: Duration = Duration::from_secs(253_402_300_799);
 
 impl Display for ActorReport {
     fn fmt(&self, formatter: &mut Formatter<'_>) -> fmt::Result {
@@ -94,7 +93,8 @@ fn describe_step(step: &Step) -> Vec<(&'static str, String)> {
 }
 
 fn describe_timer(&Timer { id, due_microseconds, is_paced }: &Timer) -> String {
-    let due = SystemTime::UNIX_EPOCH + Duration::from_micros(due_microseconds).min(MAX_TIMESTAMP);
+    let due = SystemTime::UNIX_EPOCH + Duration::from_micros(due_microseconds);
+    let due = Timestamp(due).clamp_to_calendar();
     let note = if is_paced { ", once its sends have room" } else { "" };
     format!("{id}, due at {}{note}", humantime::format_rfc3339_millis(due))
 }
