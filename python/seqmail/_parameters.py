@@ -6,6 +6,8 @@ import typing
 from pathlib import Path
 from typing import Any
 
+from seqmail import _native
+
 
 def parse_parameters(config_text: str, parameter_type: type) -> Any:
     if not dataclasses.is_dataclass(parameter_type):
@@ -38,6 +40,8 @@ def _convert_value(name: str, value: Any, value_type: Any) -> Any:
             return _convert_table(name, value, value_type)
     elif value_type not in (bool, int, float, str, Path) or type(value) is value_type:
         return value
-    elif (value_type, type(value)) in ((float, int), (Path, str)):
-        return value_type(value)
+    elif value_type is float and type(value) is int:
+        return float(value)
+    elif value_type is Path and type(value) is str:
+        return _native.expand_path(value)
     raise ValueError(f"{name} must be of type {value_type.__name__}, not {value!r}")

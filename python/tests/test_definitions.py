@@ -141,3 +141,13 @@ def test_parameters_are_checked_against_their_dataclass() -> None:
     ]:
         with pytest.raises(ValueError, match=error_text):
             parse_parameters(config_text, Parameters)
+
+
+def test_path_parameters_are_expanded(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("HOME", "/home/a")
+    monkeypatch.setenv("GRAPH", "ring")
+    text = "[application]\npath = '~/$GRAPH.csv'\n"
+    assert parse_parameters(text, Parameters).path == Path("/home/a/ring.csv")
+    monkeypatch.delenv("GRAPH")
+    with pytest.raises(ValueError, match="variable GRAPH: it is undefined"):
+        parse_parameters(text, Parameters)

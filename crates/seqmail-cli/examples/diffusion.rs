@@ -7,7 +7,7 @@ use anyhow::Result;
 use seqmail::{
     Actor, ActorId, Address, App, Context, Placement, StepActor, Timer, Topology, Votes,
 };
-use seqmail_cli::{Program, Run};
+use seqmail_cli::{Program, Run, expand_path};
 use serde::{Deserialize, Serialize};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -109,7 +109,7 @@ struct Parameters {
 
 pub fn supply_input(run: &Run) -> Result<()> {
     let Parameters { edge_list, step_count } = run.get_config().parse_parameters()?;
-    let topology = Topology::load(edge_list)?.to_symmetric()?;
+    let topology = Topology::load(expand_path(edge_list)?)?.to_symmetric()?;
     run.get_client().place_graph::<Cell>(topology.iter_edges())?;
     for key in topology.iter_keys() {
         let neighbors = topology.iter_out_neighbors(key).map(Address::new).collect();
@@ -127,7 +127,7 @@ pub fn is_finished(run: &Run) -> Result<bool> {
 pub fn write_results(run: &Run) -> Result<()> {
     let Parameters { edge_list, .. } = run.get_config().parse_parameters()?;
     let addresses: Vec<_> =
-        Topology::load(edge_list)?.iter_keys().map(Address::<Cell>::new).collect();
+        Topology::load(expand_path(edge_list)?)?.iter_keys().map(Address::<Cell>::new).collect();
     let mut text = "key,temperature\n".to_owned();
     for (address, cell) in addresses.iter().zip(run.get_client().read_many(&addresses)?) {
         text += &format!("{},{}\n", address.get_key(), cell.unwrap_or_default().temperature);

@@ -41,7 +41,7 @@ mod _native {
     #[pymodule_export]
     use crate::pending::{PendingRequest, PendingSend, Received};
     #[pymodule_export]
-    use crate::run::Run;
+    use crate::run::{Run, expand_path};
     #[pymodule_export]
     use crate::state::{
         StateRecorder, apply_set_layout, decode_state, encode_set_layout, encode_state,

@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::anyhow;
+use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
 use seqmail::ClusterFile;
@@ -17,6 +18,12 @@ use crate::format::Format;
 use crate::interpreter::{import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::Received;
+
+/// Replaces `~` and `$VARIABLE` in a path of the configuration.
+#[pyfunction]
+pub fn expand_path(path: PathBuf) -> PyResult<PathBuf> {
+    seqmail_cli::expand_path(path).map_err(|error| PyValueError::new_err(format!("{error:#}")))
+}
 
 /// A connection to a launched run.
 #[pyclass(module = "seqmail", frozen)]

@@ -1,12 +1,17 @@
 //! Which hosts take part in a launch, which of them this is, and its address.
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket};
+use std::path::Path;
 use std::process::Command;
 use std::{env, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use nix::ifaddrs::getifaddrs;
+use seqmail::ClusterFile;
 
+use super::history::find_latest_launch;
+use super::records::Outcome;
+use super::rendezvous::Registration;
 use crate::address_list::split_list;
 
 #[derive(Debug, clap::Args)]
@@ -30,6 +35,8 @@ pub struct Hosts {
     /// Sorted, in lowercase.
     pub names: Vec<String>,
     pub own_name: String,
+    /// This host's entry in `--hosts`, which is `own_name` unless its IP address has changed.
+    listed_name: String,
     /// The number of simulated machines, if the whole cluster runs on this host.
     pub local_machine_count: Option<u16>,
 }
@@ -45,12 +52,53 @@ impl HostArguments {
         } else {
             let own_name = get_host_name()?;
             let local_machine_count = Some(self.local.unwrap_or(3));
-            Ok(Hosts { names: vec![own_name.clone()], own_name, local_machine_count })
+            let (names, listed_name) = (vec![own_name.clone()], own_name.clone());
+            Ok(Hosts { names, own_name, listed_name, local_machine_count })
         }
     }
 }
 
 impl Hosts {
+    /// Hosts that are listed by IP address lose their names when those change. If the run continues
+    /// on the disks of as many hosts, and this host has the journals of exactly one, it takes that
+    /// host's name. `data_directory` replaces the one that the hosts have registered.
+    pub fn restore_first_names(
+        &mut self,
+        run_directory: &Path,
+        data_directory: Option<&Path>,
+    ) -> Result<()> {
+        if self.own_name.parse::<IpAddr>().is_err() || !run_directory.exists() {
+            return Ok(());
+        }
+        let Some((launch, plan)) = find_latest_launch(run_directory)? else { return Ok(()) };
+        let is_cluster_needed =
+            launch.read::<Outcome>()?.is_none_or(|outcome| outcome.is_cluster_needed);
+        if plan.hosts.len() != self.names.len()
+            || !is_cluster_needed
+            || !launch.is_cluster_created(&plan)?
+        {
+            return Ok(());
+        }
+        let launch = launch.get_cluster_launch(&plan);
+        let cluster = ClusterFile::load(&launch.get_cluster_path())?;
+        let mut own_names = Vec::new();
+        for name in &plan.hosts {
+            let Some(registration) = Registration::read(&launch, name)? else { continue };
+            let parent = data_directory.unwrap_or(&registration.data_directory);
+            if registration
+                .nodes
+                .iter()
+                .any(|node| parent.join(node.format_directory_name(&cluster)).exists())
+            {
+                own_names.push(name.clone());
+            }
+        }
+        if let Ok([own_name]) = <[_; 1]>::try_from(own_names) {
+            (self.names, self.own_name) = (plan.hosts, own_name);
+        }
+        Ok(())
+    }
+
     /// Returns the failure domains that this launcher runs.
     pub fn list_own_machines(&self) -> Vec<String> {
         match self.local_machine_count {
@@ -67,11 +115,11 @@ impl Hosts {
             return find_interface_address(interface).map(|address| address.to_string());
         }
         ensure!(
-            is_own_address(&self.own_name),
+            is_own_address(&self.listed_name),
             "host name {:?} does not resolve to an address of this host; pass --interface",
-            self.own_name
+            self.listed_name
         );
-        Ok(self.own_name.clone())
+        Ok(self.listed_name.clone())
     }
 
     /// Like `choose_own_address`, for a host that peers first knew as `first_address`.
@@ -80,8 +128,8 @@ impl Hosts {
         first_address: &str,
         interface: Option<&str>,
     ) -> Result<String> {
-        if interface.is_none() && (first_address == self.own_name || is_own_address(first_address))
-        {
+        let is_unchanged = interface.is_none() && self.listed_name == self.own_name;
+        if is_unchanged && (first_address == self.own_name || is_own_address(first_address)) {
             return Ok(first_address.to_owned());
         }
         self.choose_own_address(interface)
@@ -94,7 +142,7 @@ impl Hosts {
         if names.len() == 2 {
             tracing::warn!("with 2 hosts, the run stops while either is down");
         }
-        Ok(Self { names, own_name, local_machine_count: None })
+        Ok(Self { names, listed_name: own_name.clone(), own_name, local_machine_count: None })
     }
 }
 

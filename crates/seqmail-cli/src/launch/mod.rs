@@ -86,7 +86,8 @@ impl LaunchArguments {
     /// Returns the exit status.
     pub(crate) fn run(self, program: &Program) -> Result<u8> {
         let mut signals = StopSignals::install().context("cannot install signal handlers")?;
-        let (config, hosts) = (self.config.load()?, self.hosts.resolve()?);
+        let (config, mut hosts) = (self.config.load()?, self.hosts.resolve()?);
+        hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
         let own_code = program.app.get_code().compute_version()?;
         // The seed of an edited program does not matter if the run has its own copy.
         if !self.code.keeps_other_code(&self.run_directory, &own_code)? {
@@ -134,9 +135,7 @@ impl LaunchArguments {
     fn resume_registration(&self, launch: &Launch, hosts: &Hosts) -> Result<Option<Registered>> {
         let registration = Registration::read(&launch.get_cluster_launch(), &hosts.own_name)?;
         let Some(mut registration) = registration else { return Ok(None) };
-        // A variable such as `$TMPDIR` may have another value than when the journals were created.
-        let is_literal = |path: &PathBuf| expand_path(path).is_ok_and(|expanded| expanded == *path);
-        if (self.get_configured_directory(launch).is_some_and(is_literal)
+        if (self.get_literal_directory(&launch.config).is_some()
             || !registration.data_directory.exists())
             && let Some(path) = self.get_data_directory(launch)?
         {
@@ -184,13 +183,20 @@ impl LaunchArguments {
         self.interface.as_deref().or(launch.config.get_launch_settings().interface.as_deref())
     }
 
-    fn get_configured_directory<'a>(&'a self, launch: &'a Launch) -> Option<&'a PathBuf> {
-        self.data_directory.as_ref().or(launch.config.get_launch_settings().data_directory.as_ref())
+    fn get_configured_directory<'a>(&'a self, config: &'a Config) -> Option<&'a Path> {
+        self.data_directory.as_deref().or(config.get_launch_settings().data_directory.as_deref())
+    }
+
+    /// Only a path without variables tells where existing journals are: `$TMPDIR` may have had
+    /// another value when they were created.
+    fn get_literal_directory<'a>(&'a self, config: &'a Config) -> Option<&'a Path> {
+        let is_literal = |path: &&Path| expand_path(path).is_ok_and(|expanded| expanded == *path);
+        self.get_configured_directory(config).filter(is_literal)
     }
 
     fn get_data_directory(&self, launch: &Launch) -> Result<Option<PathBuf>> {
         let resolve = |path| anyhow::Ok(path::absolute(expand_path(path)?)?);
-        self.get_configured_directory(launch)
+        self.get_configured_directory(&launch.config)
             .map(resolve)
             .transpose()
             .context("invalid data directory")

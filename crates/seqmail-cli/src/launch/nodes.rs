@@ -27,20 +27,18 @@ pub struct Nodes {
 }
 
 impl Nodes {
-    /// The data directories are named after the cluster, so no run finds the data of another.
     pub fn new(
         launch: &Launch,
         code: &RunCode,
         registration: &Registration,
         cluster: &ClusterFile,
     ) -> Result<Self> {
-        let cluster_id = cluster.get_cluster_id();
         let log_directory = launch.directory.get_path().join("logs");
         create_directory(&log_directory)?;
         let entries = registration.nodes.iter().zip(registration.list_addresses());
         let nodes = entries.map(|(entry, address)| {
             let name = format!("{}-{}", entry.machine, entry.port);
-            let directory_name = format!("seqmail-{cluster_id:016x}-{name}");
+            let directory_name = entry.format_directory_name(cluster);
             SupervisedNode {
                 process: None,
                 address,

@@ -31,6 +31,13 @@ pub struct NodeEntry {
     pub port: u16,
 }
 
+impl NodeEntry {
+    /// A data directory is named after the cluster, so no run finds the data of another.
+    pub fn format_directory_name(&self, cluster: &ClusterFile) -> String {
+        format!("seqmail-{:016x}-{}-{}", cluster.get_cluster_id(), self.machine, self.port)
+    }
+}
+
 impl Registration {
     pub fn read(launch: &LaunchDirectory, host: &str) -> Result<Option<Self>> {
         read_record(&get_directory(launch).join(format_file_name(host)))
