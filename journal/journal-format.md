@@ -81,9 +81,30 @@ The event loop spends 50-64 ns an entry, at 30 and at 10,000 bytes. The copy and
 Reading nine segments (288 MiB) at start takes 330-640 ms. Reassembling a 200 MiB entry takes
 180-290 ms more. An entry inside one batch is not copied.
 
+## The high-water mark
+
+Zeroing the last 50 batches left a valid, shorter journal: neither recovery nor `journal verify` reported it.
+A 24-byte file beside the segments now names the last durable batch. It is written only after that batch's
+`fdatasync`, so every version of it that can reach the disk is true, and an invalid one is ignored.
+
+The guess was that a buffered write after every batch would cost 2 microseconds and not matter. On ext4 it
+cost about 20, with cold caches and an update of the inode's time. Share of the CPU samples outside the client
+thread (`perf record`) in `seqmail bench --profile random --nodes 4 --actors 6000 --duration 15`, where a
+node uses 0.22 cores, on a loaded host:
+
+| Written | Fsynced | Writes | Fsync thread |
+|-|-|-|-|
+| After every batch | Every second | About 0.4%, inferred from the difference to the next row | 0.16-0.17% |
+| After 40 ms or 32 batches | Every 2 s | 0.15-0.20% | 0.07-0.08% |
+| **After 32 batches, and by the fsync thread** | Every 2 s | 0.01-0.03% | 0.07-0.12% |
+
+With `--profile skewed` the chosen design takes 0.04% in all. A store to a mapped page would keep the mark exact at
+no cost. It was not built, because a full copy-on-write file system would then end the process with `SIGBUS`.
+
 ## Limits
 
 - A 200 MiB entry delays the entries behind it for as long as it takes to write.
 - Files are never deleted, so a burst sets the disk usage, and recovery reads all of them into
   memory, released ones included.
-- Corruption of the last batch looks like a torn write. `stale-disks.md` says what can tell them apart.
+- Corruption of a last batch that the high-water mark does not cover looks like a torn write.
+  `stale-disks.md` says what can tell them apart.

@@ -4,7 +4,9 @@ use arbitrary::Arbitrary;
 use bytes::Bytes;
 use crc_fast::crc32_iscsi;
 use seqmail_core::id::NodeId;
-use seqmail_core::journal::{BLOCK_BYTES, Journal, JournalWrite, Lsn, summarize_journal};
+use seqmail_core::journal::{
+    BLOCK_BYTES, Journal, JournalWrite, Lsn, check_high_water_mark, summarize_journal,
+};
 
 use crate::parse_input;
 use crate::workload::build_limits;
@@ -37,6 +39,12 @@ enum Step {
         destination: u8,
     },
     Recover,
+    /// Sets a byte of the high-water mark, makes its checksum valid again, and truncates it.
+    CheckMark {
+        offset: u8,
+        value: u8,
+        length: u8,
+    },
 }
 
 /// After any damage, recovery fails or returns a journal that works.
@@ -66,6 +74,14 @@ pub fn fuzz_journal_files(input: &[u8]) {
                 let bytes = disk.get_bytes_from(destination).expect("the disk has a block");
                 bytes[..BLOCK_BYTES].copy_from_slice(&block);
             }
+            Step::CheckMark { offset, value, length } => {
+                let mut mark = disk.high_water_mark.clone();
+                let Some((fields, checksum)) = mark.split_last_chunk_mut() else { continue };
+                fields[usize::from(offset) % fields.len()] = value;
+                *checksum = crc32_iscsi(fields).to_le_bytes();
+                mark.truncate(length.into());
+                let _ = check_high_water_mark(NODE_ID, &disk.read_files(), &mark);
+            }
             Step::Recover => {
                 let summary = summarize_journal(NODE_ID, disk.read_files()).ok();
                 let recovered = disk.recover(NODE_ID);
@@ -82,6 +98,7 @@ pub fn fuzz_journal_files(input: &[u8]) {
 #[derive(Default)]
 pub struct Disk {
     files: Vec<Vec<u8>>,
+    high_water_mark: Vec<u8>,
 }
 
 impl Disk {
@@ -94,6 +111,7 @@ impl Disk {
             self.files.push(vec![0; build_limits().journal_segment_bytes]);
         }
         write.encode_into(&mut self.files[write.segment as usize][write.offset as usize..]);
+        self.high_water_mark = write.encode_high_water_mark().to_vec();
     }
 
     /// Returns a disk with valid checksums that holds the edited entries.

@@ -98,13 +98,22 @@ fn nodes_on_one_host_are_one_machine_by_default() {
 
 #[test]
 fn a_damaged_journal_is_kept_and_the_node_rejoins_empty() {
+    check_rejoin_after_damage(|segment| segment[..8192].fill(0x55));
+}
+
+#[test]
+fn a_journal_without_its_last_batches_is_kept_and_the_node_rejoins_empty() {
+    check_rejoin_after_damage(|segment| segment[8192..].fill(0));
+}
+
+fn check_rejoin_after_damage(damage_segment: fn(&mut [u8])) {
     let mut cluster = TestCluster::start(build_app());
     let client = cluster.connect("test");
     increment_counters(&client, 1);
     cluster.stop_node(0);
     let segment = list_journals(&cluster, 0)[0].join("segment-000000");
     let mut bytes = fs::read(&segment).unwrap();
-    bytes[..8192].fill(0x55);
+    damage_segment(&mut bytes);
     fs::write(&segment, &bytes).unwrap();
 
     cluster.start_node(0);

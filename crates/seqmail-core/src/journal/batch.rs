@@ -5,6 +5,7 @@ use std::fmt;
 use bytes::{Buf, BufMut, Bytes};
 use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
 
+use super::high_water_mark::{HIGH_WATER_MARK_BYTES, encode_mark};
 use super::{BLOCK_BYTES, Lsn, MAX_WRITE_BYTES};
 use crate::id::NodeId;
 
@@ -38,6 +39,11 @@ impl JournalWrite {
         let body_checksum = self.body.encode_into(body);
         padding.fill(0);
         Header { body_checksum, ..self.header }.encode_into(header);
+    }
+
+    /// Returns what may replace the high-water mark once this write is durable.
+    pub fn encode_high_water_mark(&self) -> [u8; HIGH_WATER_MARK_BYTES] {
+        encode_mark(&self.header)
     }
 
     pub(super) fn new(header: Header, body: Body) -> Self {

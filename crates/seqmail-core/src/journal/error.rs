@@ -49,6 +49,8 @@ pub enum Damage {
          {segment}"
     )]
     MissingBatch { number: u64, segment: u32, offset: u64 },
+    #[error("batches {first_number} to {last_number} were durable and are missing")]
+    LostBatches { first_number: u64, last_number: u64 },
     #[error("two valid batches have the number {number}")]
     DuplicateBatch { number: u64 },
 }

@@ -6,6 +6,7 @@
 
 mod batch;
 mod error;
+mod high_water_mark;
 mod queue;
 mod scan;
 mod segments;
@@ -20,6 +21,7 @@ use serde::{Deserialize, Serialize};
 pub use self::batch::JournalWrite;
 use self::batch::{HEADER_BYTES, Header, ReleaseMark};
 pub use self::error::{Damage, JournalError};
+pub use self::high_water_mark::{HIGH_WATER_MARK_BYTES, check_high_water_mark};
 use self::queue::EntryQueue;
 use self::scan::Scan;
 pub use self::scan::{JournalSummary, summarize_journal};
@@ -119,8 +121,8 @@ impl Journal {
     }
 
     /// Returns whether recovery dropped a last batch with a bad checksum or an unfinished entry.
-    /// Corruption of the last batch looks like a crash during its write, and a destroyed header
-    /// like no write at all, so even `false` does not prove that no durable entry was lost.
+    /// Without a high-water mark, corruption of the last batch looks like a crash during its write,
+    /// and a destroyed header like no write at all, so even `false` does not exclude a loss.
     pub fn has_torn_tail(&self) -> bool {
         self.has_torn_tail
     }

@@ -63,12 +63,7 @@ impl Scan {
         files: Vec<Bytes>,
         handle_entry: impl FnMut(Lsn, &[Bytes]),
     ) -> Result<Self, JournalError> {
-        check_versions(node_id, &files)?;
-        let mut headers = Vec::new();
-        for (index, file) in files.iter().enumerate() {
-            find_headers(node_id, index as u32, file, &mut headers)?;
-        }
-        headers.sort_by_key(|header| (header.number, header.segment, header.block));
+        let headers = list_headers(node_id, &files)?;
 
         // Torn batches keep their space. If a later write reused it, a second crash could supply
         // the missing blocks and bring back entries that this recovery has dropped.
@@ -95,9 +90,20 @@ impl Scan {
 }
 
 /// A batch with valid checksums.
-struct Batch {
+pub(super) struct Batch {
     header: Header,
     body: Bytes,
+}
+
+/// Returns the valid headers, sorted by number.
+pub(super) fn list_headers(node_id: NodeId, files: &[Bytes]) -> Result<Vec<Header>, JournalError> {
+    check_versions(node_id, files)?;
+    let mut headers = Vec::new();
+    for (index, file) in files.iter().enumerate() {
+        find_headers(node_id, index as u32, file, &mut headers)?;
+    }
+    headers.sort_by_key(|header| (header.number, header.segment, header.block));
+    Ok(headers)
 }
 
 /// Precedes every other check, because valid files of another version can look damaged.
@@ -162,7 +168,11 @@ fn read_chain(headers: &[Header], files: &[Bytes]) -> Result<Vec<Batch>, Damage>
 }
 
 /// Returns the complete batch `number`. Torn writes before earlier crashes can share its number.
-fn read_batch(headers: &[Header], files: &[Bytes], number: u64) -> Result<Batch, Damage> {
+pub(super) fn read_batch(
+    headers: &[Header],
+    files: &[Bytes],
+    number: u64,
+) -> Result<Batch, Damage> {
     let start = headers.partition_point(|header| header.number < number);
     let end = headers.partition_point(|header| header.number <= number);
     let mut batches = headers[start..end].iter().filter_map(|&header| {

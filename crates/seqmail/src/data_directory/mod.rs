@@ -15,7 +15,9 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use seqmail_core::format::FORMAT_VERSION;
 use seqmail_core::id::NodeId;
-use seqmail_core::journal::{JournalError, JournalSummary, summarize_journal};
+use seqmail_core::journal::{
+    JournalError, JournalSummary, check_high_water_mark, summarize_journal,
+};
 
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
@@ -26,6 +28,9 @@ use self::identity::{IDENTITY_FILE, Identity};
 use crate::transport::CloseOnFork;
 use crate::{App, Placement};
 
+/// In a journal's directory.
+pub(crate) const HIGH_WATER_MARK_FILE: &str = "high-water-mark";
+
 /// Checks the journal in the data directory `path` as a starting node would, and changes nothing.
 ///
 /// The node must be stopped. Damage is reported as [`DataDirectoryError::Journal`].
@@ -34,7 +39,9 @@ pub fn verify_journal(path: &Path) -> Result<JournalSummary, DataDirectoryError>
     let identity = Identity::load(path)?
         .ok_or_else(|| DataDirectoryError::MissingIdentity { path: path.into() })?;
     let directory = DataDirectory { path: path.into(), identity, _lock: lock };
-    summarize_journal(directory.get_node_id(), directory.read_files()?)
+    let (files, mark) = (directory.read_files()?, directory.read_high_water_mark()?);
+    check_high_water_mark(directory.get_node_id(), &files, &mark)
+        .and_then(|()| summarize_journal(directory.get_node_id(), files))
         .map_err(|error| DataDirectoryError::Journal { path: directory.get_journal_path(), error })
 }
 
@@ -149,6 +156,15 @@ impl DataDirectory {
             }
         }
         self.read_files()
+    }
+
+    /// Returns nothing if the file is missing. A cached mark is true even if it is not durable.
+    pub fn read_high_water_mark(&self) -> io::Result<Vec<u8>> {
+        let path = self.get_journal_path().join(HIGH_WATER_MARK_FILE);
+        match fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+            result => result.with_path("read", &path),
+        }
     }
 
     /// Takes a new `NodeId` with an empty journal, and returns where the old journal remains.

@@ -1,5 +1,6 @@
 //! The disk thread, which encodes, writes and fsyncs the journal's batches.
 
+mod high_water_mark;
 mod segment_files;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use rustix::fs::OFlags;
 use rustix::io::Errno;
 use seqmail_core::journal::{BLOCK_BYTES, JournalWrite, MAX_WRITE_BYTES};
 
+use self::high_water_mark::HighWaterMark;
 use self::segment_files::SegmentFiles;
 use crate::data_directory::{DataDirectory, PathContext};
 
@@ -45,6 +47,7 @@ impl Disk {
         let mut writer = SegmentWriter {
             files: SegmentFiles::new(directory, segment_bytes),
             segment: None,
+            mark: None,
             buffer: vec![0; MAX_WRITE_BYTES + BLOCK_BYTES],
             bytes_written: Arc::clone(&bytes_written),
         };
@@ -100,6 +103,8 @@ impl Drop for Disk {
 struct SegmentWriter {
     files: SegmentFiles,
     segment: Option<OpenSegment>,
+    /// Opened by the first write, because the journal's directory may not exist before.
+    mark: Option<HighWaterMark>,
     /// One block longer than the largest write, so that it contains an aligned range of that size.
     buffer: Vec<u8>,
     bytes_written: Arc<AtomicU64>,
@@ -122,6 +127,11 @@ impl SegmentWriter {
         // `write_all_at` continues after a short or interrupted write.
         segment.file.write_all_at(batch, write.offset).with_path("write", &segment.path)?;
         segment.file.sync_data().with_path("fdatasync", &segment.path)?;
+        let mark = match &mut self.mark {
+            Some(mark) => mark,
+            slot => slot.insert(HighWaterMark::open(&segment.path)?),
+        };
+        mark.record_write(write)?;
         self.files.handle_write(write);
         self.bytes_written.fetch_add(batch.len() as u64, Ordering::Relaxed);
         Ok(())

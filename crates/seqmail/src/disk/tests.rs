@@ -1,11 +1,11 @@
 use std::fs;
 
 use bytes::Bytes;
-use seqmail_core::journal::{Journal, Lsn};
+use seqmail_core::journal::{Damage, Journal, JournalError, Lsn, check_high_water_mark};
 use tempfile::tempdir;
 
 use super::*;
-use crate::data_directory::{DataDirectoryError, verify_journal};
+use crate::data_directory::{DataDirectoryError, HIGH_WATER_MARK_FILE, verify_journal};
 
 const CLUSTER_ID: u64 = 1;
 
@@ -93,6 +93,102 @@ fn an_error_is_final_and_loses_no_durable_entry() {
     fixture.sync_journal().unwrap();
     drop(fixture);
     assert_eq!(verify_journal(root.path()).unwrap().entry_count, 2);
+}
+
+#[test]
+fn zeroed_last_batches_are_damage() {
+    for zeroed_count in [1, 50, 60] {
+        let root = tempdir().unwrap();
+        let segment_path = write_batches(root.path(), 60).join("segment-000000");
+        let mut bytes = fs::read(&segment_path).unwrap();
+        bytes[(60 - zeroed_count) * BLOCK_BYTES..].fill(0);
+        fs::write(segment_path, bytes).unwrap();
+        let first_number = 60 - zeroed_count as u64;
+        assert_damage(root.path(), Damage::LostBatches { first_number, last_number: 59 });
+    }
+}
+
+/// A killed process leaves the mark as it is while the node runs.
+#[test]
+fn the_mark_of_a_running_node_reveals_fifty_zeroed_batches() {
+    let root = tempdir().unwrap();
+    let journal_path = write_batches(root.path(), 50);
+    let node_id = DataDirectory::open(root.path(), CLUSTER_ID).unwrap().get_node_id();
+    let (mut fixture, _) = Fixture::open(root.path(), 256 * BLOCK_BYTES);
+    for batch_count in 51..=150 {
+        fixture.journal.append([Bytes::from("entry")]);
+        fixture.sync_journal().unwrap();
+        let mut segment = fs::read(journal_path.join("segment-000000")).unwrap();
+        segment[(batch_count - 50) * BLOCK_BYTES..].fill(0);
+        let mark = fs::read(journal_path.join(HIGH_WATER_MARK_FILE)).unwrap();
+        let result = check_high_water_mark(node_id, &[segment.into()], &mark);
+        assert!(matches!(result, Err(JournalError::Damaged(Damage::LostBatches { .. }))));
+    }
+}
+
+#[test]
+fn a_corrupt_last_batch_is_damage_only_if_its_write_had_completed() {
+    let root = tempdir().unwrap();
+    let mark_path = write_batches(root.path(), 2).join(HIGH_WATER_MARK_FILE);
+    let previous_mark = fs::read(&mark_path).unwrap();
+    let segment_path = write_batches(root.path(), 1).join("segment-000000");
+    let mut bytes = fs::read(&segment_path).unwrap();
+    let offset = 2 * BLOCK_BYTES;
+    bytes[offset + 80] ^= 1;
+    fs::write(segment_path, bytes).unwrap();
+    assert_damage(
+        root.path(),
+        Damage::CorruptBatch { number: 2, segment: 0, offset: offset as u64 },
+    );
+
+    fs::write(mark_path, previous_mark).unwrap();
+    assert!(verify_journal(root.path()).unwrap().has_torn_tail);
+    write_batches(root.path(), 1);
+    assert_eq!(verify_journal(root.path()).unwrap().entry_count, 3);
+}
+
+#[test]
+fn an_old_torn_foreign_or_missing_mark_accuses_no_journal() {
+    let (root, other_root) = (tempdir().unwrap(), tempdir().unwrap());
+    let foreign_mark = fs::read(write_batches(other_root.path(), 9).join(HIGH_WATER_MARK_FILE));
+    let mark_path = write_batches(root.path(), 1).join(HIGH_WATER_MARK_FILE);
+    let old_mark = fs::read(&mark_path).unwrap();
+    write_batches(root.path(), 2);
+    let new_mark = fs::read(&mark_path).unwrap();
+    let mut marks = vec![foreign_mark.unwrap(), vec![0; new_mark.len()]];
+    for index in 0..new_mark.len() {
+        let mut flipped_mark = new_mark.clone();
+        flipped_mark[index] ^= 0x40;
+        let torn_mark = [&new_mark[..index], &old_mark[index..]].concat();
+        marks.extend([flipped_mark, torn_mark, new_mark[..index].to_vec()]);
+    }
+    for mark in marks {
+        fs::write(&mark_path, mark).unwrap();
+        assert_eq!(verify_journal(root.path()).unwrap().entry_count, 3);
+    }
+    fs::remove_file(mark_path).unwrap();
+    assert_eq!(verify_journal(root.path()).unwrap().entry_count, 3);
+}
+
+/// Appends batches of one block each, and returns the journal's directory.
+fn write_batches(path: &Path, batch_count: usize) -> PathBuf {
+    let node_id = DataDirectory::open(path, CLUSTER_ID).unwrap().get_node_id();
+    let (mut fixture, _) = Fixture::open(path, 256 * BLOCK_BYTES);
+    for _ in 0..batch_count {
+        fixture.journal.append([Bytes::from("entry")]);
+        fixture.sync_journal().unwrap();
+    }
+    path.join(format!("journal-{node_id}"))
+}
+
+#[track_caller]
+fn assert_damage(path: &Path, expected: Damage) {
+    match verify_journal(path) {
+        Err(DataDirectoryError::Journal { error, .. }) => {
+            assert_eq!(error, JournalError::Damaged(expected));
+        }
+        result => panic!("expected {expected:?}, got {result:?}"),
+    }
 }
 
 /// A journal on real files.
