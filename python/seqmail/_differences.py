@@ -8,7 +8,7 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_values import is_instance_of_library
+from seqmail._global_values import is_generator, is_instance_of_library
 from seqmail._object_graph import (
     ATOM_TYPES,
     DEFINITION_TYPES,
@@ -17,6 +17,10 @@ from seqmail._object_graph import (
     is_constant,
 )
 from seqmail._reducers import reduce_special_object
+from seqmail._streams import read_generator_state
+
+# A PyTorch scheduler sets it only to warn about the order of calls.
+_IGNORED_NAMES = ("_opt_called",)
 
 # A path, and the value there without and with a reload
 Pair = tuple[str, Any, Any]
@@ -48,6 +52,10 @@ def _are_leaves_equal(expected: Any, actual: Any) -> bool:
     return not isinstance(expected, DEFINITION_TYPES) or expected == actual or _is_method(expected)
 
 
+def _has_own_equality(value_type: Any) -> bool:
+    return value_type.__eq__ is not object.__eq__
+
+
 def _is_method(value: Any) -> bool:
     return not isinstance(getattr(value, "__self__", None), (*DEFINITION_TYPES, type(None)))
 
@@ -67,11 +75,21 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
     elif is_instance_of_library(expected, "torch", "Tensor") and not expected.is_sparse:
         yield path, expected.tolist(), actual.tolist()
         yield f"{path}.grad", expected.grad, actual.grad
-    elif not attributes[0]:
+    elif is_instance_of_library(expected, "pandas", "DataFrame", "Series"):
+        yield path, expected.to_dict(), actual.to_dict()
+        return
+    elif is_generator(expected):
+        yield (
+            f"the position of {path}",
+            read_generator_state(expected),
+            read_generator_state(actual),
+        )
+    # Another object of an extension, such as a k-d tree, can encode one value in several ways.
+    elif not attributes[0] and _has_own_equality(type(expected)):
         yield path, _reduce_value(expected), _reduce_value(actual)
     for name in attributes[0] | attributes[1]:
         is_lazy = type(getattr(type(expected), name, None)) is functools.cached_property
-        if is_lazy and not all(name in values for values in attributes):
+        if name in _IGNORED_NAMES or (is_lazy and not all(name in values for values in attributes)):
             continue
         first, second = (values.get(name, "<unset>") for values in attributes)
         yield f"{path}.{name}", first, second

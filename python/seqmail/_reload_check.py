@@ -152,8 +152,9 @@ def _repeat_in_new_process(record: CallRecord) -> str:
     if (process_id := os.fork()) == 0:
         try:
             signal.alarm(_CALL_TIMEOUT_SECONDS)
-            # What the handler prints is in the first run's log already.
+            # What the handler prints, and its warnings, are in the first run's log already.
             os.dup2(os.open(os.devnull, os.O_WRONLY), 1)
+            warnings.simplefilter("ignore")
             difference = repeat_call(record) or ""
         except BaseException:
             difference = f"it fails only after a reload\n{traceback.format_exc()}"

@@ -76,7 +76,10 @@ def check_model(
 
 @pytest.mark.parametrize("arguments", [[], ["--", sys.executable, "model.py", "test"]])
 def test_model_that_survives_reloads_passes(tmp_path: Path, arguments: list[str]) -> None:
-    status, output = check_model(tmp_path, *arguments)
+    # A load changes how a tree is encoded, and not how it behaves.
+    objects = "self.tree = scipy.spatial.KDTree(np.eye(20))"
+    initialization = f"import scipy.spatial; {objects}"
+    status, output = check_model(tmp_path, *arguments, initialization=initialization)
     assert status == 0, output
     assert "Compared 16 handler calls of 2 actors" in output
 
