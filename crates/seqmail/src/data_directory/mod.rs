@@ -5,10 +5,11 @@ mod code;
 mod file_system;
 mod files;
 mod identity;
+mod lock;
 #[cfg(test)]
 mod tests;
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
@@ -25,7 +26,7 @@ pub use self::file_system::{check_file_system, find_shared_file_system};
 pub(crate) use self::files::{PathContext, create_directory, sync_path, write_atomically};
 use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached};
 use self::identity::{IDENTITY_FILE, Identity};
-use crate::transport::CloseOnFork;
+use self::lock::DirectoryLock;
 use crate::{App, Placement};
 
 /// In a journal's directory.
@@ -230,34 +231,6 @@ impl DataDirectory {
             result => result.with_path("read", &path),
         };
         (0..self.count_segments()?).map(|index| read_file(self.get_segment_path(index))).collect()
-    }
-}
-
-/// An `flock` on the directory itself, so that locking creates no file.
-struct DirectoryLock(CloseOnFork<File>);
-
-impl DirectoryLock {
-    fn acquire(
-        path: &Path,
-        try_lock: fn(&File) -> Result<(), TryLockError>,
-    ) -> Result<Self, DataDirectoryError> {
-        let directory = File::open(path)
-            .and_then(|file| CloseOnFork::open(|| Ok(file)))
-            .with_path("open", path)?;
-        match try_lock(&directory) {
-            Err(TryLockError::WouldBlock) => Err(DataDirectoryError::Locked { path: path.into() }),
-            result => {
-                result.map_err(io::Error::from).with_path("lock", path)?;
-                Ok(Self(directory))
-            }
-        }
-    }
-}
-
-impl Drop for DirectoryLock {
-    fn drop(&mut self) {
-        // Closing is not enough: a child process shares the descriptor until its `exec`.
-        let _ = self.0.unlock();
     }
 }
 
