@@ -292,8 +292,13 @@ impl Cluster {
         let is_malformed = match traffic {
             Traffic::Hello => {
                 let application = Some(APPLICATION_VERSION.to_owned());
-                let own_hello =
-                    Hello { cluster_id: CLUSTER_ID, application, node: None, code: None };
+                let own_hello = Hello {
+                    cluster_id: CLUSTER_ID,
+                    application,
+                    node: None,
+                    code: None,
+                    is_control: false,
+                };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {
                     _ if socket.0 == CLIENT => Traffic::Response,
@@ -323,6 +328,7 @@ fn shrink_first_table(frame: Vec<u8>) -> Vec<u8> {
 fn get_connection(event: &NetworkEvent) -> ConnectionId {
     match event {
         NetworkEvent::Received { connection, .. }
+        | NetworkEvent::Receiving { connection }
         | NetworkEvent::Drained { connection, .. }
         | NetworkEvent::Closed { connection, .. } => *connection,
     }

@@ -27,6 +27,10 @@ pub enum NetworkEvent {
         connection: ConnectionId,
         frame: Bytes,
     },
+    /// Bytes have arrived that do not complete a frame.
+    Receiving {
+        connection: ConnectionId,
+    },
     /// `byte_count` more bytes of queued frames, by `Frame::get_length`, have left the queue.
     Drained {
         connection: ConnectionId,

@@ -19,6 +19,7 @@ mod random;
 mod runner;
 mod scale;
 mod scheduler;
+mod slow_link_schedule;
 mod step_schedule;
 mod workload;
 mod world;

@@ -15,6 +15,10 @@ use crate::world::observation::{CapturedMessage, capture_frame};
 
 /// The time that the production transport allows for the TCP and TLS handshakes.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A frame that is in transmission at a multiple of this time is partly read then, unless it has a
+/// packet of its own.
+const SEGMENT_MICROS: u64 = 20_000;
+const PACKET_BYTES: usize = 1400;
 
 /// One process that has sockets: a node or a client. The id survives its restarts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,6 +62,8 @@ pub(crate) struct Network {
     blocked_links: BTreeSet<(HostId, HostId)>,
     /// Hosts that lose packets, which TCP turns into delay.
     pub lossy_hosts: BTreeSet<HostId>,
+    /// A limit below `NetworkConfig::bytes_per_second`.
+    max_bytes_per_second: usize,
     /// Sockets whose next packet could not be delivered.
     stalled: Vec<Socket>,
     /// The messages between nodes, while a scenario records them.
@@ -91,6 +97,8 @@ struct End {
 
 enum Packet {
     Syn,
+    /// A part of the next frame.
+    Segment,
     Frame(Bytes),
     Reset(CloseReason),
     /// Never on the wire: the kernel's report to the sender.
@@ -107,6 +115,7 @@ impl Network {
             ends: Vec::new(),
             blocked_links: BTreeSet::new(),
             lossy_hosts: BTreeSet::new(),
+            max_bytes_per_second: usize::MAX,
             stalled: Vec::new(),
             capture: None,
         }
@@ -149,6 +158,14 @@ impl Network {
             self.retry_stalled(scheduler);
         }
         self.blocked_links = links;
+    }
+
+    /// A lower limit applies to later frames. A higher one also delivers those in transit at once.
+    pub fn set_bandwidth_limit(&mut self, now: Instant, bytes_per_second: usize) {
+        if bytes_per_second > std::mem::replace(&mut self.max_bytes_per_second, bytes_per_second) {
+            let packets = self.ends.iter_mut().flat_map(|end| &mut end.in_flight);
+            packets.for_each(|(arrival, _)| *arrival = now.min(*arrival));
+        }
     }
 
     /// Fails the connections of `host` to `peers`, and loses some of the frames in flight. With
@@ -225,6 +242,9 @@ impl Network {
                     self.fill_socket_buffer(scheduler, peer);
                     NetworkEvent::Received { connection, frame }
                 }
+                (Packet::Segment, Some(connection)) if end.is_open => {
+                    NetworkEvent::Receiving { connection }
+                }
                 (Packet::Drained(byte_count), Some(connection)) => {
                     NetworkEvent::Drained { connection, byte_count }
                 }
@@ -276,7 +296,7 @@ impl Network {
                 self.push_input(scheduler, peer, packet);
             } else if is_syn {
                 self.send_reset(scheduler, peer, CloseReason::Refused);
-            } else if matches!(packet, Packet::Frame(_)) {
+            } else if matches!(packet, Packet::Segment | Packet::Frame(_)) {
                 self.send_reset(scheduler, peer, CloseReason::Failed("connection reset".into()));
             }
         }
@@ -341,11 +361,17 @@ impl Network {
         let length = if let Packet::Frame(frame) = &packet { frame.len() } else { 0 };
         let end = &mut self.ends[socket.0];
         let previous = end.in_flight.back().map_or(Instant(0), |(arrival, _)| *arrival);
-        let arrival = previous.max(scheduler.get_time() + delay)
-            + micros((length * 1_000_000 / self.config.bytes_per_second) as u64);
+        let bytes_per_second = self.config.bytes_per_second.min(self.max_bytes_per_second);
+        let start = previous.max(scheduler.get_time() + delay);
+        let arrival = start + micros((length * 1_000_000 / bytes_per_second) as u64);
+        if length > PACKET_BYTES || start - scheduler.get_time() > delay + micros(SEGMENT_MICROS) {
+            let times = start.0.next_multiple_of(SEGMENT_MICROS)..arrival.0;
+            let times = times.step_by(SEGMENT_MICROS as usize).map(Instant);
+            end.in_flight.extend(times.map(|time| (time, Packet::Segment)));
+        }
         end.in_flight.push_back((arrival, packet));
         if !std::mem::replace(&mut end.has_pending_delivery, true) {
-            scheduler.schedule(arrival, Event::Deliver(socket));
+            scheduler.schedule(end.in_flight[0].0, Event::Deliver(socket));
         }
     }
 

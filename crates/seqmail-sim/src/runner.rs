@@ -9,6 +9,7 @@ use seqmail_core::turn::get_panic_message;
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
 use crate::fault_schedule::run_random_faults;
+use crate::slow_link_schedule::SlowLinkPhase;
 use crate::world::{Totals, World};
 
 const SCENARIO_SEED_COUNT: u64 = 16;
@@ -22,7 +23,13 @@ pub struct SeedReport {
 
 /// Runs the cluster, workload and faults that `seed` determines.
 pub fn run_seed(seed: u64) -> SeedReport {
-    SeedReport { seed, ..run_scenario(WorldConfig::draw(seed), run_random_faults) }
+    let mut config = WorldConfig::draw(seed);
+    let slow_link_phase = SlowLinkPhase::draw(&mut config);
+    let script = |world: &mut World| {
+        run_random_faults(world)?;
+        slow_link_phase.map_or(Ok(()), |phase| phase.run(world))
+    };
+    SeedReport { seed, ..run_scenario(config, script) }
 }
 
 /// Runs `script` for several timings of the cluster that `build_config` makes of a seed.

@@ -90,7 +90,10 @@ impl ClientCore {
     pub fn new(config: ClientConfig, now: Instant) -> Self {
         let ClientConfig { cluster_id, application, name, instance, seed_addresses } = config;
         Self {
-            links: Links::new(Hello { cluster_id, application, node: None, code: None }, now),
+            links: Links::new(
+                Hello { cluster_id, application, node: None, code: None, is_control: false },
+                now,
+            ),
             routing: Routing::new(seed_addresses, instance),
             session: name.map(|name| Session::new(name, instance, now)),
             reads: Reads::default(),
@@ -263,7 +266,9 @@ impl ClientCore {
                     self.handle_failure(connection, failure);
                 }
             }
-            NetworkEvent::Drained { connection, .. } => self.links.record_progress(connection),
+            NetworkEvent::Receiving { connection } | NetworkEvent::Drained { connection, .. } => {
+                self.links.record_progress(connection)
+            }
             NetworkEvent::Closed { connection, reason } => {
                 let failure = match reason {
                     CloseReason::Refused => NodeFailure::Refused,

@@ -35,6 +35,7 @@ const INCARNATION: Incarnation = Incarnation(0x13);
 const SHARD: ShardId = ShardId(0x14);
 const EPOCH: Epoch = Epoch(0x15);
 const BASE: Position = Position { epoch: Epoch(0x16), index: 0x17 };
+const FRAGMENT_ID: FragmentId = FragmentId { transfer: 8, index: 9 };
 const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
 const LOST_RECORDS: LostRecords =
     LostRecords { shard: SHARD, base: BASE, end: END, is_committed: true };
@@ -115,7 +116,7 @@ impl Listing {
             join_version: 2,
             table_version: 3,
             graph_count: 4,
-            probe: 5,
+            received_bytes: 5,
             echo: 6,
             is_echo_requested: true,
             is_disk_stalled: false,
@@ -172,9 +173,14 @@ impl Listing {
             FragmentHeader { base: Some(BASE), end: END, is_first: true, is_last: false };
         self.add_enum(&[
             ReplicationMessage::Probe { nonce: 1 },
-            ReplicationMessage::ProbeReply { nonce: 1, applied: END, durable: BASE },
-            ReplicationMessage::Fetch { base: BASE },
-            ReplicationMessage::Update(fragment),
+            ReplicationMessage::ProbeReply {
+                nonce: 1,
+                applied: END,
+                durable: BASE,
+                next_fragment: Some(FRAGMENT_ID),
+            },
+            ReplicationMessage::Fetch { base: BASE, next_fragment: None },
+            ReplicationMessage::Update(fragment, FRAGMENT_ID),
             ReplicationMessage::Durable { position: END },
             ReplicationMessage::Mismatch,
         ]);
@@ -368,7 +374,13 @@ fn build_hello() -> Hello {
         NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
     let version = CodeVersion { id: "c".into(), parts: [("f".into(), "d".into())].into() };
     let code = Some(NodeCode { version, replaced_id: Some("b".into()) });
-    Hello { cluster_id: 1, application: Some("a 1".into()), node: Some(node), code }
+    Hello {
+        cluster_id: 1,
+        application: Some("a 1".into()),
+        node: Some(node),
+        code,
+        is_control: false,
+    }
 }
 
 fn build_graph() -> GraphMap {

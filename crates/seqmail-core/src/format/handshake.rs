@@ -15,6 +15,8 @@ pub struct Hello {
     pub node: Option<NodeHello>,
     /// `None` from a client, which can be another program.
     pub code: Option<NodeCode>,
+    /// The sender has dialed this connection for control messages, beside its link.
+    pub is_control: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

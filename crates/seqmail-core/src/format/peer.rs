@@ -32,9 +32,9 @@ pub struct FrameHeader {
     pub join_version: u64,
     /// The number of graph maps in the sender's table.
     pub graph_count: u16,
-    /// Counts the sender's frames on this connection.
-    pub probe: u64,
-    /// The last probe received. It advances only while both directions work.
+    /// The length of the frames that the sender has received on this connection.
+    pub received_bytes: u64,
+    /// Counts those frames, and the reads of parts of them. It advances only while both directions work.
     pub echo: u64,
     pub is_echo_requested: bool,
     pub is_disk_stalled: bool,
@@ -68,6 +68,13 @@ pub enum PeerMessage {
 pub enum ClockMessage {
     Request { sent_at: u64 },
     Reply { sent_at: u64, wall_time: WallTime },
+}
+
+impl PeerMessage {
+    /// Whether the message is for the controller or about its table, and so may overtake others.
+    pub(crate) fn is_control(&self) -> bool {
+        matches!(self, Self::Table(_) | Self::Consensus | Self::Report { .. } | Self::Administer(_))
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,13 +164,16 @@ pub enum ReplicationMessage {
         nonce: u64,
         applied: Position,
         durable: Position,
+        /// Set if the replica holds the start of an update.
+        next_fragment: Option<FragmentId>,
     },
     /// A primary that is taking over asks for what the replica has beyond `base`.
     Fetch {
         base: Position,
+        next_fragment: Option<FragmentId>,
     },
     /// The body is a fragment of an update.
-    Update(FragmentHeader),
+    Update(FragmentHeader, FragmentId),
     Durable {
         position: Position,
     },
@@ -178,6 +188,19 @@ pub struct FragmentHeader {
     pub end: Position,
     pub is_first: bool,
     pub is_last: bool,
+}
+
+/// Unique within the sender's process, apart from the default, which a whole update has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FragmentId {
+    pub transfer: u64,
+    pub index: u64,
+}
+
+impl FragmentId {
+    pub(crate) fn get_next(self) -> Self {
+        Self { index: self.index.wrapping_add(1), ..self }
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

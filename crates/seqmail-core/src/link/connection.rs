@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use super::{Established, LinkEvent, Links, Origin};
-use crate::format::handshake::NodeHello;
-use crate::format::peer::FrameBuilder;
+use super::batch::FrameBatch;
+use super::progress::Progress;
+use super::{Established, Link, LinkEvent, Links, Origin};
+use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
 use crate::placement::Table;
@@ -26,12 +27,18 @@ enum State {
         peer: Option<NodeId>,
     },
     Peer(NodeId),
+    /// An outbound control connection that has not finished its handshake.
+    DialingControl {
+        since: Instant,
+        peer: NodeId,
+    },
+    Control(NodeId),
     Client,
 }
 
 impl Connection {
     pub fn is_handshake_expired(&self, now: Instant, timeout: Duration) -> bool {
-        matches!(self.state, State::Handshaking { since, .. } if now - since > timeout)
+        matches!(self.state, State::Handshaking { since, .. } | State::DialingControl { since, .. } if now - since > timeout)
     }
 }
 
@@ -64,6 +71,24 @@ impl Links {
         }
     }
 
+    /// A long frame can be ahead of the peer's echoes, so its parts count as a sign of life. This
+    /// node's own headers tell the peer about them, which is a sign of life in the other direction.
+    pub fn handle_receiving(&mut self, now: Instant, connection: ConnectionId) {
+        match self.connections.get(&connection).map(|connection| &connection.state) {
+            Some(&State::Peer(peer)) => {
+                let is_partner = self.is_partner(peer);
+                let link = self.get_link_mut(peer);
+                let Some(established) = &mut link.established else { return };
+                established.progress.record_arrival(0);
+                established.is_echo_owed = true;
+                let has_echo = established.progress.has_echo();
+                link.record_progress(now, is_partner && has_echo);
+            }
+            Some(&State::Control(peer)) => self.control.handle_arrival(peer, connection),
+            _ => {}
+        }
+    }
+
     /// Returns the frame's origin, or `None` if it was the handshake or the connection is closed.
     pub fn identify_frame(
         &mut self,
@@ -73,13 +98,28 @@ impl Links {
         table: Option<&Table>,
     ) -> Option<Origin> {
         let state = &mut self.connections.get_mut(&connection)?.state;
-        let (is_dialer, dialed_peer) = match state {
-            State::Peer(peer) => return Some(Origin::Peer(*peer)),
+        let (is_dialer, dialed_peer, mut is_control) = match *state {
+            State::Peer(peer) => {
+                let established = self.get_link_mut(peer).established.as_mut()?;
+                established.progress.record_arrival(frame.len());
+                return Some(Origin::Peer(peer));
+            }
+            State::Control(peer) => {
+                self.control.handle_arrival(peer, connection);
+                return Some(Origin::Control(peer));
+            }
             State::Client => return Some(Origin::Client),
-            State::Handshaking { address, peer, .. } => (address.is_some(), *peer),
+            State::Handshaking { ref address, peer, .. } => (address.is_some(), peer, false),
+            State::DialingControl { peer, .. } => (true, Some(peer), true),
         };
-        match self.hello.accept_peer(frame).map(|hello| hello.node) {
+        let hello = self.hello.accept_peer(frame);
+        is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
+        match hello.map(|hello| hello.node) {
             Ok(None) if !is_dialer => *state = State::Client,
+            Ok(Some(hello)) if is_control => {
+                let peer = dialed_peer.unwrap_or(hello.node_id);
+                self.establish_control(now, connection, peer, &hello);
+            }
             Ok(Some(hello)) if dialed_peer.is_some_and(|peer| peer != hello.node_id) => {
                 self.close_connection(connection);
                 self.mark_exited(dialed_peer?);
@@ -130,7 +170,7 @@ impl Links {
     pub(super) fn dial_peer(&mut self, now: Instant, peer: NodeId, table: Option<&Table>) {
         let link = self.links.entry(peer).or_default();
         let Some(member) = table.and_then(|table| table.members.get(&peer)) else {
-            link.builder = FrameBuilder::default();
+            link.batch = FrameBatch::default();
             return;
         };
         if link.dial.is_some() {
@@ -148,22 +188,51 @@ impl Links {
         self.get_link_mut(peer).dial = Some(connection);
     }
 
+    pub(super) fn dial_control(&mut self, now: Instant, peer: NodeId) {
+        let hello = self.links[&peer].get_hello().expect("a control channel ends with its link");
+        let address = hello.address.clone();
+        let connection =
+            self.add_connection(Some(address), State::DialingControl { since: now, peer });
+        self.control.handle_dial(peer, connection);
+    }
+
     fn open_connection(
         &mut self,
         now: Instant,
         address: Option<&str>,
         peer: Option<NodeId>,
     ) -> ConnectionId {
+        let address = address.map(str::to_owned);
+        self.add_connection(address.clone(), State::Handshaking { since: now, address, peer })
+    }
+
+    fn add_connection(&mut self, address: Option<String>, state: State) -> ConnectionId {
         self.next_connection += 1;
         let connection = ConnectionId(self.next_connection);
-        let address = address.map(str::to_owned);
-        if let Some(address) = address.clone() {
-            self.commands.push_back(NetworkCommand::Connect { connection, address });
-        }
-        let state = State::Handshaking { since: now, address, peer };
+        self.commands
+            .extend(address.map(|address| NetworkCommand::Connect { connection, address }));
+        let is_control = matches!(state, State::DialingControl { .. });
         self.connections.insert(connection, Connection { state, backlog: 0 });
-        self.send_frame(connection, self.hello.encode().into());
+        self.send_frame(connection, Hello { is_control, ..self.hello.clone() }.encode().into());
         connection
+    }
+
+    /// Takes a control connection only from the process that is at the other end of the link.
+    fn establish_control(
+        &mut self,
+        now: Instant,
+        connection: ConnectionId,
+        peer: NodeId,
+        hello: &NodeHello,
+    ) {
+        let get_run = |hello: &NodeHello| (hello.node_id, hello.incarnation);
+        if self.get_link(peer).and_then(Link::get_hello).map(get_run) != Some(get_run(hello)) {
+            return self.close_connection(connection);
+        }
+        self.connections.entry(connection).and_modify(|entry| entry.state = State::Control(peer));
+        if let Some(replaced) = self.control.handle_handshake(now, peer, connection) {
+            self.close_connection(replaced);
+        }
     }
 
     fn establish_link(
@@ -198,11 +267,10 @@ impl Links {
             connection,
             hello,
             is_dialer,
-            sent_probe: 0,
-            received_probe: 0,
-            received_echo: 0,
+            progress: Progress::default(),
             is_echo_owed: false,
-            last_echo_at: now,
+            last_progress_at: now,
+            is_disk_stalled: false,
         });
     }
 
@@ -217,13 +285,17 @@ impl Links {
                 let was_link =
                     link.established.take_if(|link| link.connection == connection).is_some();
                 if was_link || (was_dial && link.established.is_none()) {
-                    link.builder = FrameBuilder::default();
+                    link.batch = FrameBatch::default();
                     self.events.push_back(LinkEvent::Reset(peer));
                     // An immediate dial tells a dead process from a broken connection.
                     if is_partner {
                         self.due.insert(peer);
                     }
+                    self.control.remove_peer(peer).for_each(|other| self.close_connection(other));
                 }
+            }
+            State::DialingControl { peer, .. } | State::Control(peer) => {
+                self.control.handle_closed(peer, connection)
             }
             State::Handshaking { peer: None, .. } => {}
         }

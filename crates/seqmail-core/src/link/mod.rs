@@ -1,9 +1,12 @@
-//! One connection per node pair, opened on demand.
+//! One connection per node pair, opened on demand, and another for control while it is congested.
 //!
 //! `send` always succeeds: it queues while the link is being dialed. [`LinkEvent::Reset`] tells the
 //! caller that messages may have been lost, and everything above a link is then rebuilt.
 
+mod batch;
 mod connection;
+mod control;
+mod progress;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -11,7 +14,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+use self::batch::FrameBatch;
 use self::connection::Connection;
+use self::control::{ControlAction, ControlChannels};
+use self::progress::Progress;
+use crate::config::NodeConfig;
 use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
@@ -24,6 +31,8 @@ use crate::time::Instant;
 
 /// A link that carried nothing for this long is closed.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A link is congested with this fraction of `Limits::part_bytes` in transit: 0.1 s at 10 Mbit/s.
+const CONGESTED_PART_DIVISOR: usize = 4;
 
 pub(crate) enum LinkEvent {
     /// Messages in either direction may have been lost.
@@ -36,6 +45,7 @@ pub(crate) enum LinkEvent {
 /// What a received frame belongs to.
 pub(crate) enum Origin {
     Peer(NodeId),
+    Control(NodeId),
     Client,
 }
 
@@ -46,7 +56,7 @@ pub(crate) struct Link {
     dial: Option<ConnectionId>,
     next_dial_at: Instant,
     dial_count: u32,
-    builder: FrameBuilder,
+    batch: FrameBatch,
     last_sent_at: Instant,
     /// Since when the peer has owed an echo. It survives reconnects.
     pub unanswered_since: Option<Instant>,
@@ -62,11 +72,11 @@ struct Established {
     connection: ConnectionId,
     hello: NodeHello,
     is_dialer: bool,
-    sent_probe: u64,
-    received_probe: u64,
-    received_echo: u64,
+    progress: Progress,
     is_echo_owed: bool,
-    last_echo_at: Instant,
+    /// The last echo, or the last part of a frame that may be ahead of one.
+    last_progress_at: Instant,
+    is_disk_stalled: bool,
 }
 
 pub(crate) struct Links {
@@ -76,7 +86,9 @@ pub(crate) struct Links {
     /// A connection that answers nothing for this long is closed, since TCP's own retransmission
     /// backs off far longer than a partition may last.
     silence_timeout: Duration,
+    part_bytes: usize,
     links: BTreeMap<NodeId, Link>,
+    control: ControlChannels,
     connections: BTreeMap<ConnectionId, Connection>,
     next_connection: u64,
     /// Links with a frame to send or a connection to open.
@@ -86,6 +98,7 @@ pub(crate) struct Links {
     /// Peers that get heartbeats even when there is no traffic.
     partners: BTreeSet<NodeId>,
     next_dial_at: Instant,
+    last_tick_at: Instant,
     pub traffic: LinkTraffic,
     /// This node's, for its frames.
     pub join_version: u64,
@@ -100,12 +113,26 @@ pub(crate) struct Links {
 impl Link {
     /// Whether the current connection has carried an echo, and none is overdue by `timeout`.
     pub fn is_working(&self, now: Instant, timeout: Duration) -> bool {
-        self.established.as_ref().is_some_and(|established| established.received_echo > 0)
+        self.established.as_ref().is_some_and(|established| established.progress.has_echo())
             && !self.is_echo_overdue(now, timeout)
     }
 
     pub fn is_echo_overdue(&self, now: Instant, timeout: Duration) -> bool {
         self.unanswered_since.is_some_and(|since| now - since > timeout)
+    }
+
+    /// Restarts the timeouts, because the peer has shown that it runs. With `is_measured`, the wait
+    /// counts as an echo delay. A first echo does not: it also waited for the dial and the peer's start.
+    fn record_progress(&mut self, now: Instant, is_measured: bool) {
+        let Some(established) = &mut self.established else { return };
+        established.last_progress_at = now;
+        if let Some(since) = self.unanswered_since.filter(|_| is_measured) {
+            self.echo_delay.record(now - since);
+        }
+        // A node whose disk hangs is as useless as a silent one.
+        if !established.is_disk_stalled {
+            self.unanswered_since = self.unanswered_since.map(|_| now);
+        }
     }
 
     pub fn get_hello(&self) -> Option<&NodeHello> {
@@ -114,19 +141,23 @@ impl Link {
 }
 
 impl Links {
-    pub fn new(hello: Hello, node_id: NodeId, failure_timeout: Duration) -> Self {
+    pub fn new(hello: Hello, config: &NodeConfig) -> Self {
+        let silence_timeout = config.timeouts.failure * 3;
         Self {
             hello,
-            node_id,
-            heartbeat_interval: failure_timeout / 6,
-            silence_timeout: failure_timeout * 3,
+            node_id: config.node_id,
+            heartbeat_interval: config.timeouts.failure / 6,
+            silence_timeout,
+            part_bytes: config.limits.part_bytes,
             links: BTreeMap::new(),
+            control: ControlChannels::new(silence_timeout),
             connections: BTreeMap::new(),
             next_connection: 0,
             due: BTreeSet::new(),
             paced: BTreeSet::new(),
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
+            last_tick_at: Instant(0),
             traffic: LinkTraffic::default(),
             join_version: 0,
             idle_percent: 0,
@@ -179,12 +210,14 @@ impl Links {
     pub fn get_backlog(&self, peer: NodeId) -> usize {
         self.links.get(&peer).map_or(0, |link| {
             let connection = link.established.as_ref().map(|established| established.connection);
-            link.builder.get_length() + connection.map_or(0, |id| self.get_connection_backlog(id))
+            link.batch.get_length() + connection.map_or(0, |id| self.get_connection_backlog(id))
         })
     }
 
     pub fn send(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
-        if peer != self.node_id {
+        if message.is_control() && (self.control.is_in_use(peer) || self.is_congested(peer)) {
+            return self.control.send(peer, &message, body);
+        } else if peer != self.node_id {
             self.due.insert(peer);
         }
         self.send_with_next_frame(peer, message, body);
@@ -227,7 +260,7 @@ impl Links {
         if peer == self.node_id {
             self.loopback.push_back((message, Frame { parts: body }.into_bytes()));
         } else {
-            self.get_link_mut(peer).builder.push(&message, body);
+            self.links.entry(peer).or_default().batch.push(&message, body, self.part_bytes);
         }
     }
 
@@ -241,18 +274,12 @@ impl Links {
         let Some(established) = &mut link.established else { return };
         link.table_version = link.table_version.max(header.table_version);
         link.idle_percent = (header.idle_percent, header.table_version);
-        established.received_probe = header.probe;
+        established.is_disk_stalled = header.is_disk_stalled;
         established.is_echo_owed |= header.is_echo_requested;
-        if header.echo > established.received_echo {
-            // The first echo also waited for the dial, and for the peer to start.
-            if mem::replace(&mut established.received_echo, header.echo) > 0
-                && let Some(since) = link.unanswered_since.filter(|_| is_partner)
-            {
-                link.echo_delay.record(now - since);
-            }
-            established.last_echo_at = now;
+        let had_echo = established.progress.has_echo();
+        if established.progress.handle_header(header) {
+            link.record_progress(now, is_partner && had_echo);
             link.dial_count = 0;
-            // A node whose disk hangs is as useless as a silent one.
             if !header.is_disk_stalled {
                 link.unanswered_since = is_partner.then_some(now);
             }
@@ -289,12 +316,14 @@ impl Links {
             .filter(|(_, connection)| connection.is_handshake_expired(now, self.silence_timeout))
             .map(|(id, _)| *id)
             .collect();
+        self.last_tick_at = now;
+        expired.extend(self.control.handle_tick(now));
         self.links.retain(|&peer, link| {
             let is_up = table.is_some_and(|table| table.is_up(peer));
             let is_partner = self.partners.contains(&peer);
             let is_monitored = is_partner || link.unanswered_since.is_some();
             link.echo_delay.decay();
-            let has_messages = link.builder.get_length() > 0;
+            let has_messages = link.batch.get_length() > 0;
             let Some(established) = &link.established else {
                 let is_needed = has_messages || (is_monitored && is_up);
                 if is_needed {
@@ -304,7 +333,7 @@ impl Links {
             };
             let idle_time = now - link.last_sent_at;
             let is_silent = link.unanswered_since.is_some_and(|since| {
-                now - since.max(established.last_echo_at) > self.silence_timeout
+                now - since.max(established.last_progress_at) > self.silence_timeout
             });
             let factor = if is_partner { 1 } else { NON_PARTNER_TIMEOUT_FACTOR };
             if is_silent || idle_time > IDLE_TIMEOUT {
@@ -321,7 +350,7 @@ impl Links {
         }
     }
 
-    /// Sends one frame on each due link, and dials those that have no connection.
+    /// Sends what is queued for each due link, and dials those that have no connection.
     pub fn flush(
         &mut self,
         now: Instant,
@@ -330,38 +359,82 @@ impl Links {
         mut encode_floors: impl FnMut(NodeId) -> Vec<u8>,
     ) {
         self.next_dial_at = Instant::NEVER;
+        let header = FrameHeader {
+            join_version: self.join_version,
+            table_version: table.map_or(0, |table| table.version),
+            graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
+            is_disk_stalled,
+            idle_percent: self.idle_percent,
+            ..FrameHeader::default()
+        };
+        self.flush_control(now, &header);
         for peer in mem::take(&mut self.due) {
             self.paced.remove(&peer);
             let is_partner = self.is_partner(peer);
             let link = self.links.entry(peer).or_default();
-            if is_partner || link.builder.get_length() > 0 {
+            if is_partner || link.batch.get_length() > 0 {
                 link.unanswered_since.get_or_insert(now);
             }
             let Some(established) = &mut link.established else {
                 self.dial_peer(now, peer, table);
                 continue;
             };
-            established.sent_probe += 1;
             established.is_echo_owed = false;
             link.last_sent_at = now;
-            let (ack_bytes, message_bytes) = (link.builder.ack_bytes, link.builder.get_length());
-            let header = FrameHeader {
-                join_version: self.join_version,
-                table_version: table.map_or(0, |table| table.version),
-                graph_count: table.map_or(0, |table| table.shard_map.graphs.len() as u16),
-                probe: established.sent_probe,
-                echo: established.received_probe,
-                is_echo_requested: link.unanswered_since.is_some(),
-                is_disk_stalled,
-                idle_percent: self.idle_percent,
-            };
-            let frame = link.builder.finish(&header, &encode_floors(peer));
-            let (connection, frame_bytes) = (established.connection, frame.get_length());
-            let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;
-            self.traffic.total_bytes += frame_bytes as u64;
-            self.traffic.ack_bytes += if has_only_acks { frame_bytes } else { ack_bytes } as u64;
-            self.send_frame(connection, frame);
+            let is_echo_requested = link.unanswered_since.is_some();
+            let header =
+                established.progress.complete_header(FrameHeader { is_echo_requested, ..header });
+            let (connection, mut floors) = (established.connection, encode_floors(peer));
+            let mut byte_count = 0;
+            for builder in link.batch.take_frames() {
+                byte_count +=
+                    self.send_peer_frame(connection, builder, &header, &mem::take(&mut floors));
+            }
+            let established = self.get_link_mut(peer).established.iter_mut();
+            established.for_each(|link| link.progress.record_sent_bytes(now, byte_count));
         }
+    }
+
+    /// Whether a message would wait long behind what has been sent to `peer`.
+    fn is_congested(&self, peer: NodeId) -> bool {
+        let Some(Link { established: Some(Established { progress, .. }), batch, .. }) =
+            self.links.get(&peer)
+        else {
+            return false;
+        };
+        let max_bytes = self.part_bytes / CONGESTED_PART_DIVISOR;
+        progress.get_unconfirmed_bytes() + batch.get_length() as u64 > max_bytes as u64
+            || progress
+                .is_delayed(self.last_tick_at, self.heartbeat_interval * NON_PARTNER_TIMEOUT_FACTOR)
+    }
+
+    fn flush_control(&mut self, now: Instant, header: &FrameHeader) {
+        for action in self.control.flush(now) {
+            match action {
+                ControlAction::Dial(peer) => self.dial_control(now, peer),
+                ControlAction::Send(connection, builder) => {
+                    self.send_peer_frame(connection, builder, header, &[]);
+                }
+            }
+        }
+    }
+
+    /// Returns the frame's length.
+    fn send_peer_frame(
+        &mut self,
+        connection: ConnectionId,
+        mut builder: FrameBuilder,
+        header: &FrameHeader,
+        floors: &[u8],
+    ) -> usize {
+        let (ack_bytes, message_bytes) = (builder.ack_bytes, builder.get_length());
+        let frame = builder.finish(header, floors);
+        let frame_bytes = frame.get_length();
+        let has_only_acks = ack_bytes > 0 && ack_bytes == message_bytes;
+        self.traffic.total_bytes += frame_bytes as u64;
+        self.traffic.ack_bytes += if has_only_acks { frame_bytes } else { ack_bytes } as u64;
+        self.send_frame(connection, frame);
+        frame_bytes
     }
 
     fn send_frame(&mut self, connection: ConnectionId, frame: Frame) {

@@ -144,10 +144,11 @@ impl Node {
             application: Some(application.version.clone()),
             node: Some(node),
             code: None,
+            is_control: false,
         };
         let environment = Environment {
             now: now.monotonic,
-            links: Links::new(hello, config.node_id, config.timeouts.failure),
+            links: Links::new(hello, &config),
             evidence: Evidence::recover(&recovered, &storage)?,
             storage,
             repair_limit: RateLimit::new(
@@ -222,6 +223,7 @@ impl Node {
             NetworkEvent::Drained { connection, byte_count } => {
                 links.handle_drained(connection, byte_count)
             }
+            NetworkEvent::Receiving { connection } => links.handle_receiving(*now, connection),
             NetworkEvent::Closed { connection, reason } => links.handle_closed(connection, &reason),
             NetworkEvent::Received { connection, frame } => {
                 let result = match links.identify_frame(
@@ -231,6 +233,7 @@ impl Node {
                     self.tables.table.as_ref(),
                 ) {
                     Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, &frame),
+                    Some(Origin::Control(peer)) => self.handle_control_frame(peer, &frame),
                     Some(Origin::Client) => self.handle_client_frame(connection, &frame),
                     None => Ok(()),
                 };
@@ -330,7 +333,7 @@ impl Node {
                     self.environment.evidence.handle_link_reset(peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
-                        local.replica.handle_link_reset(peer, &mut self.environment);
+                        local.replica.handle_link_reset(peer);
                         if let Some(host) = &mut local.host {
                             host.handle_link_reset(peer);
                         }

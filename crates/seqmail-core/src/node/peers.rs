@@ -6,7 +6,7 @@ use super::Node;
 use crate::format::DecodeError;
 use crate::format::data::read_sections;
 use crate::format::peer::{
-    EvidenceMessage, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
+    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
 };
 use crate::id::NodeId;
 use crate::replication::Environment;
@@ -28,6 +28,34 @@ impl Node {
             self.environment.evidence.floors.merge_encoded(floors)?;
         }
         self.environment.links.handle_header(self.environment.now, peer, &header);
+        self.handle_frame_messages(peer, &header, messages, is_fenced)
+    }
+
+    pub(super) fn handle_control_frame(
+        &mut self,
+        peer: NodeId,
+        frame: &Bytes,
+    ) -> Result<(), DecodeError> {
+        let (header, floors, messages) = decode_frame(frame)?;
+        if !floors.is_empty() {
+            return Err(DecodeError("a control frame has floors"));
+        }
+        let messages = messages.map(|result| match result {
+            Ok((message, _)) if !message.is_control() => {
+                Err(DecodeError("a control frame has another kind of message"))
+            }
+            result => result,
+        });
+        self.handle_frame_messages(peer, &header, messages, false)
+    }
+
+    fn handle_frame_messages(
+        &mut self,
+        peer: NodeId,
+        header: &FrameHeader,
+        messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
+        is_fenced: bool,
+    ) -> Result<(), DecodeError> {
         self.controller.observe_version(header.table_version);
         if usize::from(header.graph_count) > self.known_graph_count {
             self.known_graph_count = header.graph_count.into();
@@ -88,7 +116,7 @@ impl Node {
                     *probe = (epoch, peer, nonce).max(*probe);
                 }
                 if let Some(local) = self.shards.get_mut(shard) {
-                    if matches!(message, ReplicationMessage::Update(header) if header.is_last)
+                    if matches!(message, ReplicationMessage::Update(header, _) if header.is_last)
                         && !local.replica.copy.is_ready_standby(environment.config.node_id)
                     {
                         let delay = self.batching.get_timer_delay();

@@ -1,8 +1,9 @@
 //! A primary's view of one other replica: find its position, then send it updates.
 
-use std::collections::VecDeque;
+use std::mem;
 use std::time::Duration;
 
+use super::update_queue::{Fragment, UpdateQueue};
 use super::{Environment, LocalCopy};
 use crate::format::peer::ReplicationMessage;
 use crate::id::{NodeId, Position};
@@ -19,7 +20,7 @@ pub(super) struct Feed {
     /// The replica's position once it has applied `queue`. `None` until it answers a probe.
     pub queued: Option<Position>,
     pub durable: Position,
-    pub queue: VecDeque<Update>,
+    pub queue: UpdateQueue,
     /// A standby's next delta, while it waits for its outbox chunks to be released.
     pub pending_transfer: Option<PendingTransfer>,
     /// The primary's position when it queued a standby's update. A chunk that the update omits is
@@ -36,7 +37,7 @@ impl Feed {
             probe: None,
             queued: None,
             durable: Position::default(),
-            queue: VecDeque::new(),
+            queue: UpdateQueue::default(),
             pending_transfer: None,
             queued_at_index: 0,
             reserved_at: None,
@@ -44,7 +45,8 @@ impl Feed {
     }
 
     pub fn reset(&mut self) {
-        *self = Self::new(self.peer);
+        self.queue.interrupt();
+        *self = Self { queue: mem::take(&mut self.queue), ..Self::new(self.peer) };
     }
 
     pub fn has_unconfirmed_update(&self) -> bool {
@@ -53,7 +55,7 @@ impl Feed {
 
     pub fn push_update(&mut self, update: Update) {
         self.queued = Some(update.end);
-        self.queue.push_back(update);
+        self.queue.push(update);
     }
 
     /// Queues `pending_transfer`. Every change to `image` must be in a sealed record.
@@ -79,12 +81,16 @@ impl Feed {
 
     pub fn handle_message(&mut self, message: &ReplicationMessage) {
         match *message {
-            ReplicationMessage::ProbeReply { nonce, applied, durable }
+            ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment }
                 if self.probe.is_some_and(|(expected, _)| expected == nonce) =>
             {
-                (self.probe, self.queued, self.durable) = (None, Some(applied), durable);
+                let queued = self.queue.resume(next_fragment).unwrap_or(applied);
+                (self.probe, self.queued, self.durable) = (None, Some(queued), durable);
             }
-            ReplicationMessage::Durable { position } => self.durable = position,
+            ReplicationMessage::Durable { position } => {
+                self.durable = position;
+                self.queue.confirm(position);
+            }
             ReplicationMessage::Mismatch if self.queued.is_some() => self.reset(),
             _ => {}
         }
@@ -96,17 +102,16 @@ impl Feed {
     /// and the next one would carry whole states.
     pub fn send_background_updates(&mut self, copy: &LocalCopy, environment: &mut Environment) {
         let part_bytes = environment.config.limits.part_bytes;
-        while let Some(update) = self.queue.front()
+        while !self.queue.is_empty()
             && self.queued_at_index <= copy.log.commit_index
             && environment.links.get_backlog(self.peer) < part_bytes
         {
-            let is_routine = update.base.is_some() && is_sent_whole(update, part_bytes);
-            if !is_routine {
+            if !self.queue.is_next_routine(part_bytes) {
                 // Reservations serve the shards in turn, or the first could use the whole rate.
                 let Environment { now, repair_limit, .. } = environment;
                 let reserved_at = *self.reserved_at.get_or_insert_with(|| {
                     let ready_at = repair_limit.get_ready_at();
-                    repair_limit.charge(*now, get_fragment_length(update, part_bytes));
+                    repair_limit.charge(*now, self.queue.get_next_length(part_bytes));
                     ready_at
                 });
                 if *now < reserved_at {
@@ -122,7 +127,7 @@ impl Feed {
 /// Sends updates that commits wait for. They may fill the link further than messages may, so
 /// replication has reserved capacity.
 pub(super) fn send_urgent_updates(
-    queue: &mut VecDeque<Update>,
+    queue: &mut UpdateQueue,
     peer: NodeId,
     copy: &LocalCopy,
     environment: &mut Environment,
@@ -135,25 +140,13 @@ pub(super) fn send_urgent_updates(
 }
 
 fn send_fragment(
-    queue: &mut VecDeque<Update>,
+    queue: &mut UpdateQueue,
     peer: NodeId,
     copy: &LocalCopy,
     environment: &mut Environment,
 ) {
-    let update = &mut queue[0];
-    let length = get_fragment_length(update, environment.config.limits.part_bytes);
-    let (header, body) = update.take_fragment(length);
-    if header.is_last {
-        queue.pop_front();
-    }
-    copy.send_with_body(peer, ReplicationMessage::Update(header), body, environment);
-}
-
-fn get_fragment_length(update: &Update, part_bytes: usize) -> usize {
-    if is_sent_whole(update, part_bytes) { update.get_length() } else { part_bytes }
-}
-
-/// An ordinary record or delta travels whole, which saves its receiver a copy.
-fn is_sent_whole(update: &Update, part_bytes: usize) -> bool {
-    update.get_length() <= 4 * part_bytes
+    let part_bytes = environment.config.limits.part_bytes;
+    let Fragment { header, id, body } =
+        queue.take_fragment(part_bytes, &mut environment.next_nonce);
+    copy.send_with_body(peer, ReplicationMessage::Update(header, id), body, environment);
 }

@@ -10,6 +10,7 @@ mod feed;
 mod floors;
 mod primary;
 mod takeover;
+mod update_queue;
 mod witness;
 
 use std::collections::VecDeque;
@@ -22,9 +23,12 @@ pub(crate) use self::evidence::Evidence;
 use self::floors::Scope;
 use self::primary::Primary;
 use self::takeover::Takeover;
+use self::update_queue::UpdateQueue;
 use crate::config::NodeConfig;
 use crate::format::DecodeError;
-use crate::format::peer::{FragmentHeader, PeerMessage, ReplicationMessage, ShardReport};
+use crate::format::peer::{
+    FragmentHeader, FragmentId, PeerMessage, ReplicationMessage, ShardReport,
+};
 use crate::id::{Epoch, NodeId, Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
@@ -64,6 +68,8 @@ pub(crate) struct LocalCopy {
     /// A delta, or a full copy, of which more fragments will come.
     assembler: FragmentAssembler,
     staged_copy: Option<StagedCopy>,
+    /// The one that continues it. All three outlast a link reset.
+    next_fragment: Option<FragmentId>,
     /// The copy was read from a disk that may be old, and has not been recorded as complete since.
     may_be_old: bool,
     /// The shard's epoch in the first table that admitted this run of the node.
@@ -73,7 +79,7 @@ pub(crate) struct LocalCopy {
 enum Role {
     /// `fetched` is an update on its way to a primary that is taking over.
     Follower {
-        fetched: VecDeque<Update>,
+        fetched: UpdateQueue,
     },
     Candidate(Takeover),
     Primary(Box<Primary>),
@@ -90,10 +96,11 @@ impl Replica {
             unsynced: VecDeque::new(),
             assembler: FragmentAssembler::default(),
             staged_copy: None,
+            next_fragment: None,
             may_be_old,
             first_epoch: None,
         };
-        Self { copy, role: Role::Follower { fetched: VecDeque::new() } }
+        Self { copy, role: Role::Follower { fetched: UpdateQueue::default() } }
     }
 
     /// Returns the epoch in which this node started as the primary, if it is the running primary.
@@ -178,7 +185,9 @@ impl Replica {
                     *role = Role::Candidate(Takeover::new(&peers));
                 }
             }
-            (None, role) if is_new_epoch => *role = Role::Follower { fetched: VecDeque::new() },
+            (None, role) if is_new_epoch => {
+                *role = Role::Follower { fetched: UpdateQueue::default() }
+            }
             (None, _) => {}
         }
     }
@@ -186,10 +195,11 @@ impl Replica {
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
-            let (applied, durable) = (self.copy.log.image.position, self.copy.durable);
+            let LocalCopy { durable, next_fragment, .. } = self.copy;
+            let applied = self.copy.log.image.position;
             self.copy.send(
                 peer,
-                ReplicationMessage::ProbeReply { nonce, applied, durable },
+                ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment },
                 environment,
             );
         }
@@ -216,13 +226,16 @@ impl Replica {
             }
             (Role::Follower { .. }, _) if !copy.is_primary(peer) => {}
             // On arrival, not with the reply, which can be later than the `Fetch` that follows.
-            (Role::Follower { fetched }, ReplicationMessage::Probe { .. }) => fetched.clear(),
-            (Role::Follower { fetched }, ReplicationMessage::Fetch { base }) => {
-                *fetched = [copy.log.build_transfer(base)].into();
+            (Role::Follower { fetched }, ReplicationMessage::Probe { .. }) => fetched.interrupt(),
+            (Role::Follower { fetched }, ReplicationMessage::Fetch { base, next_fragment }) => {
+                if fetched.resume(next_fragment).is_none() {
+                    fetched.push(copy.log.build_transfer(base));
+                }
             }
-            (Role::Follower { .. }, ReplicationMessage::Update(header)) => {
+            (Role::Follower { fetched }, ReplicationMessage::Update(header, id)) => {
+                fetched.confirm(header.end);
                 if copy.log.image.is_base(header.base) {
-                    copy.apply_fragment(&header, body, environment)?;
+                    copy.apply_fragment(&header, id, body, environment)?;
                 } else {
                     copy.send(peer, ReplicationMessage::Mismatch, environment);
                 }
@@ -232,14 +245,11 @@ impl Replica {
         Ok(())
     }
 
-    pub fn handle_link_reset(&mut self, peer: NodeId, environment: &mut Environment) {
-        if self.copy.is_primary(peer) {
-            self.copy.discard_fragments(environment);
-        }
+    pub fn handle_link_reset(&mut self, peer: NodeId) {
         match &mut self.role {
             Role::Primary(primary) => primary.handle_link_reset(peer),
             Role::Candidate(takeover) => takeover.handle_link_reset(peer),
-            Role::Follower { fetched } if self.copy.is_primary(peer) => fetched.clear(),
+            Role::Follower { fetched } if self.copy.is_primary(peer) => fetched.interrupt(),
             Role::Follower { .. } => {}
         }
     }
@@ -362,7 +372,7 @@ impl LocalCopy {
             ReplicationMessage::Probe { .. } | ReplicationMessage::ProbeReply { .. } => {
                 environment.evidence.floors.request_scope(peer, Scope::All)
             }
-            ReplicationMessage::Update(_) => {
+            ReplicationMessage::Update(..) => {
                 environment.evidence.floors.request_scope(peer, Scope::FirstHand)
             }
             _ => {}
@@ -390,6 +400,7 @@ impl LocalCopy {
     fn apply_fragment(
         &mut self,
         header: &FragmentHeader,
+        id: FragmentId,
         body: Bytes,
         environment: &mut Environment,
     ) -> Result<(), DecodeError> {
@@ -398,13 +409,16 @@ impl LocalCopy {
         }
         if header.is_first {
             self.discard_fragments(environment);
+        } else if self.next_fragment.take_if(|next| *next == id).is_none() {
+            return Ok(());
         }
         if header.base.is_none() {
-            return self.stage_fragment(header, body, environment);
+            self.stage_fragment(header, body, environment)?;
+        } else if let Some(operations) = self.assembler.push(header, body) {
+            self.log.image.apply_update(header.base, header.end, &operations)?;
+            self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
         }
-        let Some(operations) = self.assembler.push(header, body) else { return Ok(()) };
-        self.log.image.apply_update(header.base, header.end, &operations)?;
-        self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
+        self.next_fragment = (!header.is_last).then(|| id.get_next());
         Ok(())
     }
 
@@ -436,7 +450,7 @@ impl LocalCopy {
     }
 
     fn discard_fragments(&mut self, environment: &mut Environment) {
-        (self.assembler, self.staged_copy) = Default::default();
+        (self.assembler, self.staged_copy, self.next_fragment) = Default::default();
         environment.storage.discard_received_copy(self.shard);
     }
 }

@@ -56,9 +56,11 @@ impl Takeover {
         environment: &mut Environment,
     ) -> Result<(), DecodeError> {
         match (message, &self.state) {
-            (ReplicationMessage::Update(header), State::Fetching(source)) if *source == peer => {
+            (ReplicationMessage::Update(header, id), State::Fetching(source))
+                if *source == peer =>
+            {
                 if copy.log.image.is_base(header.base) {
-                    copy.apply_fragment(&header, body, environment)?;
+                    copy.apply_fragment(&header, id, body, environment)?;
                 }
                 if header.is_last {
                     self.state = State::Probing;
@@ -111,7 +113,9 @@ impl Takeover {
             return false;
         }
         let Some(source) = source else { return !self.needs_confirmation };
-        copy.send(source, ReplicationMessage::Fetch { base: own_position }, environment);
+        let fetch =
+            ReplicationMessage::Fetch { base: own_position, next_fragment: copy.next_fragment };
+        copy.send(source, fetch, environment);
         self.state = State::Fetching(source);
         false
     }

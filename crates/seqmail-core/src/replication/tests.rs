@@ -39,10 +39,11 @@ fn build_environment(node: NodeHello) -> Environment {
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),
     };
-    let hello = Hello { cluster_id: 1, application: None, node: Some(node), code: None };
+    let hello =
+        Hello { cluster_id: 1, application: None, node: Some(node), code: None, is_control: false };
     Environment {
         now: Instant(0),
-        links: Links::new(hello, config.node_id, config.timeouts.failure),
+        links: Links::new(hello, &config),
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
         frame_budget: Default::default(),
@@ -57,7 +58,7 @@ fn build_environment(node: NodeHello) -> Environment {
 fn answer_probes(replica: &mut Replica, peers: &[NodeId], environment: &mut Environment) {
     for (&peer, nonce) in peers.iter().flat_map(|peer| (1..=16).map(move |nonce| (peer, nonce))) {
         let (applied, durable) = Default::default();
-        let reply = ReplicationMessage::ProbeReply { nonce, applied, durable };
+        let reply = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment: None };
         replica.handle_message(peer, Epoch(1), reply, Bytes::new(), environment).unwrap();
     }
     replica.flush(environment);

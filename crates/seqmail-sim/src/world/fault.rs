@@ -29,6 +29,8 @@ pub enum Fault {
     },
     /// One in ten of the host's frames waits for retransmissions.
     PacketLoss(HostId),
+    /// Each direction of each connection carries at most this many bytes a second.
+    SlowLinks(usize),
     /// The machine's wall clock is off by this many microseconds.
     ClockStep(usize, i64),
     /// The node's disk. After an I/O error the node stays down until the fault ends.
@@ -240,6 +242,7 @@ impl World {
         let Environment { network, scheduler, .. } = &mut self.environment;
         let mut blocked_links = BTreeSet::new();
         network.lossy_hosts.clear();
+        let mut bytes_per_second = usize::MAX;
         for fault in &self.faults {
             match fault {
                 Fault::Block { sources, destinations } => {
@@ -248,9 +251,11 @@ impl World {
                     }
                 }
                 Fault::PacketLoss(host) => network.lossy_hosts.extend([*host]),
+                Fault::SlowLinks(rate) => bytes_per_second = bytes_per_second.min(*rate),
                 _ => {}
             }
         }
+        network.set_bandwidth_limit(scheduler.get_time(), bytes_per_second);
         network.set_blocked_links(scheduler, blocked_links);
     }
 

@@ -13,6 +13,7 @@ mod overload;
 mod ownership;
 mod reclamation;
 mod regressions;
+mod slow_links;
 mod stale_disks;
 mod standbys;
 mod steps;

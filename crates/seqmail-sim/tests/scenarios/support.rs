@@ -169,7 +169,7 @@ impl Script for World {
 
     fn is_replicated(&self, source: usize, destination: usize, message: MessageId) -> bool {
         self.iter_captured(source, destination).any(|captured| {
-            let PeerMessage::Replication { message: ReplicationMessage::Update(_), .. } =
+            let PeerMessage::Replication { message: ReplicationMessage::Update(..), .. } =
                 captured.message
             else {
                 return false;

@@ -78,6 +78,10 @@ pub struct FrameDecoder {
 }
 
 impl FrameDecoder {
+    pub fn has_partial_frame(&self) -> bool {
+        self.header_length > 0
+    }
+
     /// Takes the next bytes of the stream, and appends the frames that they complete to `frames`.
     pub fn decode(&mut self, mut input: &[u8], frames: &mut Vec<Bytes>) -> Result<(), CloseReason> {
         while !input.is_empty() {

@@ -260,6 +260,8 @@ impl Transport {
             let frames = connection.incoming.drain(..);
             events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
             connection.incoming.shrink_to(MAX_IDLE_CAPACITY);
+            events
+                .extend((result == Ok(true)).then_some(NetworkEvent::Receiving { connection: id }));
         }
         if let Err(reason) = result {
             return self.fail_connection(index, reason, events);

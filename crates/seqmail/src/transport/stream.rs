@@ -96,20 +96,21 @@ impl Stream {
         self.is_writable |= event.is_writable();
     }
 
-    /// Reads once, and appends the completed frames to `frames`, also ahead of an error.
+    /// Reads once, and appends the completed frames to `frames`, also ahead of an error. Returns
+    /// whether it has read bytes that end inside a frame or a record.
     pub fn read_batch(
         &mut self,
         scratch: &mut Scratch,
         frames: &mut Vec<Bytes>,
-    ) -> Result<(), CloseReason> {
+    ) -> Result<bool, CloseReason> {
         let start = self.remainder.len();
         let length = match self.socket.read(&mut scratch.ciphertext[start..]) {
             Ok(0) => return Err(CloseReason::Failed("the peer closed the connection".into())),
             Ok(length) => length,
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(false),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.is_readable = false;
-                return self.write_error.take().map(describe_error).map_or(Ok(()), Err);
+                return self.write_error.take().map(describe_error).map_or(Ok(false), Err);
             }
             Err(error) => return Err(describe_error(error)),
         };
@@ -137,7 +138,7 @@ impl Stream {
             )));
         }
         self.remainder = remainder.to_vec();
-        Ok(())
+        Ok(!remainder.is_empty() || self.decoder.has_partial_frame())
     }
 
     /// Writes once, and returns the number of bytes that the socket accepted.

@@ -198,6 +198,7 @@ impl Script {
                 node.dial_count += 1;
                 let table_version = node.table.as_ref().map_or(0, |table| table.version);
                 let hello = Hello {
+                    is_control: false,
                     cluster_id: CLUSTER_ID,
                     application: Some(node.application.clone()),
                     node: Some(NodeHello { table_version, ..node.hello.clone() }),

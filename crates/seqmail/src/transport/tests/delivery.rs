@@ -208,3 +208,16 @@ impl Hkdf for CountingHkdf {
         self.0.hmac_sign(key, message)
     }
 }
+
+#[test]
+fn reports_reads_that_end_inside_a_frame() {
+    let mut pair = Pair::new();
+    let (outbound, _) = pair.open_connection();
+    pair.client.send_frame(outbound, b"short".to_vec());
+    pair.run_until(|_, server| server.received.len() == 1);
+    assert_eq!(pair.server.partial_read_count, 0);
+    // One read takes less than a megabyte.
+    pair.client.send_frame(outbound, generate_bytes(0, 5_000_000));
+    pair.run_until(|_, server| server.received.len() == 2);
+    assert!(pair.server.partial_read_count >= 5);
+}

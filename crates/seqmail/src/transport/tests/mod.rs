@@ -24,6 +24,7 @@ struct Endpoint {
     adopted: Vec<ConnectionId>,
     received: Vec<(ConnectionId, Bytes)>,
     drained_bytes: usize,
+    partial_read_count: usize,
     closed: HashMap<ConnectionId, CloseReason>,
 }
 
@@ -37,6 +38,7 @@ impl Endpoint {
             adopted: Vec::new(),
             received: Vec::new(),
             drained_bytes: 0,
+            partial_read_count: 0,
             closed: HashMap::new(),
         }
     }
@@ -63,6 +65,7 @@ impl Endpoint {
                     assert!(!self.closed.contains_key(&connection));
                     self.received.push((connection, frame));
                 }
+                NetworkEvent::Receiving { .. } => self.partial_read_count += 1,
                 NetworkEvent::Drained { byte_count, .. } => self.drained_bytes += byte_count,
                 NetworkEvent::Closed { connection, reason } => {
                     assert_eq!(self.closed.insert(connection, reason), None);

@@ -35,8 +35,14 @@ fn rejects_missing_key_oversized_frame_and_malformed_frame() {
     let encode_frame = |body: &[u8]| [&(body.len() as u32).to_le_bytes(), body].concat();
     let encode_hello = |node| {
         encode_frame(
-            &Hello { cluster_id: cluster.get_cluster_id(), application: None, node, code: None }
-                .encode(),
+            &Hello {
+                cluster_id: cluster.get_cluster_id(),
+                application: None,
+                node,
+                code: None,
+                is_control: false,
+            }
+            .encode(),
         )
     };
     let peer = NodeHello {
