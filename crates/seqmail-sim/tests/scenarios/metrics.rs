@@ -146,9 +146,13 @@ fn commits_and_deliveries_stall_without_a_controller_quorum() {
     assert_scenario(build_five_machines, |world| {
         world.create_cluster()?;
         world.run_load(seconds(1))?;
+        // A random send that is refused could keep the client from sending anything else.
+        world.wait_until_delivered()?;
         let survivors = world.list_client_nodes();
+        let unreachable = world.add_subject(|[primary, ..]| !survivors.contains(&primary));
         world.inject_all((0..5).filter(|node| !survivors.contains(node)).map(Fault::Pause))?;
-        world.run_for(seconds(15))?;
+        world.send(0, &[unreachable.actor]);
+        world.run_load(seconds(15))?;
         let delays = survivors.map(|node| world.get_status(node).unwrap().metrics.delays).concat();
         let stalls = delays.iter().filter(|delay| delay.severity == Severity::Stalled);
         let causes: Vec<_> =

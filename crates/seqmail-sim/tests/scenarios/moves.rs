@@ -94,7 +94,11 @@ fn shard_moves_back_and_forth_while_tables_arrive_late() {
             world.inject(Fault::PacketLoss(world.get_node_host(node)))?;
         }
         let mut is_table_late = false;
-        for _ in 0..2 {
+        // Packet loss is random, so some timings need more than two rounds to delay a table.
+        for round in 0..10 {
+            if round >= 2 && is_table_late && count_retransmissions(world) > 0 {
+                break;
+            }
             for is_home in [false, true] {
                 let drain = Fault::Drain(subject.primary);
                 if is_home {
