@@ -281,6 +281,9 @@ impl Client {
         for status in statuses.clone() {
             if status.is_joined && status.table_version <= table.version {
                 absent.remove(&status.node_id);
+            } else if table.controllers.len() < 3 {
+                // Two machines tolerate no loss, so a third one that has started is needed.
+                absent.insert(status.node_id);
             }
         }
         let names = absent.iter().map(|node_id| match table.members.get(node_id) {
@@ -289,15 +292,14 @@ impl Client {
         });
         if !absent.is_empty() {
             let names = join_limited(names);
-            return Some(format!("nodes with replicas are unreachable or not joined: {names}"));
+            return Some(format!("required nodes are unreachable or not joined: {names}"));
         }
         (!is_controller_settled(table, statuses))
             .then(|| "a controller member is unreachable, or the membership is changing".to_owned())
     }
 }
 
-/// A member that is down stays in the table only while no machine can replace it, and its voter
-/// may be an earlier disk.
+/// A member that is down stays in the table only as one of two, and its voter may be an earlier disk.
 pub(super) fn is_controller_settled<'a>(
     table: &Table,
     statuses: impl Iterator<Item = &'a NodeStatus>,
