@@ -24,6 +24,7 @@ pub mod time;
 pub mod turn;
 
 mod controller;
+mod crash_ledger;
 mod failure_detector;
 mod image;
 mod link;

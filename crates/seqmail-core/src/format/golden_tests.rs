@@ -11,6 +11,7 @@ use serde::de::{DeserializeOwned, value};
 
 use super::client::*;
 use super::code::{CodeVersion, NodeCode};
+use super::crash::{Crash, CrashMessage};
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
@@ -154,6 +155,18 @@ impl Listing {
             }),
             PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
             PeerMessage::Clock(ClockMessage::Request { sent_at: 1 }),
+            PeerMessage::Crashes(CrashMessage {
+                code_id: "c".into(),
+                crashes: vec![Crash {
+                    actor: ACTOR,
+                    source: Some(std::num::NonZeroU64::MIN),
+                    node_id: NODE,
+                    incarnation: INCARNATION,
+                    machine: "m".into(),
+                    signal: Some("s".into()),
+                }],
+                cleared: vec![],
+            }),
         ]);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },

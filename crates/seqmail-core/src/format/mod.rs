@@ -7,6 +7,7 @@ pub(crate) mod chunk;
 pub mod client;
 pub mod code;
 pub mod codec;
+pub mod crash;
 pub(crate) mod data;
 pub(crate) mod floors;
 #[cfg(test)]

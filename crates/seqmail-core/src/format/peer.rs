@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::client::Administration;
 use super::codec::{Reader, Writer};
+use super::crash::CrashMessage;
 use super::handshake::NodeHello;
 use super::{DecodeError, append_value, encode_value};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
@@ -61,6 +62,7 @@ pub enum PeerMessage {
     Administer(Administration),
     Evidence(EvidenceMessage),
     Clock(ClockMessage),
+    Crashes(CrashMessage),
 }
 
 /// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.

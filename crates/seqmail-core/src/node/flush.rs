@@ -120,6 +120,7 @@ impl Node {
         self.measure_load();
         self.expire_snapshots();
         self.expire_pause();
+        self.process_crashes();
     }
 
     fn is_disk_stalled(&self) -> bool {

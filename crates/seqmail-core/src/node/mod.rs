@@ -6,6 +6,7 @@
 mod batching;
 mod clients;
 mod clocks;
+mod crashes;
 mod delays;
 mod dispatch;
 mod divergence;
@@ -34,6 +35,7 @@ pub use crate::storage::RecoveryError;
 
 use self::batching::Batching;
 use self::clocks::PeerClocks;
+use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::round::Round;
@@ -109,6 +111,7 @@ pub struct Node {
     controller: Controller,
     reporter: Reporter,
     load: LoadMeter,
+    crashes: Crashes,
     is_report_due: bool,
     sessions: BTreeMap<ConnectionId, (ShardId, Slot)>,
     client_context: TurnContext,
@@ -185,6 +188,7 @@ impl Node {
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),
             load: LoadMeter::default(),
+            crashes: Crashes::default(),
             is_report_due: true,
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
@@ -204,6 +208,7 @@ impl Node {
 
     /// Makes the node reject nodes with other code. Call it before the first input.
     pub fn set_code(&mut self, code: NodeCode) {
+        self.crashes.code_id.clone_from(&code.version.id);
         self.environment.links.set_code(code);
     }
 
@@ -264,6 +269,7 @@ impl Node {
     pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
         let Some(admission) = &self.admission else { return false };
         self.shards.start_turn(self.wall_time, &self.environment.config.limits, admission, turn)
+            && (!self.crashes.has_suspects() || self.admit_turn(turn))
     }
 
     /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
@@ -275,6 +281,8 @@ impl Node {
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         if !self.run.is_running() {
             return self.discard_turn(turn);
+        } else if self.crashes.has_suspects() {
+            return self.finish_turn_among_suspects(turn);
         }
         self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
     }

@@ -141,6 +141,7 @@ impl Node {
             }
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
             PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
+            PeerMessage::Crashes(message) => self.handle_crash_message(peer, message),
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())

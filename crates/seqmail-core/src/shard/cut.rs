@@ -6,8 +6,8 @@
 
 use std::mem;
 
-use super::ShardHost;
 use super::scheduler::TurnState;
+use super::{Cell, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
 use crate::id::ConnectionId;
 use crate::image::ShardLog;
@@ -76,12 +76,17 @@ impl ShardHost {
 
     /// Returns the actor to its last record, because the turn ended during a pause.
     pub fn discard_turn(&mut self, turn: &mut Turn) {
-        (turn.behavior, turn.error) = (None, None);
+        self.undo_turn(turn).schedule.state = TurnState::Idle;
+        let slot = turn.owner.slot;
+        self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+    }
+
+    pub(super) fn undo_turn(&mut self, turn: &mut Turn) -> &mut Cell {
+        (turn.behavior, turn.saved_state, turn.error) = (None, None, None);
         let cell = &mut self.cells[turn.owner.slot as usize];
         (cell.mailbox.running_count, cell.mailbox.handled_count) = (0, 0);
         (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
         cell.schedule.is_timer_due |= turn.timer.is_some();
-        cell.schedule.state = TurnState::Idle;
-        self.scheduler.wake_actor(turn.owner.slot, &mut cell.schedule);
+        cell
     }
 }

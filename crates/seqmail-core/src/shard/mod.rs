@@ -19,6 +19,7 @@ mod requests;
 mod scheduler;
 mod stale_votes;
 mod steps;
+mod suspension;
 mod timer_queue;
 mod turns;
 mod window;

@@ -32,7 +32,7 @@ const MAX_ATTEMPTS: u32 = 3;
 #[derive(Default)]
 pub(super) struct Failures {
     /// This many more messages run one to a turn, each recorded, to isolate the one that fails.
-    isolated_count: usize,
+    pub isolated_count: usize,
     message_failure_count: u32,
     timer_failure_count: u32,
     pub suspension_error: Option<String>,

@@ -11,6 +11,7 @@ mod unwinding;
 mod vote;
 mod vote_numbering;
 
+use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -102,6 +103,22 @@ impl Turn {
     #[inline]
     pub fn get_actor(&self) -> ActorId {
         self.context.get_actor()
+    }
+
+    /// Returns a number for what the turn handles: a timer's id, a step, or the sender of its only
+    /// message. The same input has the same source on every node.
+    #[inline]
+    pub fn get_source(&self) -> Option<NonZeroU64> {
+        NonZeroU64::new(match (self.timer, &self.inputs[..]) {
+            (Some(timer), _) => 2 + u64::from(timer.id),
+            _ if self.is_step => 1,
+            (None, &[(buffer, offset)]) => {
+                let buffer = &self.buffers.as_slice()[buffer as usize];
+                let sender = Message::read_validated(buffer, offset).actor;
+                1 << 63 | (sender.key ^ u64::from(sender.group) << 47)
+            }
+            _ => 0,
+        })
     }
 
     /// Calls the handler. Once `should_yield` is set, a batch ends after its current message.

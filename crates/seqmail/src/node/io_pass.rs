@@ -100,7 +100,9 @@ impl Io {
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
         let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
         state.is_poll_blocking = deadline.is_some();
+        let cleared_crashes = state.core.take_cleared_crashes();
         drop(state);
+        cleared_crashes.iter().for_each(|crash| runtime.markers.remove_crash(crash));
 
         let mut outputs = std::mem::take(&mut self.outputs);
         for output in outputs.drain(..) {

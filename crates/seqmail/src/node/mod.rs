@@ -11,6 +11,7 @@ mod pool;
 mod queries;
 mod runtime;
 mod scheduler;
+mod turn_markers;
 mod watchdog;
 mod worker;
 
@@ -31,6 +32,7 @@ use self::io_thread::run_io_thread;
 pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
 use self::runtime::{Clock, Runtime};
+use self::turn_markers::TurnMarkers;
 use self::watchdog::run_watchdog;
 use crate::checkpoint::describe_run;
 use crate::code::add_parameters;
@@ -132,7 +134,16 @@ impl Node {
             CodeUpgrade::From(id) => Some(id),
             CodeUpgrade::Refused | CodeUpgrade::Supervised => None,
         };
+        let (path, node_id) = (&options.data_directory, directory.get_node_id());
+        let (markers, crashes) =
+            TurnMarkers::open(path, &code.id, node_id, Incarnation(incarnation), &machine)
+                .map_err(NodeError::Start)?;
+        for crash in &crashes {
+            let (actor, signal) = (app.format_address(crash.actor), crash.signal.as_deref());
+            tracing::warn!(signal, "an earlier process of this node ended in a handler of {actor}");
+        }
         core.set_code(NodeCode { version: code, replaced_id });
+        core.add_own_crashes(crashes);
 
         let path = options.data_directory.clone();
         let (recorder, table_feed) =
@@ -144,7 +155,7 @@ impl Node {
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, options.data_directory, query_queue, table_feed);
-        let runtime = Runtime::new(core, application, io, clock, app.has_global_lock);
+        let runtime = Runtime::new(core, application, io, markers, clock, app.has_global_lock);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
         // From here on, an error drops `node`, which ends the threads that have started.

@@ -22,6 +22,7 @@ use super::NodeError;
 use super::io_pass::Io;
 use super::pool::{IDLE_TIMEOUT, WorkerPool};
 use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
+use super::turn_markers::TurnMarkers;
 use super::watchdog::{WatchdogState, WorkerMonitor};
 use super::worker::run_worker;
 use crate::context::{to_microseconds, to_wall_time};
@@ -40,6 +41,7 @@ pub(super) struct Runtime {
     pub io: Mutex<Option<Io>>,
     /// Indexed by worker.
     pub monitors: Box<[WorkerMonitor]>,
+    pub markers: TurnMarkers,
     /// The monitors that have ever had a worker. Changes only while `state` is locked.
     pub used_monitor_count: AtomicUsize,
     /// A `timerfd`, because setting it wakes no thread.
@@ -77,6 +79,7 @@ impl Runtime {
         core: Core,
         application: Arc<Application>,
         io: Io,
+        markers: TurnMarkers,
         clock: Clock,
         has_global_lock: bool,
     ) -> io::Result<Self> {
@@ -100,6 +103,7 @@ impl Runtime {
             poll_waker: io.get_waker(),
             io: Mutex::new(Some(io)),
             monitors: (0..MAX_WORKER_COUNT).map(WorkerMonitor::new).collect(),
+            markers,
             used_monitor_count: AtomicUsize::new(0),
             watchdog_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
             state: Mutex::new(state),
@@ -223,6 +227,7 @@ impl Runtime {
         drop(self.state.lock());
         self.unpark_signals.iter().for_each(Condvar::notify_one);
         self.monitors.iter().for_each(WorkerMonitor::request_yield);
+        self.markers.end_all_turns();
         // If the wake-up fails, the poll still ends at the core's next deadline.
         let _ = self.poll_waker.wake();
         drop(self.io.lock().unwrap_or_else(PoisonError::into_inner).take());

@@ -8,6 +8,7 @@ use seqmail_core::turn::Turn;
 
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
+use super::turn_markers::{Marker, SignalScope};
 use super::watchdog::WorkerMonitor;
 
 /// A slice reads the clock around turns 1, 2, 4 and 8, and then once in this many turns.
@@ -18,7 +19,9 @@ const CLOCK_STRIDE: u32 = 16;
 const IO_WAKE_INTERVAL: Duration = Duration::from_millis(4);
 
 pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Stopped> {
-    let worker = Worker { runtime, index, monitor: &runtime.monitors[index] };
+    let marker = runtime.markers.get_worker_marker(index);
+    let _signal_scope = SignalScope::enter(marker);
+    let worker = Worker { runtime, index, monitor: &runtime.monitors[index], marker };
     worker.monitor.attach_current_thread();
     let mut state = runtime.lock_state()?;
     loop {
@@ -40,6 +43,7 @@ struct Worker<'a> {
     runtime: &'a Arc<Runtime>,
     index: usize,
     monitor: &'a WorkerMonitor,
+    marker: &'a Marker,
 }
 
 impl<'a> Worker<'a> {
@@ -109,7 +113,7 @@ impl<'a> Worker<'a> {
             let is_clock_due =
                 turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
             let turn_start = (is_timed || is_clock_due).then(Instant::now);
-            turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+            self.run_turn(turn);
             let mut is_over = false;
             let duration = match turn_start {
                 Some(turn_start) => {
@@ -144,6 +148,13 @@ impl<'a> Worker<'a> {
         Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
     }
 
+    #[inline]
+    fn run_turn(&self, turn: &mut Turn) {
+        self.marker.begin_turn(turn.get_actor(), turn.get_source());
+        turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+        self.marker.end_turn();
+    }
+
     fn run_slow_turn(
         &self,
         mut state: StateGuard<'a>,
@@ -153,7 +164,7 @@ impl<'a> Worker<'a> {
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
         let start_time = Instant::now();
-        turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+        self.run_turn(&mut turn);
         let duration = start_time.elapsed();
         state = self.runtime.lock_state()?;
         self.monitor.end_slice(self.runtime, &mut state);

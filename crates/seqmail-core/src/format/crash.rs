@@ -1,0 +1,29 @@
+//! What nodes tell each other about processes that ended inside a handler.
+
+use std::num::NonZeroU64;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ActorId, Incarnation, NodeId};
+
+/// A process of node `node_id` ended during a turn of `actor`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Crash {
+    pub actor: ActorId,
+    /// What `Turn::get_source` returned.
+    pub source: Option<NonZeroU64>,
+    pub node_id: NodeId,
+    pub incarnation: Incarnation,
+    pub machine: String,
+    /// The fatal signal that the turn's own thread raised. Without one, the turn may be innocent.
+    pub signal: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CrashMessage {
+    /// The crashes of other code say nothing about the recipient's.
+    pub code_id: String,
+    pub crashes: Vec<Crash>,
+    /// The crashes that no longer count against their actors.
+    pub cleared: Vec<Crash>,
+}

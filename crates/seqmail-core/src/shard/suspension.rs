@@ -1,0 +1,34 @@
+//! Suspensions that the node decides on, as opposed to those after a handler's errors.
+
+use super::ShardHost;
+use super::scheduler::TurnState;
+use crate::id::ActorId;
+use crate::image::Slot;
+use crate::turn::Turn;
+
+impl ShardHost {
+    /// Suspends the actor of a turn that has been started, instead of running it.
+    pub fn suspend_turn(&mut self, turn: &mut Turn, error: String) {
+        let cell = self.undo_turn(turn);
+        cell.schedule.state = TurnState::Suspended;
+        cell.failures.get_or_insert_default().suspension_error = Some(error);
+    }
+
+    /// Limits a turn that has been started, and the actor's next, to one message.
+    pub fn isolate_message(&mut self, turn: &mut Turn) {
+        self.cells[turn.owner.slot as usize].failures.get_or_insert_default().isolated_count = 2;
+        if !turn.is_step {
+            // The rest stay in the mailbox, as when a batch yields.
+            turn.inputs.truncate(1);
+        }
+    }
+
+    pub fn end_suspension(&mut self, slot: Slot) {
+        self.resume_actor(slot);
+    }
+
+    pub fn is_actor_idle(&self, actor: ActorId) -> bool {
+        let cell = self.slots.get(&actor).map(|slot| &self.cells[*slot as usize]);
+        cell.is_none_or(|cell| cell.schedule.state == TurnState::Idle)
+    }
+}
