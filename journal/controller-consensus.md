@@ -136,6 +136,18 @@ A declared loss is the only input that can make the rule unsafe, if it is wrong 
 or if each of two voters is told that the other is lost. It is therefore ignored while that member
 answers, and a candidate must still cover every table version that it has heard of.
 
+### What the simulator then found
+
+| Stuck cluster | Cause | Fix |
+|-|-|-|
+| Three voters: one disk hangs, and another voter restarts | The hung voter can neither vote nor hold a barrier | If all other voters answer a poll, agree on the voters and none leads, their terms and durable logs bound what was forgotten. The restarted voter takes the highest term, and counts as confirmed for logs that reach the best of theirs. The model checks this too. |
+| A wiped voter of two | The loss was derived from the new disk's current link, so it came and went, and each time its 300 ms began again | A replaced disk stays lost until the table shows it |
+
+After such a poll the old disk is not yet repaired. The random schedule assumed that it was, lost the other disk
+of two, and diverged in seed 89. It now waits until the log has caught up, and 6,000 seeds pass.
+
+A voter that the table has already forgotten also counts as lost: only a replaced disk is forgotten.
+
 ### Checks
 
 The random schedules now use groups of two to five, roll a disk back to any length or lose it at any
@@ -143,7 +155,7 @@ time, also during membership changes, declare a loss late and to one member at a
 the seeds redraw a member's twelve timeouts at every fault, zero included. One disk fault is unrepaired
 at a time. 20,000 seeds pass, at about 60 ms each.
 
-`cargo test -p seqmail-model election` visits 4.9 million states of 17 models in 30 s of CPU time. It has
+`cargo test -p seqmail-model election` visits 5.4 million states of 21 models in about 30 s of CPU time. It has
 two or three terms, up to one extra entry and two extra restarts, and one rollback to any earlier state or
 one loss. It finds each of four planted defects:
 

@@ -1,5 +1,6 @@
 //! Starting and stopping a node, and the faults that its driver handles.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -98,29 +99,41 @@ fn nodes_on_one_host_are_one_machine_by_default() {
 
 #[test]
 fn a_damaged_journal_is_kept_and_the_node_rejoins_empty() {
-    check_rejoin_after_damage(|segment| segment[..8192].fill(0x55));
+    check_rejoin_after_damage(|segments| {
+        segments.first_entry().unwrap().into_mut()[..8192].fill(0x55);
+    });
 }
 
 #[test]
-fn a_journal_without_its_last_batches_is_kept_and_the_node_rejoins_empty() {
-    check_rejoin_after_damage(|segment| segment[8192..].fill(0));
+fn a_journal_without_its_last_batch_is_kept_and_the_node_rejoins_empty() {
+    check_rejoin_after_damage(|segments| {
+        let blocks = segments.values_mut().flat_map(|segment| segment.chunks_mut(4096));
+        let get_number =
+            |header: &&mut [u8]| u64::from_le_bytes(header[16..24].try_into().unwrap());
+        blocks.filter(|block| block.starts_with(b"SQMJ")).max_by_key(get_number).unwrap().fill(0);
+    });
 }
 
-fn check_rejoin_after_damage(damage_segment: fn(&mut [u8])) {
+fn check_rejoin_after_damage(damage_segments: fn(&mut BTreeMap<PathBuf, Vec<u8>>)) {
     let mut cluster = TestCluster::start(build_app());
     let client = cluster.connect("test");
     increment_counters(&client, 1);
     cluster.stop_node(0);
-    let segment = list_journals(&cluster, 0)[0].join("segment-000000");
-    let mut bytes = fs::read(&segment).unwrap();
-    damage_segment(&mut bytes);
-    fs::write(&segment, &bytes).unwrap();
+    let entries = fs::read_dir(&list_journals(&cluster, 0)[0]).unwrap();
+    let mut segments: BTreeMap<_, _> = (entries.map(|entry| entry.unwrap().path()))
+        .filter(|path| !path.ends_with("high-water-mark"))
+        .map(|path| (path.clone(), fs::read(path).unwrap()))
+        .collect();
+    damage_segments(&mut segments);
+    segments.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 
     cluster.start_node(0);
     wait_until("a new journal exists", || (list_journals(&cluster, 0).len() == 2).then_some(()));
     client.wait_until_redundant().unwrap();
     increment_counters(&client, 2);
-    assert!(fs::read(&segment).unwrap() == bytes, "the damaged segment has changed");
+    for (path, bytes) in segments {
+        assert!(fs::read(&path).unwrap() == bytes, "{path:?} of the damaged journal has changed");
+    }
 }
 
 #[test]

@@ -212,6 +212,7 @@ impl<S: StateMachine> Consensus<S> {
             let support = Support::from_recovery_flag(sender.is_recovering);
             let response = Response { support, polled_at, report };
             self.election.responses.insert(sender.node_id, response);
+            self.confirm_recovery_by_poll();
             self.campaign_if_supported();
         }
     }
@@ -256,6 +257,10 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    pub(super) fn get_report(&self, voter: NodeId) -> Option<Report> {
+        self.get_response(voter).map(|response| response.report)
+    }
+
     fn grant_lease(&mut self, holder: NodeId, incarnation: Incarnation) {
         let lease = Lease { holder, incarnation, expires_at: self.now + self.timeouts.lease };
         let delay = self.timeouts.election + self.get_rank_delay(Some(holder));
@@ -296,13 +301,22 @@ impl<S: StateMachine> Consensus<S> {
             || self.is_disk_stalled();
         let (index, term) = self.node.raft.raft_log.commit_info();
         let commit = LogPosition { term, index };
+        let raft_log = &self.node.raft.raft_log;
+        let index = raft_log.persisted;
+        let durable = LogPosition { term: raft_log.term(index).unwrap_or(0), index };
         Report {
             term: self.node.raft.term,
-            // A member whose disk hangs cannot campaign, so it holds out only for committed entries.
-            last: if self.is_disk_stalled() { commit } else { self.get_last_position() },
+            // Entries that only a stalled disk is writing must not hold up an election.
+            last: if self.is_disk_stalled() {
+                commit.max(durable)
+            } else {
+                self.get_last_position()
+            },
             commit,
             observed_version: self.observed_version.max(self.get_state().map_or(0, S::get_version)),
             can_vote: !is_unavailable,
+            is_disk_stalled: self.is_disk_stalled(),
+            stable_voters_checksum: self.compute_stable_voters_checksum(),
         }
     }
 
@@ -350,6 +364,7 @@ impl<S: StateMachine> Consensus<S> {
         {
             return false;
         }
+        self.prepare_vote(own_report.last);
         let is_supported = self.build_quorum().is_reached(|voter| match self.get_response(voter) {
             Some(Response { report, .. }) if !report.can_vote || report.last > own_report.last => {
                 Support::Absent

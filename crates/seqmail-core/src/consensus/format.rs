@@ -66,6 +66,9 @@ pub struct Report {
     pub observed_version: u64,
     /// False while the member is the leader, is bound by a lease, or cannot persist a vote.
     pub can_vote: bool,
+    pub is_disk_stalled: bool,
+    /// Present if the report can help to end a recovery. See `stalled_disk`.
+    pub stable_voters_checksum: Option<u32>,
 }
 
 /// Ordered as Raft compares logs: by term, then by index. The default is the empty log.

@@ -8,7 +8,7 @@ use super::StateMachine;
 use super::format::{
     LogPosition, Payload, Record, RecordBase, Snapshot, validate_entries, validate_term,
 };
-use super::membership::Membership;
+use super::membership::{Membership, MembershipChange};
 use super::quorum::Quorum;
 use super::translation::{
     convert_entries_from_raft, convert_entries_to_raft, convert_snapshot_to_raft,
@@ -126,14 +126,17 @@ impl<S: StateMachine> Log<S> {
         copy.get_version() >= version
     }
 
-    /// A leader proposes a change only after applying its log, so at most one is uncommitted.
     pub fn build_quorum(&self, lost_members: impl IntoIterator<Item = NodeId>) -> Quorum {
+        Quorum::new(&self.membership, self.find_pending_change(), lost_members)
+    }
+
+    /// A leader proposes a change only after applying its log, so at most one is uncommitted.
+    pub fn find_pending_change(&self) -> Option<MembershipChange> {
         let find_change = |entry: &Entry| match Payload::decode(&entry.data) {
             Ok(Payload::Membership(change)) => Some(change),
             _ => None,
         };
-        let pending_change = self.get_unapplied_entries().iter().find_map(find_change);
-        Quorum::new(&self.membership, pending_change, lost_members)
+        self.get_unapplied_entries().iter().find_map(find_change)
     }
 
     fn create_blank() -> Self {

@@ -15,6 +15,7 @@ mod lost_members;
 pub mod membership;
 mod persistence;
 pub mod quorum;
+mod stalled_disk;
 #[cfg(test)]
 mod tests;
 mod timeouts;
@@ -72,6 +73,8 @@ pub struct Consensus<S: StateMachine> {
     now: Instant,
     timeouts: Timeouts,
     is_recovering: bool,
+    /// After a recovery that a poll has ended, covers every entry that may have been forgotten.
+    required_position: LogPosition,
     /// The members that were declared lost, and since when each has been silent.
     lost_members: BTreeMap<NodeId, Instant>,
     observed_version: u64,
@@ -305,6 +308,7 @@ impl<S: StateMachine> Consensus<S> {
             now,
             timeouts: Timeouts::default(),
             is_recovering: false,
+            required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
             observed_version: 0,
             desired_voters: Vec::new(),
@@ -345,6 +349,7 @@ impl<S: StateMachine> Consensus<S> {
             RaftMessage::Snapshot(snapshot) => {
                 self.node.mut_store().received_state = Some(S::decode(&snapshot.state)?);
             }
+            RaftMessage::VoteRequest { last } => self.prepare_vote(*last),
             RaftMessage::VoteResponse { is_granted: true } if is_current_term => {
                 self.election.record_vote(sender);
                 return Ok(());

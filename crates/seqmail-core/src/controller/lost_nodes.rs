@@ -10,7 +10,8 @@ use crate::placement::{Member, Table};
 
 #[derive(Default)]
 pub(super) struct LostNodes {
-    /// Until the table shows them as lost, or they return.
+    /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
+    /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
 }
 
@@ -21,15 +22,15 @@ impl LostNodes {
 
     pub fn list_lost_nodes(&mut self, table: &Table, links: &Links) -> Vec<NodeId> {
         let get_hello = |node_id| links.get_link(node_id).and_then(|link| link.get_hello());
-        self.declared.retain(|node_id| !table.is_lost(*node_id) && get_hello(*node_id).is_none());
         let hellos = links.iter_links().filter_map(|(_, link)| link.get_hello());
         let new_disks: Vec<_> =
             hellos.filter(|hello| !table.members.contains_key(&hello.node_id)).collect();
-        let lost = table.members.iter().filter(|(node_id, member)| {
-            member.is_lost
-                || self.declared.contains(node_id)
-                || new_disks.iter().any(|hello| is_replaced_by(member, hello))
-        });
+        let replaced = (table.members.iter())
+            .filter(|(_, member)| new_disks.iter().any(|hello| is_replaced_by(member, hello)));
+        self.declared.extend(replaced.map(|(node_id, _)| *node_id));
+        self.declared.retain(|node_id| !table.is_lost(*node_id) && get_hello(*node_id).is_none());
+        let lost = (table.members.iter())
+            .filter(|(node_id, member)| member.is_lost || self.declared.contains(node_id));
         lost.map(|(node_id, _)| *node_id).collect()
     }
 }

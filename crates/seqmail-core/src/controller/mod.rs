@@ -221,7 +221,13 @@ impl Controller {
     pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>, links: &Links) {
         if let Some((consensus, table)) = self.consensus.as_mut().zip(table) {
             consensus.handle_time(now);
-            consensus.set_lost_members(&self.lost_nodes.list_lost_nodes(table, links));
+            let mut lost_nodes = self.lost_nodes.list_lost_nodes(table, links);
+            // The table forgets a replaced disk before Raft has removed it.
+            let is_forgotten = |id: &&NodeId| {
+                consensus.get_state().is_some_and(|state| !state.members.contains_key(id))
+            };
+            lost_nodes.extend(consensus.get_voters().iter().filter(is_forgotten));
+            consensus.set_lost_members(&lost_nodes);
         }
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
         let max_interval =

@@ -222,7 +222,15 @@ impl Listing {
     fn add_consensus_messages(&mut self) {
         use raft::{Body, LogEntry, LogPosition, Payload, RaftMessage};
         let [last, commit] = [(1, 2), (3, 4)].map(|(term, index)| LogPosition { term, index });
-        let report = raft::Report { term: 5, last, commit, observed_version: 6, can_vote: true };
+        let report = raft::Report {
+            term: 5,
+            last,
+            commit,
+            observed_version: 6,
+            can_vote: true,
+            is_disk_stalled: false,
+            stable_voters_checksum: Some(7),
+        };
         let joint_voters = Some([vec![NODE], vec![OTHER_NODE]]);
         let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
         let snapshot = raft::Snapshot { position: last, membership, state: BODY };

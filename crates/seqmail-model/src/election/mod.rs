@@ -34,6 +34,8 @@ pub struct ElectionModel {
     pub command_count: u8,
     /// Restarts besides the one on the old disk.
     pub restart_count: u8,
+    /// Whether a disk may stall, so that a poll of all voters can end a recovery.
+    pub has_stalled_disks: bool,
     pub defect: Option<Defect>,
 }
 
@@ -71,6 +73,9 @@ pub enum Action {
     },
     ConfirmRecovery {
         leader: usize,
+        member: usize,
+    },
+    ConfirmByPoll {
         member: usize,
     },
     /// A poll or an append tells `member` that its pending change has committed.
@@ -130,6 +135,9 @@ impl Model for ElectionModel {
                     actions.push(Action::LearnCommit { member: index, peer: peer_index });
                 }
             }
+            if self.has_stalled_disks && self.can_confirm_by_poll(state, index) {
+                actions.push(Action::ConfirmByPoll { member: index });
+            }
             if let Role::Leader { commit_index } = member.role {
                 self.list_leader_actions(state, index, commit_index, actions);
             }
@@ -170,6 +178,18 @@ impl Model for ElectionModel {
                 let length = state.members[member].get_response(term).match_index;
                 state.members[member].is_recovering = false;
                 self.record_acknowledgement(&mut state, leader, member, length.into());
+            }
+            Action::ConfirmByPoll { member } => {
+                let (membership, _) = self.compute_membership(&previous.members[member].disk);
+                for voter in membership.voters.into_iter().map(to_index) {
+                    let disk = &previous.members[voter].disk;
+                    if disk.term > state.members[member].disk.term {
+                        state.become_follower(member, disk.term);
+                    }
+                    let position = &mut state.members[member].required_position;
+                    *position = disk.get_last_position().max(*position);
+                }
+                state.members[member].is_recovering = false;
             }
             Action::LearnCommit { member, peer } => {
                 state.become_follower(member, previous.members[peer].disk.term);
@@ -270,8 +290,28 @@ impl ElectionModel {
         }
     }
 
+    fn can_confirm_by_poll(&self, state: &State, index: usize) -> bool {
+        let (membership, _) = self.compute_membership(&state.members[index].disk);
+        let is_stable = |voter: &NodeId| {
+            self.iter_running(state).any(|(index, member)| {
+                index == to_index(*voter)
+                    && !matches!(member.role, Role::Leader { .. })
+                    && self.compute_membership(&member.disk) == (membership.clone(), None)
+            })
+        };
+        state.members[index].is_recovering
+            && membership.joint_voters.is_none()
+            && membership.voters.iter().any(|voter| to_index(*voter) == index)
+            && membership.voters.iter().all(is_stable)
+    }
+
     fn record_vote(&self, state: &mut State, candidate: usize, voter: usize) {
         let term = state.members[candidate].disk.term;
+        let last_position = state.members[candidate].disk.get_last_position();
+        let member = &mut state.members[voter];
+        if last_position < member.required_position {
+            (member.is_recovering, member.required_position) = (true, (0, 0));
+        }
         let support = match self.defect {
             Some(Defect::MajorityAfterGrace) => Support::Confirmed,
             _ => state.members[voter].get_support(),

@@ -32,6 +32,8 @@ pub struct Member {
     pub disk: Disk,
     pub role: Role,
     pub is_recovering: bool,
+    /// After a recovery that a poll has ended, the best log position among the other voters.
+    pub required_position: (u8, usize),
     /// What the candidate or leader of term `i + 1` has received from this member. It outlives a
     /// restart of this member, as a message in flight does.
     pub responses: [Response; MAX_TERM_COUNT],
@@ -90,6 +92,7 @@ impl State {
     pub fn restart_member(&mut self, index: usize) {
         self.become_follower(index, 0);
         self.members[index].is_recovering = true;
+        self.members[index].required_position = (0, 0);
         for leader in 0..self.members.len() {
             if let Member { role: Role::Leader { .. }, disk, .. } = &self.members[leader] {
                 let (term, length) = (disk.term, disk.log.len() as u8);

@@ -17,6 +17,7 @@ fn build_model(voter_count: u64, changes: &[MembershipChange]) -> ElectionModel 
         term_count: 2,
         command_count: 0,
         restart_count: 0,
+        has_stalled_disks: false,
         defect: None,
     }
 }
@@ -89,6 +90,16 @@ fn removal_of_one_of_three_voters_is_safe() {
 fn joint_replacement_is_safe() {
     let start = MembershipChange::StartReplacement { voter: NodeId(3), learner: NodeId(4) };
     assert_safe(build_model(3, &[start, MembershipChange::FinishReplacement]));
+}
+
+#[test]
+fn recovery_that_a_poll_ends_is_safe() {
+    let model = ElectionModel { has_stalled_disks: true, ..build_model(3, &[]) };
+    assert_safe(ElectionModel { term_count: 3, restart_count: 1, ..model.clone() });
+    assert_safe(ElectionModel { command_count: 1, restart_count: 1, ..model.clone() });
+    assert_safe(ElectionModel { voter_count: 5, member_count: 5, ..model.clone() });
+    let changes = vec![MembershipChange::Remove(NodeId(3))];
+    assert_safe(ElectionModel { changes, command_count: 1, ..model });
 }
 
 #[test]

@@ -162,6 +162,8 @@ impl Generator<'_> {
             commit: self.create_position(),
             observed_version: 0,
             can_vote: true,
+            is_disk_stalled: self.random.bool(),
+            stable_voters_checksum: self.process.compute_stable_voters_checksum(),
         }
     }
 

@@ -118,7 +118,10 @@ impl Schedule {
         cluster.run_for(step);
         let is_repaired = match self.disk_fault {
             Some(DiskFault::Rollback(node)) => {
-                cluster.members[&node].process.as_ref().is_some_and(|member| !member.is_recovering)
+                cluster.members[&node].process.as_ref().is_some_and(|member| {
+                    // A poll can end the recovery before the member has its entries back.
+                    !member.is_recovering && member.get_last_position() >= member.required_position
+                })
             }
             Some(DiskFault::Loss(_)) => self.is_membership_converged(),
             None => false,

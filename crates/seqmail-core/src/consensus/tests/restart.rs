@@ -177,6 +177,32 @@ fn leader_readmits_a_follower_if_the_running_voters_overlap_every_majority_twice
 }
 
 #[test]
+fn voter_with_a_hung_disk_vouches_for_a_restarted_one_only_up_to_its_commits() {
+    for has_old_disk in [false, true] {
+        run_scenario(&[3], |mut cluster| {
+            let leader = cluster.get_leader();
+            let restarted = match has_old_disk {
+                true => create_stale_majority(&mut cluster)[0],
+                false => cluster.get_followers()[0],
+            };
+            let other = cluster.get_followers().into_iter().find(|&node| node != restarted);
+            cluster.crash(restarted);
+            cluster.blocked_links.extend([(leader, other.unwrap()), (leader, restarted)]);
+            cluster.get_member_mut(leader).is_disk_hung = true;
+            cluster.propose_command();
+            cluster.run_for(to_duration(2500));
+            cluster.blocked_links.clear();
+            cluster.restart(restarted);
+            if has_old_disk {
+                assert_no_election(&mut cluster, to_duration(10_000));
+                cluster.get_member_mut(leader).is_disk_hung = false;
+            }
+            cluster.commit_commands(1);
+        });
+    }
+}
+
+#[test]
 fn bare_majority_elects_once_a_voter_is_declared_lost() {
     run_scenario(&[2, 3, 5], |mut cluster| {
         // Only the former leader knows that the last command has committed.
