@@ -57,7 +57,7 @@ NumPy and PyTorch show whether they were seeded. `random` does not, so `random.s
 | Pickle them after each turn | Many cannot be pickled, and libraries' internals change |
 | **Compare references with `gc.get_referents`, and memory by CRC, under a token bucket** | Chosen. A check takes 3 to 5 µs for a small script, and 50 µs for one with a dozen library objects. |
 
-Three buckets get 1/300 of the elapsed time each: small globals, large globals, and loading a save again. A repeated turn would
+Small globals get 1/300 of the elapsed time. Large globals, and loading a save again, get 1/1000 each. A repeated turn would
 pass, since the global has its new value by then, so the node remembers the actor's error.
 
 ## Cost
@@ -71,7 +71,13 @@ average near 35 and no instruction counter. "Parent" is the commit before this w
 | The same with `np.random` | 45.2, 44.4, 44.5 | 47.3, 46.9, 47.0 | 70.3, 68.3, 69.5 |
 | 100 networks with dropout and SGD, 300 steps | 70.3, 74.8, 61.8 | 60.2, 81.9, 56.7 | 70.2, 95.7, 84.0 |
 
-The checks cost 1.6 to 4.5% in the first row, and 2.4, 2.6, 3.0 and 6.5% in four earlier runs. The other rows miss the budget,
+That table has 1/300 for all three buckets. With the final shares, seven runs of the first row were 2.3 to 7.2% above the parent (median 4.2%), and
+two copies of one build differed by up to 1.6%. In the three of them that included the release, the parent was 3.1 to 5.1% above it, and this work 8.1 to 11.1%.
+`lab_density.py` with 3 nodes of 500 actors, whose cores the three builds shared, was 4.8 to 7.4% above the parent. The smaller shares
+gained nothing measurable: a profile spreads the cost over the clock, the set of classes, and more cache misses. Under Valgrind the smallest save of
+`save_state.py` takes 21,285 instructions, and 20,696 in the release.
+
+The other rows miss the budget,
 because they now save a generator that they used to lose. With `np.random` that is 28 µs a step, of which about 8 are in Python, and
 most of the rest come from 2.5 KB more to compare, copy and replicate. A small generator that becomes a Mersenne Twister at the first
 `seed` or `get_state` would save part of it. It was not built: a library that calls `get_state` once in a process, as a compiler may, would then change the numbers.

@@ -8,28 +8,29 @@ use pyo3::prelude::*;
 
 use crate::interpreter::import_cached;
 
-/// Elapsed time for each unit of a check's CPU time.
-const ELAPSED_TIME_FACTOR: f64 = 300.0;
 /// What a check costs outside its measurement: the clock's system calls, and evicted cache lines.
 const OVERHEAD_SECONDS: f64 = 10e-6;
-/// The most unused time that a budget keeps. It pays for 33 ms of checks in a row.
-const MAX_CREDIT_MICROS: u64 = 10_000_000;
+/// The CPU time of the checks that a budget allows in a row after an idle period.
+const MAX_CREDIT_MICROS: u64 = 30_000;
 
 /// A token bucket. The interpreter's lock orders its uses.
 pub struct Budget {
+    /// Elapsed time for each unit of a check's CPU time.
+    factor: u64,
+    /// When the time of all earlier checks is paid for.
     due_micros: AtomicU64,
 }
 
 impl Budget {
-    pub const fn new() -> Self {
-        Self { due_micros: AtomicU64::new(0) }
+    pub const fn new(factor: u64) -> Self {
+        Self { factor, due_micros: AtomicU64::new(0) }
     }
 
     #[inline]
     pub fn run_if_due(&self, py: Python<'_>, check: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        let now_micros = START.elapsed().as_micros() as u64 + MAX_CREDIT_MICROS;
-        if now_micros < self.due_micros.load(Ordering::Relaxed) {
+        let now_micros = START.elapsed().as_micros() as u64;
+        if now_micros + MAX_CREDIT_MICROS * self.factor < self.due_micros.load(Ordering::Relaxed) {
             return Ok(());
         }
         // The check's elapsed time would include other threads' turns, and a pause of the process.
@@ -37,8 +38,8 @@ impl Budget {
         let start_seconds: f64 = get_cpu_time.call0()?.extract()?;
         let result = check();
         let seconds = get_cpu_time.call0()?.extract::<f64>()? - start_seconds + OVERHEAD_SECONDS;
-        self.due_micros.fetch_max(now_micros - MAX_CREDIT_MICROS, Ordering::Relaxed);
-        self.due_micros.fetch_add((seconds * 1e6 * ELAPSED_TIME_FACTOR) as u64, Ordering::Relaxed);
+        self.due_micros.fetch_max(now_micros, Ordering::Relaxed);
+        self.due_micros.fetch_add((seconds * 1e6) as u64 * self.factor, Ordering::Relaxed);
         result
     }
 }

@@ -10,7 +10,7 @@ use crate::interpreter::import_cached;
 /// Large globals have their own budget, so that they do not delay the check of the small ones.
 #[inline]
 pub fn check_globals(py: Python<'_>, actor: ActorId) -> PyResult<()> {
-    static BUDGETS: [Budget; 2] = [Budget::new(), Budget::new()];
+    static BUDGETS: [Budget; 2] = [Budget::new(300), Budget::new(1000)];
     BUDGETS.iter().enumerate().try_for_each(|(tier, budget)| {
         budget.run_if_due(py, || {
             let check = import_cached!(py, "seqmail._global_watch", "check_globals")?;

@@ -21,7 +21,7 @@ pub fn verify_snapshot(
     types: &[usize],
     is_first_save: bool,
 ) -> PyResult<()> {
-    static BUDGET: Budget = Budget::new();
+    static BUDGET: Budget = Budget::new(1000);
     let verify = || {
         load_and_inspect(actor, actor_type, snapshot).inspect_err(|_| {
             lock_history().failed_classes.insert(actor_type.class.as_ptr().addr());
