@@ -30,7 +30,7 @@ mod topology;
 mod transport;
 
 pub use seqmail_core::checkpoint::{
-    AuditReport, FileError, Mismatch, RunDescription, ValidationError,
+    AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError,
 };
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};

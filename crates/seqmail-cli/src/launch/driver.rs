@@ -6,6 +6,8 @@
 pub(super) mod fence;
 pub(super) mod results_directory;
 
+mod finishing;
+
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
@@ -21,7 +23,7 @@ use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
 use super::lease::Terms;
-use super::monitor::{Monitor, describe_faults, spawn_final_task, start_checkpoints};
+use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
 use super::output_log::OutputStore;
 use super::parameters::record_parameters;
 use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
@@ -98,12 +100,13 @@ impl Driver {
     }
 
     pub fn stop(&self, StopRequest { status, reason }: StopRequest) -> Result<()> {
-        self.end_launch(|checkpoint| {
+        let result = self.end_launch(|checkpoint| {
             let path = checkpoint.get_path().display();
             let message =
                 format!("{reason}\nThe same command resumes the run from {path}, on any hosts.");
-            Ok(Outcome { status, message, is_cluster_needed: false })
-        })
+            Ok(Some(Outcome { status, message, is_cluster_needed: false }))
+        });
+        result.map(drop)
     }
 
     pub fn get_client_backlog_bytes(&self) -> Result<usize> {
@@ -156,12 +159,22 @@ impl Driver {
             }
         };
         poll_until(|| is_finished(&run)).context("the finish condition failed")?;
-        // The condition may not cover a suspended actor. The monitor fails the launch meanwhile.
-        poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
         if let Some(write_results) = &program.results_hook {
+            if let Some(request) = self.drain_messages()? {
+                return self.stop(request);
+            }
+            // The hook's requests may need timers and steps.
+            self.change_phase(Client::continue_run)?;
             write_results(&run).context("the results hook failed")?;
         }
-        self.finish()
+        // A turn that started before the drain can still send after it.
+        loop {
+            if let Some(request) = self.drain_messages()? {
+                return self.stop(request);
+            } else if self.finish()? {
+                return Ok(());
+            }
+        }
     }
 
     fn take_over_results(&self) -> Result<()> {
@@ -212,7 +225,8 @@ impl Driver {
     }
 
     /// The audit and the export read the final checkpoint, so they describe the same cut.
-    fn finish(&self) -> Result<()> {
+    /// Returns false if that has unhandled messages.
+    fn finish(&self) -> Result<bool> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -225,7 +239,15 @@ impl Driver {
             if let Some(mismatch) = report.mismatches.first() {
                 let count = report.mismatch_count;
                 let message = format!("the audit found {count} mismatches. The first: {mismatch}");
-                return Ok(Outcome { status: Status::Failed, message, is_cluster_needed: true });
+                return Ok(Some(Outcome {
+                    status: Status::Failed,
+                    message,
+                    is_cluster_needed: true,
+                }));
+            } else if report.queued_count > report.queued_output_count
+                && checkpoint.measure_backlog(&self.app)?.message_count > 0
+            {
+                return Ok(None);
             }
             if self.launch.config.get_launch_settings().should_export {
                 let output_directory = self.launch.directory.get_output_directory();
@@ -236,19 +258,22 @@ impl Driver {
                 "The audit passed: {counts}.\nThe results are in {}",
                 self.results.get_published_path().display()
             );
-            Ok(Outcome { status: Status::Finished, message, is_cluster_needed: false })
+            Ok(Some(Outcome { status: Status::Finished, message, is_cluster_needed: false }))
         })
     }
 
-    /// Stops the cluster at a checkpoint, and publishes the outcome.
-    fn end_launch(&self, build_outcome: impl FnOnce(Checkpoint) -> Result<Outcome>) -> Result<()> {
+    /// Stops the cluster at a checkpoint, and publishes the outcome. Returns false if there is none.
+    fn end_launch(
+        &self,
+        build_outcome: impl FnOnce(Checkpoint) -> Result<Option<Outcome>>,
+    ) -> Result<bool> {
         let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
         if directory.read::<Outcome>()?.is_none() {
             let checkpoint = self
                 .write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
                 .context("cannot write a checkpoint")?;
             self.events.copy_events();
-            let outcome = build_outcome(checkpoint)?;
+            let Some(outcome) = build_outcome(checkpoint)? else { return Ok(false) };
             self.take_over_results()?;
             self.results.publish()?;
             directory.publish(&outcome)?;
@@ -256,7 +281,7 @@ impl Driver {
                 tracing::warn!("{error:#}");
             }
         }
-        Ok(())
+        Ok(true)
     }
 
     /// `write` gets a staging directory, so that a replaced driver cannot add an older cut.

@@ -109,7 +109,15 @@ impl Auditor {
         }
     }
 
-    pub fn finish(mut self) -> AuditReport {
+    pub fn finish(self) -> AuditReport {
+        self.finish_with(|_, _, _| {})
+    }
+
+    /// Also calls `visit_queue` with the sender, recipient and count of each pair's queued messages.
+    pub(super) fn finish_with(
+        mut self,
+        mut visit_queue: impl FnMut(ActorId, ActorId, u64),
+    ) -> AuditReport {
         self.outbound.sort_unstable();
         self.inbound.sort_unstable();
         // A parked close takes effect after the parked messages, wherever it is stored.
@@ -130,6 +138,9 @@ impl Auditor {
             report.pair_count += u64::from(accepted.is_some());
             let (queued_count, mismatch) =
                 check_pair((sender, recipient), accepted, handled, stored);
+            if queued_count > 0 {
+                visit_queue(sender, recipient, queued_count);
+            }
             report.queued_count += queued_count;
             report.queued_output_count += u64::from(recipient.group == CLIENT_GROUP) * queued_count;
             mismatch.into_iter().for_each(|mismatch| report.add_mismatch(mismatch));

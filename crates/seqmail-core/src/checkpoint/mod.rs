@@ -4,6 +4,7 @@
 //! the file.
 
 mod audit;
+mod backlog;
 mod file;
 mod import;
 mod record;
@@ -12,6 +13,7 @@ mod tests;
 mod validation;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
+pub use backlog::{Backlog, BacklogCounter};
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};
 pub use record::{ActorRecord, Delivery, Record, decode_records};

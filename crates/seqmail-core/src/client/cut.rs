@@ -12,7 +12,7 @@ use crate::format::client::{
     HOLD_TIMEOUT, Request, RequestId, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
 use crate::id::{ConnectionId, ShardId};
-use crate::placement::Table;
+use crate::placement::{RunPhase, Table};
 use crate::time::Instant;
 
 /// Bounds the client's memory: the parts that are requested, or that the caller has not taken.
@@ -83,8 +83,9 @@ impl Cut {
             stage_started_at: links.now,
             max_part_bytes: 0,
         };
-        // An older table may lack the pause. A running cluster needs no particular table.
-        let min_table_version = if table.run.is_running() { 0 } else { table.version };
+        // An older table may lack the pause or the step limit. A running cluster needs no particular table.
+        let min_table_version =
+            if table.run.phase == RunPhase::Running { 0 } else { table.version };
         cut.request_all(SnapshotRequest::Take { content, min_table_version }, links);
         Ok(cut)
     }

@@ -183,7 +183,9 @@ impl Snapshot {
         }
         let is_renewal_due = links.now - seen_at >= PAUSE_LEASE / RENEWALS_PER_LEASE;
         let next_phase = match run.phase {
-            RunPhase::Running => Some(RunPhase::Paused { renewal_count: 0 }),
+            RunPhase::Running | RunPhase::Finishing { .. } => {
+                Some(RunPhase::Paused { renewal_count: 0 })
+            }
             RunPhase::Paused { .. } if self.is_stored => Some(RunPhase::Stopped),
             RunPhase::Paused { renewal_count } if is_renewal_due => {
                 Some(RunPhase::Paused { renewal_count: renewal_count.wrapping_add(1) })

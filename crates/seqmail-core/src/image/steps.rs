@@ -14,6 +14,13 @@ impl ActorImage {
         self.step_progress.as_deref().or_else(|| self.state.is_none().then_some(&INITIAL_PROGRESS))
     }
 
+    /// Returns the next step, or for an actor without step numbers the most votes of any voter.
+    pub fn estimate_next_step(&self) -> u64 {
+        let counts = self.voters.iter().map(|index| self.inbound.get_count(*index as usize));
+        let next_step = self.get_step_progress().map(|progress| progress.next_step);
+        next_step.or_else(|| counts.max()).unwrap_or(0)
+    }
+
     /// Returns the number, from 1, of the vote that the next step needs from a voter.
     pub fn get_awaited_vote(&self, pair_index: usize) -> u64 {
         let next_step = self.get_step_progress().map(|progress| progress.next_step);

@@ -6,6 +6,7 @@ use super::Node;
 use crate::config::Timeouts;
 use crate::id::NodeId;
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
+use crate::placement::RunPhase;
 
 impl Node {
     /// Returns for how long `peer` has owed this node an echo, if it does.
@@ -15,7 +16,9 @@ impl Node {
 
     /// Returns the worst delay of each cause, highest rank first. Visits every actor.
     pub fn list_delays(&self) -> Vec<Delay> {
-        let Some(table) = self.tables.table.as_ref().filter(|_| self.run.is_running()) else {
+        let Some(table) =
+            self.tables.table.as_ref().filter(|_| self.run.phase == RunPhase::Running)
+        else {
             return Vec::new();
         };
         let (now, timeouts) = (self.get_now(), &self.environment.config.timeouts);

@@ -1,5 +1,6 @@
 //! Where each actor lives: the versioned placement table, and how it is planned and spread.
 
+mod finish_rule;
 mod genesis;
 pub(crate) mod gossip;
 mod graph_map;
@@ -10,6 +11,7 @@ mod run_state;
 mod stored;
 mod table;
 
+pub(crate) use finish_rule::FinishRule;
 pub use genesis::{GenesisError, SHARDS_PER_NODE, build_genesis_table};
 pub use graph_map::GraphMap;
 pub(crate) use lookup::ShardLookup;

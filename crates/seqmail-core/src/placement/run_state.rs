@@ -10,12 +10,12 @@ pub(crate) const PAUSE_LEASE: Duration = Duration::from_secs(10);
 /// It changes only by compare-and-swap, and no value occurs twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunState {
-    /// Raised whenever the actors stop or start running, so it names one uninterrupted pause.
+    /// Raised by every change from or to a phase in which actors run, so it names one uninterrupted pause.
     pub generation: u64,
     pub phase: RunPhase,
 }
 
-/// Unless it is `Running`, no turn runs and no named client has a session.
+/// Unless it is `Running` or `Finishing`, no turn runs and no named client has a session.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum RunPhase {
     #[default]
@@ -26,11 +26,21 @@ pub enum RunPhase {
     Stopped,
     /// The shards are being filled from a checkpoint, and serve nothing else.
     Restoring { checkpoint_id: u64 },
+    /// Messages are handled. A step or timer runs only if its actor steps or votes, and has not
+    /// reached step `step_limit`.
+    Finishing { step_limit: u64 },
 }
 
 impl RunState {
     pub fn is_running(self) -> bool {
-        self.phase == RunPhase::Running
+        matches!(self.phase, RunPhase::Running | RunPhase::Finishing { .. })
+    }
+
+    pub fn get_step_limit(self) -> Option<u64> {
+        match self.phase {
+            RunPhase::Finishing { step_limit } => Some(step_limit),
+            _ => None,
+        }
     }
 
     pub fn is_restoring(self) -> bool {
@@ -39,7 +49,8 @@ impl RunState {
 
     /// Returns the state that follows this one with `phase`.
     pub fn with_phase(self, phase: RunPhase) -> Self {
-        let is_new_generation = self.is_running() != (phase == RunPhase::Running);
+        let is_new_generation =
+            phase != self.phase && (self.is_running() || Self { phase, ..self }.is_running());
         Self { generation: self.generation.wrapping_add(is_new_generation.into()), phase }
     }
 }

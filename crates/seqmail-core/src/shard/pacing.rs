@@ -52,6 +52,9 @@ impl<'a> Room<'a> {
     pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
         let has_room = |recipient| self.admission.check_room(actor.id, recipient).is_ok();
         match pacing {
+            _ if self.admission.finish_rule.as_ref().is_some_and(|rule| !rule.allows(actor)) => {
+                false
+            }
             Pacing::None => true,
             _ if self.outbox_bytes == 0 => false,
             Pacing::Recipient(recipient) => has_room(recipient),

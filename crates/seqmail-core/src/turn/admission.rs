@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::MAX_MESSAGE_BYTES;
 use crate::id::{ActorId, GroupId, ShardId};
-use crate::placement::ShardMap;
+use crate::placement::{FinishRule, ShardMap};
 
 /// Why a send was refused. A refused message is never delivered and consumes no sequence number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -44,6 +44,8 @@ pub(crate) struct Admission {
     pub groups: Vec<GroupRule>,
     /// `None` while nothing is backlogged.
     pub backlogs: Option<Backlogs>,
+    /// Present while the run finishes.
+    pub finish_rule: Option<FinishRule>,
 }
 
 pub(crate) struct GroupRule {

@@ -1,11 +1,11 @@
 //! Reconciles accepted and handled messages.
 
-use seqmail_core::checkpoint::{Auditor, Record};
+use seqmail_core::checkpoint::{Auditor, Backlog, BacklogCounter, Record};
 use seqmail_core::format::client::SnapshotContent;
 use seqmail_core::placement::Divergence;
 
 use super::Client;
-use crate::{AuditReport, Checkpoint, CheckpointError};
+use crate::{App, AuditReport, Checkpoint, CheckpointError};
 
 impl Client {
     /// Checks, in a consistent cut of the running cluster, that each pair's accepted messages are
@@ -16,6 +16,13 @@ impl Client {
             self.fold_snapshot("audit", SnapshotContent::Counters, start, add_record)?.finish();
         self.list_divergences().into_iter().for_each(|entry| report.add_divergence(entry));
         Ok(report)
+    }
+
+    /// Counts the unhandled messages in a consistent cut of the running cluster.
+    pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
+        let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::default()));
+        let counter = self.fold_snapshot(name, SnapshotContent::Counters, start, count_record)?;
+        Ok(counter.finish(&app.build_application()))
     }
 
     /// Call after a cut, which brings the client's table up to that of every primary.
@@ -32,9 +39,21 @@ impl Checkpoint {
         self.visit_records(|record| add_record(&mut auditor, &record))?;
         Ok(auditor.finish())
     }
+
+    /// Like [`Client::measure_backlog`], for the cut in this file.
+    pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
+        let mut counter = BacklogCounter::default();
+        self.visit_records(|record| count_record(&mut counter, &record))?;
+        Ok(counter.finish(&app.build_application()))
+    }
 }
 
 fn add_record(auditor: &mut Auditor, record: &Record) -> Result<(), CheckpointError> {
     auditor.add_record(record);
+    Ok(())
+}
+
+fn count_record(counter: &mut BacklogCounter, record: &Record) -> Result<(), CheckpointError> {
+    counter.add_record(record);
     Ok(())
 }

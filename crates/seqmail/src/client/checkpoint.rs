@@ -61,13 +61,23 @@ impl Client {
     /// Lets a cluster that was stopped after a checkpoint run again, from its own disks. It does
     /// nothing to a running cluster.
     pub fn continue_run(&self) -> Result<(), CheckpointError> {
-        let deadline = self.shared.start_deadline("continue_run");
+        self.set_run_phase("continue_run", RunPhase::Running)
+    }
+
+    /// Lets the accepted messages be handled, and holds every step and timer until
+    /// [`Client::continue_run`], except those that bring a step actor or a voter to `step_limit`.
+    pub fn wind_down_run(&self, step_limit: u64) -> Result<(), CheckpointError> {
+        self.set_run_phase("wind_down_run", RunPhase::Finishing { step_limit })
+    }
+
+    fn set_run_phase(&self, name: &'static str, phase: RunPhase) -> Result<(), CheckpointError> {
+        self.check_fence()?;
+        let deadline = self.shared.start_deadline(name);
         let mut expected = self.fetch_newest_table(deadline)?.run;
-        while !expected.is_running() {
+        while expected.phase != phase {
             if expected.is_restoring() {
                 return Err(CheckpointError::RestoreIncomplete);
             }
-            let phase = RunPhase::Running;
             self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
             expected = self.wait_for_table(deadline, 1)?.run;
         }

@@ -1,0 +1,161 @@
+"""`launch` reports success only once the accepted messages are handled."""
+
+import os
+import re
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pandas as pd
+import pytest
+
+import seqmail
+from seqmail import Address, Batch, Context, Run, Timer
+
+app = seqmail.App("finishing")
+MODE = os.environ.get("FINISHING_MODE")
+INPUT_COUNT, CELL_COUNT = 200, 8
+CELL_MODES = ["endless-steps", "endless-clocks", "input-votes", "surplus-votes"]
+
+
+@app.actor(group=1)
+class Worker:
+    def __init__(self, key: int) -> None:
+        self.count = 0
+
+    def handle(self, context: Context, sender: Address, hop_count: int) -> None:
+        time.sleep(0.002)
+        self.count += 1
+        if MODE == "endless-timers" and hop_count:
+            context.set_timer(0, 0.001)
+        elif hop_count or MODE == "endless-messages":
+            context.send(Address(Worker, context.key ^ 1), 0)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        context.send(Address(Worker, 1), 0)
+        context.set_timer(0, 0.003, paced=True)
+
+
+@app.actor(group=2, voter_groups=[2, 3])
+class Cell:
+    """Votes for the next cell of a ring, so one can be several steps ahead of another."""
+
+    def __init__(self, key: int) -> None:
+        self.count = 0
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_timer(0, 0, paced=True)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        clocks = [] if MODE == "endless-steps" else [context.key]
+        context.set_voters({Cell: [(context.key - 1) % CELL_COUNT], Clock: clocks})
+        context.send_empty_vote(Cell, [(context.key + 1) % CELL_COUNT])
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        time.sleep(0.005 if context.key == 0 else 0)
+        self.count += 1
+        if MODE != "surplus-votes" or self.count < 5:
+            context.send_empty_vote(Cell, [(context.key + 1) % CELL_COUNT])
+
+
+@app.actor(group=3)
+class Clock:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        if MODE == "endless-clocks":
+            return context.set_timer(0, 0, paced=True)
+        for _ in range(INPUT_COUNT):
+            context.send_empty_vote(Cell, [context.key])
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        context.send_empty_vote(Cell, [context.key])
+        context.set_timer(0, 0.005 + 0.001 * context.key, paced=True)
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    if MODE not in CELL_MODES:
+        for _ in range(INPUT_COUNT if MODE == "messages" else 1):
+            run.send(Address(Worker, 0), 1)
+        return
+    for key in range(CELL_COUNT):
+        run.send(Address(Cell, key), None)
+        if MODE != "endless-steps":
+            run.send(Address(Clock, key), None)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    if MODE == "messages":
+        return True
+    actor = run.client.read(Address(Cell if MODE in CELL_MODES else Worker, 1))
+    return bool(actor and actor.count >= 3)
+
+
+@app.on_finish
+def write_count(run: Run) -> None:
+    worker = run.client.read(Address(Worker, 1))
+    Path("count").write_text(str(worker and worker.count))
+
+
+def run_launch(directory: Path, mode: str, config: str = "") -> tuple[int, str]:
+    (directory / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"\n' + config)
+    result = subprocess.run(
+        [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"],
+        cwd=directory,
+        env={**os.environ, "FINISHING_MODE": mode},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+        timeout=300,
+    )
+    return result.returncode, result.stdout
+
+
+def count_queued_messages(directory: Path, mode: str) -> int:
+    status, log = run_launch(directory, mode)
+    assert status == 0, log
+    return int(re.findall(r"handled and (\d+) queued", log)[-1])
+
+
+def read_counts(directory: Path, type_name: str) -> list[int]:
+    states = pd.read_parquet(directory / f"run/results/export/states/{type_name}.parquet")
+    return list(states["count"])
+
+
+def test_messages_are_handled_before_the_results_are_written(tmp_path: Path) -> None:
+    assert count_queued_messages(tmp_path, "messages") == 0
+    assert read_counts(tmp_path, "Worker") == [INPUT_COUNT] * 2
+    assert (tmp_path / "count").read_text() == str(INPUT_COUNT)
+
+
+def test_steps_take_all_input_votes(tmp_path: Path) -> None:
+    assert count_queued_messages(tmp_path, "input-votes") == CELL_COUNT
+    assert read_counts(tmp_path, "Cell") == [INPUT_COUNT] * CELL_COUNT
+
+
+@pytest.mark.parametrize(
+    ("mode", "max_queued_count"),
+    [("endless-timers", 0), ("endless-steps", CELL_COUNT), ("endless-clocks", 2 * CELL_COUNT)],
+)
+def test_endless_model_is_stopped(tmp_path: Path, mode: str, max_queued_count: int) -> None:
+    assert count_queued_messages(tmp_path, mode) <= max_queued_count
+    if mode in CELL_MODES:
+        assert len(set(read_counts(tmp_path, "Cell"))) == 1
+
+
+@pytest.mark.parametrize(
+    ("mode", "expected"), [("surplus-votes", "from Clock/"), ("endless-messages", "from Worker/")]
+)
+def test_lasting_backlog_fails_the_launch(tmp_path: Path, mode: str, expected: str) -> None:
+    status, log = run_launch(tmp_path, mode, "launch.client_timeout = 5")
+    assert status == 1, log
+    assert "accepted messages are unhandled" in log
+    assert expected in log
+
+
+if __name__ == "__main__":
+    app.main()
