@@ -81,14 +81,23 @@ impl Mailbox {
     /// Moves the envelopes at `indexes`, which ascend, to the front as the handled ones. They must
     /// be removed next, since they now count as parked whether they are or not.
     pub fn mark_handled(&mut self, indexes: &[u32]) {
-        let envelopes = self.envelopes.make_contiguous();
-        let handled: Vec<_> = indexes.iter().map(|index| envelopes[*index as usize]).collect();
-        for (rank, &index) in indexes.iter().enumerate().rev() {
+        // The envelopes in the longest run without a handled one stay where they are.
+        let length = self.envelopes.len();
+        let get_run = |rank: usize| {
             let start = rank.checked_sub(1).map_or(0, |previous| indexes[previous] as usize + 1);
-            envelopes.copy_within(start..index as usize, start + indexes.len() - rank);
+            start..indexes.get(rank).map_or(length, |index| *index as usize)
+        };
+        let front_count = (0..=indexes.len()).max_by_key(|rank| get_run(*rank).len()).unwrap_or(0);
+        for rank in (0..front_count).rev() {
+            let distance = front_count - rank;
+            get_run(rank).rev().for_each(|index| self.envelopes.swap(index, index + distance));
         }
-        envelopes[..handled.len()].copy_from_slice(&handled);
-        self.handled_count = handled.len() as u32;
+        for rank in front_count + 1..=indexes.len() {
+            let distance = rank - front_count;
+            get_run(rank).for_each(|index| self.envelopes.swap(index, index - distance));
+        }
+        self.envelopes.rotate_right(indexes.len() - front_count);
+        self.handled_count = indexes.len() as u32;
         let prefix_lengths = self.duplicates.iter_mut().map(|(_, prefix_length)| prefix_length);
         for prefix_length in prefix_lengths.chain([&mut self.parked_count]) {
             *prefix_length +=

@@ -3,11 +3,14 @@
 //! Early votes wait in the mailbox. A step's input therefore does not depend on placement, timing
 //! or faults.
 
+mod vote_search;
+
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use self::vote_search::VoteSearch;
 use super::flow::PAIR_ALLOWANCE;
 use super::mailbox::{Envelope, Mailbox};
 use super::stale_votes::{VoteScan, is_regular_vote};
@@ -31,6 +34,7 @@ pub(super) struct StepState {
     /// The pair of a voter that is known to have no vote in the mailbox.
     awaited_pair: Option<u32>,
     pub scan: VoteScan,
+    search: VoteSearch,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
     /// When the actor last ran a step or set its voters.
@@ -49,6 +53,7 @@ impl StepState {
             present_count: 0,
             awaited_pair: None,
             scan: VoteScan::default(),
+            search: VoteSearch::default(),
             is_waiting_for_room: false,
             waiting_since: Instant::default(),
             interval: Duration::ZERO,
@@ -115,15 +120,11 @@ impl StepState {
     /// Selects each voter's oldest vote. `has_all_votes` must hold.
     pub fn select_votes(
         &mut self,
-        mailbox: &Mailbox,
+        mailbox: &mut Mailbox,
         actor: &ActorImage,
         first_indexes: &mut Vec<u32>,
     ) {
-        first_indexes.clear();
-        first_indexes.resize(actor.inbound.get_length(), 0);
-        for (index, envelope) in mailbox.envelopes.iter().enumerate().rev() {
-            first_indexes[envelope.pair_index as usize] = index as u32;
-        }
+        self.search.find_oldest_votes(mailbox, actor, first_indexes);
         self.selection.clear();
         self.selection
             .extend(actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]));

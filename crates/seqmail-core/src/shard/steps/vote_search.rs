@@ -1,0 +1,137 @@
+//! Finds each voter's oldest vote without reading a whole mailbox of early votes.
+//!
+//! The votes of a voter that runs ahead are at the front, and those of one that keeps pace are at
+//! the back, so the search widens from both ends. Votes that it finds only in the middle are brought
+//! to the front by sorting the mailbox, once the searches have cost as much.
+
+use rustc_hash::FxHashMap;
+
+use crate::image::ActorImage;
+use crate::shard::mailbox::{Envelope, Mailbox};
+
+const MIN_WINDOW_LENGTH: usize = 64;
+/// The first window holds this many steps' votes.
+const WINDOW_STEP_COUNT: usize = 4;
+/// A sort costs about as much as reading the mailbox this many times.
+const SORT_COST_FACTOR: usize = 16;
+const NOT_FOUND: u32 = u32::MAX;
+
+#[derive(Default)]
+pub(super) struct VoteSearch {
+    /// The envelopes that widened searches have read since the last sort.
+    read_count: usize,
+}
+
+impl VoteSearch {
+    /// Sets the entry of each voter's pair in `first_indexes`. Every voter must have a vote.
+    pub fn find_oldest_votes(
+        &mut self,
+        mailbox: &mut Mailbox,
+        actor: &ActorImage,
+        first_indexes: &mut Vec<u32>,
+    ) {
+        let length = mailbox.get_length();
+        // A held duplicate depends on the mailbox's order.
+        if self.read_count > SORT_COST_FACTOR * length && !mailbox.has_duplicates() {
+            self.read_count = 0;
+            let envelopes = mailbox.envelopes.make_contiguous();
+            let (parked, unparked) = envelopes.split_at_mut(mailbox.parked_count as usize);
+            [parked, unparked].into_iter().for_each(sort_by_rank);
+        }
+        first_indexes.clear();
+        first_indexes.resize(actor.inbound.get_length(), NOT_FOUND);
+        let mut window_length = MIN_WINDOW_LENGTH + WINDOW_STEP_COUNT * actor.voters.len();
+        loop {
+            let front = mailbox.envelopes.range(..window_length.min(length));
+            for (index, envelope) in front.enumerate().rev() {
+                first_indexes[envelope.pair_index as usize] = index as u32;
+            }
+            if window_length >= length || search_back(window_length, mailbox, actor, first_indexes)
+            {
+                return;
+            }
+            window_length *= 2;
+            self.read_count += 2 * window_length;
+        }
+    }
+}
+
+/// Finds the voters that have all their votes in the last `window_length` envelopes. Returns whether
+/// every voter is then found.
+fn search_back(
+    window_length: usize,
+    mailbox: &Mailbox,
+    actor: &ActorImage,
+    first_indexes: &mut [u32],
+) -> bool {
+    let missing = actor.voters.iter().filter(|index| first_indexes[**index as usize] == NOT_FOUND);
+    let mut pending_counts: FxHashMap<_, _> =
+        missing.map(|index| (*index, actor.inbound.get_pending_count(*index as usize))).collect();
+    for (index, envelope) in mailbox.envelopes.iter().enumerate().rev().take(window_length) {
+        if pending_counts.is_empty() {
+            break;
+        } else if let Some(count) = pending_counts.get_mut(&envelope.pair_index) {
+            *count -= 1;
+            if *count == 0 {
+                first_indexes[envelope.pair_index as usize] = index as u32;
+                pending_counts.remove(&envelope.pair_index);
+            }
+        }
+    }
+    pending_counts.is_empty()
+}
+
+/// Puts every pair's first envelope before any second one, and so on. Each pair keeps its order.
+fn sort_by_rank(envelopes: &mut [Envelope]) {
+    let mut counts = FxHashMap::<u32, u32>::default();
+    let add_rank = |envelope: &Envelope| {
+        let count = counts.entry(envelope.pair_index).or_default();
+        *count += 1;
+        (*count, *envelope)
+    };
+    let mut ranked: Vec<_> = envelopes.iter().map(add_rank).collect();
+    ranked.sort_by_key(|(rank, _)| *rank);
+    envelopes.iter_mut().zip(ranked).for_each(|(target, (_, envelope))| *target = envelope);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::id::ActorId;
+
+    /// Voters 0 and 1 have sent all their votes, one after the other, and voter 2 keeps pace.
+    #[test]
+    fn steps_take_early_votes_in_order_and_mostly_from_the_ends_of_the_mailbox() {
+        const STEP_COUNT: u32 = 5000;
+        let (mut actor, mut mailbox) = (ActorImage::default(), Mailbox::default());
+        for key in 0..3 {
+            let index = actor.inbound.push(ActorId { group: 1, key }, 0);
+            actor.voters.push(index as u32);
+        }
+        let build_vote = |pair_index, offset| Envelope { section: 0, offset, pair_index };
+        for pair_index in 0..2 {
+            mailbox.envelopes.extend((0..STEP_COUNT).map(|step| build_vote(pair_index, step)));
+        }
+        mailbox.parked_count = 2 * STEP_COUNT;
+        let (mut search, mut indexes, mut total_depth) = (VoteSearch::default(), Vec::new(), 0);
+        for step in 0..STEP_COUNT {
+            mailbox.envelopes.push_back(build_vote(2, step));
+            for (index, count) in [STEP_COUNT - step, STEP_COUNT - step, 1].into_iter().enumerate()
+            {
+                actor.inbound.set_pending_count(index, count);
+            }
+            search.find_oldest_votes(&mut mailbox, &actor, &mut indexes);
+            let length = mailbox.get_length() as u32;
+            total_depth += indexes.iter().map(|index| (length - index).min(*index)).sum::<u32>();
+            indexes.sort_unstable();
+            mailbox.mark_handled(&indexes);
+            let handled = mailbox.envelopes.range(..3).map(|vote| (vote.pair_index, vote.offset));
+            let mut handled: Vec<_> = handled.collect();
+            handled.sort_unstable();
+            assert_eq!(handled, [(0, step), (1, step), (2, step)]);
+            mailbox.remove_handled();
+            assert_eq!(mailbox.parked_count, 2 * (STEP_COUNT - step - 1));
+        }
+        assert!(total_depth < 30 * STEP_COUNT, "the votes were {total_depth} envelopes deep");
+    }
+}
