@@ -301,6 +301,7 @@ impl Listing {
             RunPhase::Paused { renewal_count: 1 },
             RunPhase::Stopped,
             RunPhase::Restoring { checkpoint_id: 1 },
+            RunPhase::Finishing { step_limit: 2 },
         ]);
         self.add_enum(&[ReadKind::State, ReadKind::PairCounts, ReadKind::Inspection]);
         self.add_enum(&[
