@@ -62,6 +62,9 @@ that was away sees a change late, with the recovery already complete, so the low
 The first version measured a failure's cost from the eviction, and reported 93 ms for a paused node whose shards had stood
 for about a second. Only a node's partners know when it last answered, so they now record that, and the reader adds it.
 
+Changes of several nodes were first shown as one row if they were within 2 s. That joined unrelated restarts, and hid a
+crash loop. A row is now the equal changes of one table version.
+
 The file is rewritten whole, at most once a second and only after a change. A stall never ends on a node that is killed, so
 ongoing events are saved too. The file's modification time doubles as the heartbeat from which a restarted node computes its
 downtime: after a restart of the whole cluster, no other node knows it.
@@ -80,6 +83,14 @@ pause in 55 s:
 | The recorder thread | 0.17 ms of CPU time a second on each node |
 | `events.json` | 139 bytes to 14 KB, median 0.8 KB |
 | The dashboard process | 2.0% of a core |
+
+The recorder's CPU time on three nodes under `bench`, once each, in the same profile:
+
+| Actors on each node | Each second | Share of the node's CPU time |
+|-|-|-|
+| 1,500, `random` | 0.45 ms | 0.19% |
+| 1,500, `lock-step` | 0.64 ms | 0.07% |
+| 100,000, at 0.2 Hz | 4.0 ms | 0.69% |
 
 A sample visits every actor with the node locked, as a status request does. Its interval grows from 1 s up to 10 s to
 keep that under 0.5% of the time.

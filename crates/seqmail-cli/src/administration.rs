@@ -1,9 +1,10 @@
-//! The `drain` and `resume` subcommands.
+//! The `drain`, `declare-lost` and `resume` subcommands.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{ActorFault, ActorId, App, ClusterStatus, NodeId};
+use seqmail::{ActorFault, ActorId, App, ClusterStatus, Member, NodeId};
 
 use crate::address_list::add_default_port;
 use crate::arguments::{ClusterPath, NO_TABLE_ERROR, parse_timeout, resolve_address};
@@ -21,6 +22,18 @@ pub struct DrainArguments {
     cancel: bool,
     /// How long to wait. The drain continues after the timeout
     #[arg(long, value_name = "SECONDS", default_value = "600", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct DeclareLostArguments {
+    #[command(flatten)]
+    cluster: ClusterPath,
+    /// Each machine's name, or the address or id of one of its nodes, as `status` shows it
+    #[arg(value_name = "MACHINE", required = true)]
+    machines: Vec<String>,
+    /// How long to wait until the cluster has recorded it
+    #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
     timeout: Duration,
 }
 
@@ -50,6 +63,33 @@ impl DrainArguments {
             client.drain(node_id)?;
             write_output(format_args!("Node {node_id} is drained and can be stopped.\n"))
         }
+    }
+}
+
+impl DeclareLostArguments {
+    /// Declares nothing unless every machine is known and silent.
+    pub(crate) fn run(self) -> Result<()> {
+        let client = self.cluster.connect(self.timeout)?;
+        let status = client.get_status()?;
+        let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
+        let find_machine = |name: &String| {
+            let (name, mut machines) =
+                (name.trim(), members.values().map(|member| &member.machine));
+            (machines.find(|machine| **machine == name.to_lowercase()))
+                .or_else(|| Some(&members[&find_node(&status, name).ok()?].machine))
+                .with_context(|| format!("no member has the machine, address or id {name:?}"))
+        };
+        let machines = self.machines.iter().map(find_machine).collect::<Result<BTreeSet<_>>>()?;
+        let nodes = members.iter().filter(|(_, member)| machines.contains(&member.machine));
+        let mut answering = status.nodes.iter().flat_map(|node| &node.status);
+        let running = answering.find_map(|node| nodes.clone().find(|(id, _)| **id == node.node_id));
+        if let Some((_, Member { machine, address, .. })) = running {
+            anyhow::bail!("machine {machine} is not lost: its node {address} answers");
+        }
+        client.declare_lost(&nodes.map(|(node_id, _)| *node_id).collect::<Vec<_>>())?;
+        machines
+            .iter()
+            .try_for_each(|name| write_output(format_args!("Machine {name} is declared lost.\n")))
     }
 }
 

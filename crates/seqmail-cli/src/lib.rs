@@ -82,6 +82,11 @@ pub enum Command {
     Dashboard(dashboard::DashboardArguments),
     /// Move all data off a node, so that it can stop without a failover
     Drain(administration::DrainArguments),
+    /// Stop waiting for machines that are gone for good
+    ///
+    /// If such a machine still has its disk and another machine has an old copy of its own, the run
+    /// continues without commits that only the first one holds. That is reported only if it returns.
+    DeclareLost(administration::DeclareLostArguments),
     /// Let suspended actors run again
     Resume(administration::ResumeArguments),
     /// Write a consistent checkpoint of the running cluster
@@ -124,6 +129,7 @@ impl Command {
             Self::Inspect(arguments) => arguments.run(app),
             Self::Dashboard(arguments) => arguments.run(app),
             Self::Drain(arguments) => arguments.run(),
+            Self::DeclareLost(arguments) => arguments.run(),
             Self::Resume(arguments) => arguments.run(app),
             Self::Checkpoint(arguments) => arguments.run(),
             Self::Restore(arguments) => arguments.run(app),

@@ -99,7 +99,12 @@ fn build_health_families(Snapshot { report, created_at, .. }: &Snapshot) -> Vec<
     families
 }
 
-fn build_cluster_families(Snapshot { report, totals, .. }: &Snapshot) -> Vec<MetricFamily> {
+fn build_cluster_families(
+    Snapshot { cluster, report, totals, .. }: &Snapshot,
+) -> Vec<MetricFamily> {
+    let awaited_count = cluster.list_awaited_nodes().len();
+    let diverged_count =
+        cluster.table.as_ref().map_or(0, |table| table.recovery.diverged_nodes.len());
     let delays = DelayCause::NAMES.map(|cause| {
         let delay = report.delays.iter().find(|delay| delay.cause == cause);
         (build_labels(&[("cause", cause)]), delay.map_or(0.0, |delay| delay.seconds))
@@ -114,6 +119,16 @@ fn build_cluster_families(Snapshot { report, totals, .. }: &Snapshot) -> Vec<Met
     vec![
         build_family("delay_seconds", "The longest current delay, by cause.", delays),
         build_family("shards", "Shards, by state.", shard_counts),
+        build_gauge(
+            "awaited_nodes",
+            "Nodes that must return or be declared lost.",
+            awaited_count as f64,
+        ),
+        build_gauge(
+            "diverged_nodes",
+            "Nodes with records that the run lacks.",
+            diverged_count as f64,
+        ),
         build_gauge("suspended_actors", "Actors whose handler failed.", suspended_count as f64),
         build_gauge("sequence_gaps", "Pairs that have lost a message.", gap_count as f64),
         build_gauge("longest_turn_seconds", "The longest recent or running turn.", longest_turn),

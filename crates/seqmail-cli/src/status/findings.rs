@@ -11,15 +11,18 @@ use crate::format::format_variant;
 use crate::launch::LaunchState;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 8] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 11] = [
     check_run_phase,
+    check_diverged_nodes,
     check_sequence_gaps,
+    check_awaited_nodes,
     check_unavailable_shards,
     check_suspended_actors,
     check_delays,
     check_nodes,
     check_controller,
     check_redundancy,
+    check_old_disks,
 ];
 
 /// `launch` is the latest of the run directory, if the cluster file is in one.
@@ -85,6 +88,58 @@ fn check_run_phase(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
         _ => return Vec::new(),
     };
     vec![Finding::new(Health::Stopped, text)]
+}
+
+fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let divergences = cluster.table.iter().flat_map(|table| table.recovery.diverged_nodes.iter());
+    let findings = divergences.map(|(node_id, divergence)| {
+        let finding = match divergence.has_lost_commit() {
+            true => Finding::new(Health::Failed, format!("data is lost: {divergence}")),
+            false => Finding::new(Health::Degraded, divergence.to_string()),
+        };
+        let detail = format!(
+            "they stay in journal-{node_id} of its data directory; the node rejoins with an empty \
+             journal at its next start"
+        );
+        finding.with_location(None, [divergence.machine.clone()]).with_details([detail].into_iter())
+    });
+    findings.collect()
+}
+
+fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let Some(table) = &cluster.table else { return Vec::new() };
+    let members = cluster.list_awaited_nodes().into_iter().filter_map(|id| table.members.get(&id));
+    let machines: BTreeSet<_> = members.map(|member| member.machine.clone()).collect();
+    let machines = Vec::from_iter(machines);
+    let advice = match machines.len() {
+        0 => return Vec::new(),
+        1 => "start it, or if it is gone for good",
+        _ => "start them, or if they are gone for good",
+    };
+    let (state, subject) = match report.is_serving {
+        true => (Health::Degraded, "controller"),
+        false => (Health::Stalled, "cluster"),
+    };
+    let text = format!(
+        "the {subject} waits for {}: {advice}, run `declare-lost {}`",
+        format_names(&machines),
+        machines.iter().map(|machine| quote_argument(machine)).collect::<Vec<_>>().join(" ")
+    );
+    vec![Finding::new(state, text).with_location(None, machines)]
+}
+
+/// A note that does not change the verdict, since the other replicas repair such a disk.
+fn check_old_disks(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let nodes = report.nodes.iter().zip(&cluster.nodes);
+    let nodes = nodes.filter(|(_, node)| node.status.as_ref().is_some_and(|it| it.has_lost_writes));
+    let machines = list_machines(nodes.map(|(row, _)| row));
+    if machines.is_empty() {
+        return Vec::new();
+    }
+    let names = format_names(&machines);
+    let text =
+        format!("machine {names} started on a disk that had lost synced writes; others repair it");
+    vec![Finding::new(Health::Healthy, text).with_location(None, machines)]
 }
 
 fn check_sequence_gaps(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
@@ -210,6 +265,15 @@ fn describe_nodes<'a>(nodes: impl Iterator<Item = &'a NodeRow>) -> std::vec::Int
         None => format!("{address} answers, and the controller has not admitted it"),
     };
     nodes.map(describe).collect::<Vec<_>>().into_iter()
+}
+
+/// For a command that the reader may paste into a shell.
+fn quote_argument(text: &str) -> String {
+    if text.chars().all(|character| character.is_ascii_alphanumeric() || "-_.:".contains(character))
+    {
+        return text.to_owned();
+    }
+    format!("'{}'", text.replace('\'', r"'\''"))
 }
 
 fn format_replica(Replica { node_id, address }: &Replica) -> String {

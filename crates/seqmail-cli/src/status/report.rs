@@ -104,6 +104,8 @@ pub(crate) enum NodeState {
     /// Did not answer, and the controller has not evicted it.
     Unreachable,
     Down,
+    /// Declared to be gone for good.
+    Lost,
 }
 
 /// From best to worst.
@@ -219,9 +221,11 @@ impl Report {
         !self.has_answers() && self.verdict.state != Health::Unknown
     }
 
-    /// A drained node may be stopped.
+    /// A node that is drained or lost need not answer.
     pub fn count_expected_nodes(&self) -> usize {
-        let is_expected = |node: &&NodeRow| node.load.is_some() || node.state != NodeState::Drained;
+        let is_expected = |node: &&NodeRow| {
+            node.load.is_some() || !matches!(node.state, NodeState::Drained | NodeState::Lost)
+        };
         self.nodes.iter().filter(is_expected).count()
     }
 
@@ -319,6 +323,7 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
         entry.is_some_and(|(id, member)| member.is_draining && cluster.is_drained(*id));
     let state = match (status, member) {
         _ if is_drained => NodeState::Drained,
+        (None, Some(member)) if member.is_lost => NodeState::Lost,
         (None, Some(member)) if !member.is_up => NodeState::Down,
         (None, _) => NodeState::Unreachable,
         (Some(status), Some(member)) if status.is_joined && member.is_draining => {

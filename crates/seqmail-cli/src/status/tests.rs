@@ -206,26 +206,26 @@ fn a_line_that_is_wider_than_the_terminal_is_marked_as_cut() {
 #[test]
 fn nodes_that_restart_together_are_one_event_and_each_restart_of_one_node_is_its_own() {
     let mut poll = build_poll(Fixture::new(3).build_cluster());
-    let build_restart = |(index, id): (u64, u64)| Event {
-        time: poll.time + Duration::from_millis(100 * index),
+    let build_restart = |(version, id): (u64, u64)| Event {
+        time: poll.time + Duration::from_millis(100 * version),
         location: Some(Location { machine: format!("host{id}"), address: format!("host{id}:1") }),
         kind: EventKind::Member(MemberEvent {
             change: MemberChange::Restarted,
             node_id: NodeId(id),
-            join_version: index,
-            table_version: index,
+            join_version: version,
+            table_version: version,
             downtime: Some(Duration::from_secs(id)),
             silence: None,
             recovery: None,
         }),
         is_ongoing: false,
     };
-    let events: Vec<_> = (0..).zip([1, 2, 3, 3, 3]).map(build_restart).collect();
+    let events: Vec<_> = [(1, 3), (2, 1), (2, 2), (2, 3), (3, 3)].map(build_restart).into();
     let history = serde_json::json!({ "start_time": poll.time, "events": events });
     poll.history = serde_json::from_value(history).unwrap();
     let expected = "\
-1970-01-02T00:00:00Z  host1, host2, host3: 3 nodes restarted after 3.0 s down
 1970-01-02T00:00:00Z  host3: node host3:1 restarted after 3.0 s down
+1970-01-02T00:00:00Z  host1, host2, host3: 3 nodes restarted after 3.0 s down
 1970-01-02T00:00:00Z  host3: node host3:1 restarted after 3.0 s down
 ";
     assert_contains(&build_monitor().build_report(&poll).to_string(), &[expected]);

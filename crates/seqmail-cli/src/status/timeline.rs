@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
-use seqmail::events::{Event, EventHistory, EventKind, MemberChange, MemberEvent, Recovery};
+use seqmail::events::{
+    DiskChange, Event, EventHistory, EventKind, MemberChange, MemberEvent, Recovery,
+};
 use seqmail::metrics::Severity;
 use seqmail::{ActorFault, App};
 use serde::Serialize;
@@ -12,9 +14,6 @@ use super::delays::describe_delay;
 use super::report::SequenceGap;
 use super::verdict::{Health, format_names};
 use crate::format::{Timestamp, escape_controls, format_seconds, format_table};
-
-/// Equal changes of several nodes within this time are one row.
-const GROUPING_TIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub(crate) struct Timeline {
@@ -108,7 +107,7 @@ impl Timeline {
 
     fn add_events(&mut self, events: &[Event], app: &App) {
         let mut failure_times = BTreeMap::new();
-        for group in group_events(events) {
+        for group in events.chunk_by(is_same_row) {
             let (state, text, cost) = match &group[0].kind {
                 EventKind::Member(first) => {
                     self.describe_members(first.change, group, &mut failure_times)
@@ -132,6 +131,10 @@ impl Timeline {
                         let text = format!("behind for {time}; at worst, {cause}");
                         (Health::Behind, text, Some(*duration))
                     }
+                }
+                EventKind::Disk { change, .. } => {
+                    let (state, text) = describe_disk_change(change);
+                    (state, text, None)
                 }
                 EventKind::Fault { fault, duration, node_fault_count } => {
                     let (state, text) = describe_fault(fault, *duration, *node_fault_count, app);
@@ -210,22 +213,13 @@ impl Timeline {
     }
 }
 
-/// Splits `events` into rows. A node is in a row at most once, so a crash loop shows each restart.
-fn group_events(mut events: &[Event]) -> impl Iterator<Item = &[Event]> {
-    std::iter::from_fn(move || {
-        let (first, others) = events.split_first()?;
-        let get_change = |event| get_member(event).map(|member| member.change);
-        let mut locations = BTreeSet::from([&first.location]);
-        let is_in_group = |event: &&Event| {
-            get_change(first).is_some()
-                && get_change(first) == get_member(event).map(|member| member.change)
-                && event.time.duration_since(first.time).is_ok_and(|gap| gap <= GROUPING_TIME)
-        };
-        let similar = others.iter().take_while(is_in_group);
-        let count =
-            similar.map_while(|event| locations.insert(&event.location).then_some(())).count();
-        events.split_off(..=count)
-    })
+/// Equal changes of several nodes are one row if one table version made them.
+fn is_same_row(first: &Event, second: &Event) -> bool {
+    let get_key = |event| {
+        let &MemberEvent { change, join_version, table_version, .. } = get_member(event)?;
+        Some((change, if change.is_departure() { table_version } else { join_version }))
+    };
+    get_key(first).is_some() && get_key(first) == get_key(second)
 }
 
 fn get_member(event: &Event) -> Option<&MemberEvent> {
@@ -264,6 +258,21 @@ fn describe_recoveries(
         (Some(outage), None) => format!("; {shards} paused for {bound}{outage}"),
         (None, _) if is_ongoing => format!("; {shards} have not all recovered"),
         (None, _) => format!("; no node saw {shards} recover"),
+    }
+}
+
+fn describe_disk_change(change: &DiskChange) -> (Health, String) {
+    match change {
+        DiskChange::DeclaredLost { .. } => {
+            (Health::Degraded, "a node was declared lost".to_owned())
+        }
+        DiskChange::LostWrites { .. } => {
+            (Health::Degraded, "a node started on a disk that had lost synced writes".to_owned())
+        }
+        DiskChange::Diverged(divergence) if divergence.has_lost_commit() => {
+            (Health::Failed, divergence.to_string())
+        }
+        DiskChange::Diverged(divergence) => (Health::Degraded, divergence.to_string()),
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct Verdict {
     pub state: Health,
     /// The state, with its amount or its location.
     pub headline: String,
-    /// The first decides `state`. Empty if it is `Healthy`.
+    /// The first decides `state`. One whose state is `Healthy` is only a note.
     pub findings: Vec<Finding>,
 }
 

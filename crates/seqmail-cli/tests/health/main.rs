@@ -7,6 +7,7 @@ mod application;
 mod browser;
 mod harness;
 mod partition;
+mod recovery;
 mod verdicts;
 
 use std::process::ExitCode;
@@ -15,9 +16,9 @@ use libtest_mimic::{Arguments, Trial};
 use seqmail_cli::local_cluster::reserve_ports;
 
 macro_rules! list_tests {
-    ($($name:ident),* $(,)?) => {
+    ($($module:ident::$name:ident),* $(,)?) => {
         vec![$(Trial::test(stringify!($name), || {
-            verdicts::$name();
+            $module::$name();
             Ok(())
         })),*]
     };
@@ -28,12 +29,15 @@ fn main() -> ExitCode {
         return seqmail_cli::run(application::build_program());
     }
     let tests = list_tests![
-        overdue_timers_and_old_messages_are_behind,
-        stall_names_its_actor_and_machine,
-        history_outlasts_restarts_without_a_monitor,
-        drained_node_may_stop_and_a_failed_one_degrades,
-        partition_is_degraded_or_unknown,
-        launches_are_stopped_failed_and_finished_with_their_history,
+        verdicts::overdue_timers_and_old_messages_are_behind,
+        verdicts::stall_names_its_actor_and_machine,
+        verdicts::history_outlasts_restarts_without_a_monitor,
+        verdicts::drained_node_may_stop_and_a_failed_one_degrades,
+        verdicts::partition_is_degraded_or_unknown,
+        verdicts::launches_are_stopped_failed_and_finished_with_their_history,
+        recovery::awaited_machine_is_named_and_can_be_declared_lost,
+        recovery::returned_machine_with_lost_commits_fails_the_cluster,
+        recovery::old_disk_is_reported_and_repaired,
     ];
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
 }

@@ -6,7 +6,7 @@ use nix::unistd::Pid;
 use seqmail::Address;
 use seqmail::testing::wait_until;
 use seqmail_cli::local_cluster::ChildProcess;
-use serde_json::{Value, json};
+use serde_json::Value;
 
 use crate::application::*;
 use crate::harness::{Workspace, find_machine, start_ring};
@@ -176,7 +176,9 @@ pub fn launches_are_stopped_failed_and_finished_with_their_history() {
     assert_eq!(wait_for_exit(start_launch()), Some(0));
     let report = workspace.wait_for_verdict(&dashboard, "finished", 0);
     assert_eq!(report["verdict"]["findings"].as_array().unwrap().len(), 1);
-    assert_eq!(json!(dashboard.browser.list_texts("#nodes, .chart")), json!([]));
+    wait_until("the page shows no node and no chart", || {
+        dashboard.browser.list_texts("#nodes, .chart").is_empty().then_some(())
+    });
     let events = [
         "aunch 1 started",
         "a turn of Module/2 running",

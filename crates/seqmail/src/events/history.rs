@@ -10,7 +10,7 @@ use std::{io, mem};
 use serde::{Deserialize, Serialize};
 
 use super::log::{EventCursor, EventUpdate, encode_history, read_history};
-use super::{Event, EventKind, Location, MemberEvent, Recovery};
+use super::{DiskChange, Event, EventKind, Location, MemberEvent, Recovery};
 use crate::NodeId;
 use crate::metrics::Severity;
 
@@ -39,6 +39,9 @@ pub struct EventHistory {
 enum EventKey {
     Member { node_id: NodeId, join_version: u64, is_departure: bool },
     RunPhase { generation: u64 },
+    DeclaredLost { node_id: NodeId, join_version: u64 },
+    LostWrites { incarnation: u64 },
+    Diverged { node_id: NodeId },
     Fault { time: SystemTime, location: Option<Location>, actor: crate::ActorId },
 }
 
@@ -140,6 +143,13 @@ fn get_key(event: &Event) -> Option<EventKey> {
             let (time, location) = (event.time, event.location.clone());
             EventKey::Fault { time, location, actor: super::episodes::get_fault_actor(fault) }
         }
+        EventKind::Disk { node_id, ref change } => match *change {
+            DiskChange::DeclaredLost { join_version } => {
+                EventKey::DeclaredLost { node_id, join_version }
+            }
+            DiskChange::LostWrites { incarnation } => EventKey::LostWrites { incarnation },
+            DiskChange::Diverged(_) => EventKey::Diverged { node_id },
+        },
         EventKind::Delay { .. } => return None,
     })
 }

@@ -13,6 +13,7 @@ mod tests;
 
 use std::time::{Duration, SystemTime};
 
+use seqmail_core::placement::Divergence;
 use serde::{Deserialize, Serialize};
 
 pub use self::history::EventHistory;
@@ -59,6 +60,21 @@ pub enum EventKind {
         duration: Duration,
         node_fault_count: u64,
     },
+    Disk {
+        node_id: NodeId,
+        change: DiskChange,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskChange {
+    /// An operator or a launcher said that it is gone for good.
+    DeclaredLost { join_version: u64 },
+    /// That run of the node started on a disk that had lost synced writes.
+    LostWrites { incarnation: u64 },
+    /// It returned with records that the run's history lacks.
+    Diverged(Divergence),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

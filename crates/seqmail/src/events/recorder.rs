@@ -13,7 +13,7 @@ use seqmail_core::node::Node as Core;
 use super::episodes::Episodes;
 use super::log::{EventLog, FILE_NAME, read_history, write_history};
 use super::table_changes::{TableChanges, TableView};
-use super::{EventCursor, EventHistory, EventUpdate, Location};
+use super::{DiskChange, Event, EventCursor, EventHistory, EventKind, EventUpdate, Location};
 use crate::metrics::Delay;
 use crate::{NodeId, NodeStatus, Table};
 
@@ -48,6 +48,7 @@ pub(crate) struct Recorder {
     episodes: Episodes,
     saved_revision: u64,
     has_save_failed: bool,
+    has_recorded_lost_writes: bool,
 }
 
 pub(crate) struct Sample {
@@ -121,6 +122,7 @@ impl Recorder {
             episodes: Episodes::default(),
             saved_revision,
             has_save_failed: false,
+            has_recorded_lost_writes: false,
         };
         (
             recorder,
@@ -176,6 +178,12 @@ impl Recorder {
         let faults: Vec<_> = status.shards.iter().flat_map(|shard| &shard.faults).collect();
         self.episodes.record_delay(now, worst_delay, &mut log);
         self.episodes.record_faults(now, &faults, &self.location, &mut log);
+        if status.has_lost_writes && !std::mem::replace(&mut self.has_recorded_lost_writes, true) {
+            let change = DiskChange::LostWrites { incarnation: status.incarnation.0 };
+            let kind = EventKind::Disk { node_id: status.node_id, change };
+            let location = Some(self.location.clone());
+            log.add_event(Event { time: now.wall, location, kind, is_ongoing: false });
+        }
         drop(log);
         self.save_log();
         if status.is_joined {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use super::log::{EventId, EventLog};
 use super::recorder::Timestamp;
-use super::{Event, EventKind, Location, MemberChange, MemberEvent, Recovery};
+use super::{DiskChange, Event, EventKind, Location, MemberChange, MemberEvent, Recovery};
 use crate::{Assignment, Member, NodeId, RunPhase, ShardHealth, Table};
 
 /// What a node passes to its recorder of one table.
@@ -106,6 +106,7 @@ impl TableChanges {
                 log.add_event(event);
             }
         }
+        record_disk_changes(old, new, view.time.wall, log);
         let is_stopped = |table: &Table| table.run.phase == RunPhase::Stopped;
         if is_stopped(old) != is_stopped(new) {
             let kind =
@@ -183,6 +184,32 @@ impl OpenRecovery {
             event.is_ongoing = !self.damaged.is_empty();
         });
         !self.damaged.is_empty()
+    }
+}
+
+fn record_disk_changes(old: &Table, new: &Table, time: SystemTime, log: &mut EventLog) {
+    let mut add_event = |node_id, location, change| {
+        let (location, kind) = (Some(location), EventKind::Disk { node_id, change });
+        log.add_event(Event { time, location, kind, is_ongoing: false });
+    };
+    for (&node_id, member) in new.members.iter().filter(|(id, it)| it.is_lost && !old.is_lost(**id))
+    {
+        // A disk that another has replaced is lost too, and has its own event.
+        if !new.members.values().any(|other| other.address == member.address && !other.is_lost) {
+            let change = DiskChange::DeclaredLost { join_version: member.join_version };
+            add_event(node_id, member.into(), change);
+        }
+    }
+    for (&node_id, divergence) in &new.recovery.diverged_nodes {
+        if !old.recovery.diverged_nodes.contains_key(&node_id) {
+            let address = new.members.get(&node_id).map(|member| member.address.clone());
+            let (machine, address) = (divergence.machine.clone(), address.unwrap_or_default());
+            add_event(
+                node_id,
+                Location { machine, address },
+                DiskChange::Diverged(divergence.clone()),
+            );
+        }
     }
 }
 

@@ -75,7 +75,7 @@ function describeState(node) {
 }
 
 function getLevel(node) {
-  if (node.state === "drained") return "neutral";
+  if (["drained", "lost"].includes(node.state)) return "neutral";
   if (!node.load) return "bad";
   return node.state === "up" && !node.load.is_late ? "good" : "warning";
 }

@@ -19,7 +19,7 @@ export function renderVerdict({ state, headline }, findingLines) {
   setText(getElement("health"), label);
   getElement("verdict").className = LEVELS[state];
   document.title = `${label} · seqmail`;
-  const lines = state === "healthy" ? [HEALTHY_TEXT] : findingLines;
+  const lines = state === "healthy" ? [HEALTHY_TEXT, ...findingLines] : findingLines;
   resizeChildren(getElement("findings"), "li", lines.length).forEach((item, index) => {
     setText(item, lines[index].trimStart());
     item.className = lines[index].startsWith(" ") ? "detail" : "";

@@ -1,0 +1,110 @@
+//! The operator's side of a recovery that needs a machine that is away.
+
+use std::fs;
+use std::process::Command;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use seqmail::testing::wait_until;
+use seqmail::{Address, Client};
+
+use crate::application::Module;
+use crate::harness::{Workspace, start_ring};
+
+pub fn awaited_machine_is_named_and_can_be_declared_lost() {
+    let mut workspace = Workspace::new(3);
+    let (client, dashboard) = (workspace.create_cluster(), workspace.start_dashboard());
+    start_ring(&client);
+    let handled_count = wait_for_steps(&client, 0);
+    // Paused first, so that none sees the end of another.
+    workspace.nodes.iter_mut().flatten().for_each(|node| node.set_paused(true).unwrap());
+    workspace.nodes.fill_with(|| None);
+    (0..2).for_each(|index| workspace.start_node(index));
+    dashboard.wait_for_element("#findings", &["waits for host2: start it", "`declare-lost host2`"]);
+    workspace.wait_for_verdict(&dashboard, "stalled on host2", 1);
+    assert!(dashboard.fetch_metrics().contains("\nseqmail_awaited_nodes 1\n"));
+
+    for (arguments, expected) in
+        [("host2 host1", "host1 is not lost"), ("host2 host9", "\"host9\"")]
+    {
+        let output = workspace.run_command(&format!("declare-lost {arguments}"));
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains(expected), "{output:?}");
+    }
+    assert_eq!(client.get_status().unwrap().list_awaited_nodes().len(), 1);
+    let output = workspace.run_command(&format!("declare-lost HOST2 {}", workspace.addresses[2]));
+    assert_eq!(String::from_utf8_lossy(&output.stdout), "Machine host2 is declared lost.\n");
+    let report = workspace.wait_for_verdict(&dashboard, "healthy", 0);
+    assert_eq!(report["nodes"][2]["state"], "lost");
+    dashboard.wait_for_element("#events", &["host2", "declared lost"]);
+    assert!(get_handled_count(&client) >= handled_count);
+    assert!(client.audit().unwrap().is_balanced());
+}
+
+pub fn old_disk_is_reported_and_repaired() {
+    let mut workspace = Workspace::new(3);
+    let (client, dashboard) = (workspace.create_cluster(), workspace.start_dashboard());
+    start_ring(&client);
+    copy_disk(&workspace, &[workspace.nodes[0].as_ref().unwrap().get_id()], "data0");
+    client.wait_until_redundant().unwrap();
+    wait_for_steps(&client, 200);
+    workspace.nodes[0] = None;
+    restore_disk(&workspace, "data0");
+    workspace.start_node(0);
+    dashboard.wait_for_element("#events", &["host0", "disk that had lost synced writes"]);
+    workspace.wait_for_verdict(&dashboard, "healthy", 0);
+    dashboard
+        .wait_for_element("#findings", &["host0 started on a disk that had lost synced writes"]);
+}
+
+pub fn returned_machine_with_lost_commits_fails_the_cluster() {
+    let mut workspace = Workspace::new(3);
+    let (client, dashboard) = (workspace.create_cluster(), workspace.start_dashboard());
+    start_ring(&client);
+    workspace.nodes[2] = None;
+    workspace.wait_for_status("degraded", 4);
+    copy_disk(&workspace, &[workspace.nodes[0].as_ref().unwrap().get_id()], "data0");
+    wait_for_steps(&client, 20);
+    drop(client);
+    workspace.nodes.fill_with(|| None);
+    restore_disk(&workspace, "data0");
+    [0, 2].into_iter().for_each(|index| workspace.start_node(index));
+    dashboard.wait_for_element("#findings", &["`declare-lost host1`"]);
+    assert!(workspace.run_command("declare-lost host1").status.success());
+    workspace.wait_for_status("healthy", 0);
+
+    workspace.start_node(1);
+    workspace.wait_for_verdict(&dashboard, "failed", 1);
+    let parts = ["host1 has commits that the run's history lacks: shard ", " from record "];
+    dashboard.wait_for_element("#findings", &parts);
+    dashboard.wait_for_element("#events", &parts);
+}
+
+fn get_handled_count(client: &Client) -> u64 {
+    client.inspect(Address::<Module>::new(0)).unwrap().map_or(0, |actor| actor.handled_total)
+}
+
+/// Returns the committed count of one module, once it has grown by more than `step_count`.
+fn wait_for_steps(client: &Client, step_count: u64) -> u64 {
+    let min_count = get_handled_count(client) + step_count;
+    wait_until("the ring runs", || {
+        Some(get_handled_count(client)).filter(|count| *count > min_count)
+    })
+}
+
+/// Pauses the processes for a consistent copy.
+fn copy_disk(workspace: &Workspace, process_ids: &[u32], name: &str) {
+    let send_signal = |signal| {
+        // A driver may have exited since.
+        process_ids.iter().for_each(|id| _ = kill(Pid::from_raw(*id as i32), signal));
+    };
+    send_signal(Signal::SIGSTOP);
+    let paths = [name, "copy"].map(|name| workspace.get_path(name));
+    assert!(Command::new("cp").arg("-a").args(paths).status().unwrap().success());
+    send_signal(Signal::SIGCONT);
+}
+
+fn restore_disk(workspace: &Workspace, name: &str) {
+    fs::remove_dir_all(workspace.get_path(name)).unwrap();
+    fs::rename(workspace.get_path("copy"), workspace.get_path(name)).unwrap();
+}
