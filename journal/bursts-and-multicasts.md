@@ -67,8 +67,12 @@ Four costs were quadratic:
 
 What remains:
 
+- A step actor whose early votes outgrow its parking quota is still superlinear in its voters, because each rewind makes the
+  sender read its whole lane. `actor_collections voters 250000` (a development build) took 39 s of CPU. Counting held bytes
+  only near a full outbox, and testing only a rewind's new holds, made that 28 s. Keeping a lane's window when it reopens,
+  so that a rewind covers more pairs, made it 18 to 19 s. 25,000 voters take 0.5 s.
 - The million new actors cost 5 to 14 s in six runs, and a node was evicted in three. In a profile, 54% of the time was the
   kernel's first touch of new pages, which is slow on this machine, and no function of the runtime had more than 3%.
-- A node copies its paused pairs and holds whenever one changes, at most once for each flush, and reads its held deliveries
-  on each tick. Together they were under a fifth of the profile with 100,000 paused senders.
+- A node copies its paused pairs and holds whenever one changes, at most once for each flush. That and its
+  other work on them were under a fifth of the profile with 100,000 paused senders.
 - A client reads its whole queue, of at most 8 MiB, for each refusal.

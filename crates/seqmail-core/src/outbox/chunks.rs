@@ -116,6 +116,15 @@ impl ChunkSet {
         (chunk.source, chunk.bytes.len(), chunk.unacked_count)
     }
 
+    /// Returns the length of the chunks of the source that has most.
+    pub fn get_max_source_bytes(&self) -> usize {
+        let mut totals = BTreeMap::<ShardId, usize>::new();
+        for (_, chunk) in &self.chunks {
+            *totals.entry(chunk.source).or_default() += chunk.bytes.len();
+        }
+        totals.into_values().max().unwrap_or(0)
+    }
+
     pub fn get_written_at(&self, delivery: &Delivery) -> Instant {
         self.chunks[delivery.chunk as usize].written_at
     }

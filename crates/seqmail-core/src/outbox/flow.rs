@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use rustc_hash::FxHashSet;
+
 use super::Outbox;
 use super::lane::Lane;
 use crate::format::peer::{Hold, LaneMessage};
@@ -125,8 +127,16 @@ impl Outbox {
         for hold in holds {
             self.holds.queues.entry((shard, *hold)).or_default();
         }
-        self.lanes[shard.to_index()]
-            .retain_deliveries(|delivery| !self.holds.try_hold(shard, *delivery, &self.chunks));
+        // No earlier hold names a delivery of the lane, and there can be far more of those.
+        let added: FxHashSet<_> = holds.iter().map(|hold| (hold.recipient, hold.sender)).collect();
+        let recipients: FxHashSet<_> = holds.iter().map(|hold| hold.recipient).collect();
+        self.lanes[shard.to_index()].retain_deliveries(|delivery| {
+            let recipient = delivery.tag.get_recipient();
+            let is_named = recipients.contains(&recipient)
+                && (added.contains(&(recipient, None))
+                    || added.contains(&(recipient, Some(self.chunks.get_sender(delivery)))));
+            !(is_named && self.holds.try_hold(shard, *delivery, &self.chunks))
+        });
         self.is_admission_changed = true;
         self.update_backlog(shard);
     }

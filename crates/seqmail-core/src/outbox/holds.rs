@@ -24,6 +24,13 @@ impl Holds {
         self.find_queue(shard, &delivery, chunks).map(|queue| queue.push(delivery)).is_some()
     }
 
+    pub fn has_holds(&self, shard: ShardId) -> bool {
+        self.queues
+            .range((shard, Hold::default())..)
+            .next()
+            .is_some_and(|((other, _), _)| *other == shard)
+    }
+
     fn find_queue(
         &mut self,
         shard: ShardId,
@@ -55,6 +62,10 @@ impl Holds {
     /// Chunks that are held for a whole recipient count up to `max_bytes`. Those held for a pair
     /// all count, since they may wait for a step that needs another vote from the same outbox.
     pub fn update_exempt_bytes(&mut self, chunks: &ChunkSet, max_bytes: usize) -> bool {
+        // An exemption adds room only to an outbox that is nearly full, and costs a read of every queue.
+        if self.queues.is_empty() || chunks.get_max_source_bytes() < max_bytes / 2 {
+            return !std::mem::take(&mut self.exempt_bytes).is_empty();
+        }
         let mut counts = FxHashMap::<ChunkKey, (usize, bool)>::default();
         for ((_, hold), queue) in &self.queues {
             for run in queue.chunk_by(|left, right| left.chunk == right.chunk) {

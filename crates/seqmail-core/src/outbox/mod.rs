@@ -84,9 +84,9 @@ impl Outbox {
 
     /// Iterates over the peers that owe a lane an answer. A peer can appear many times.
     pub fn iter_awaited_peers(&self) -> impl Iterator<Item = NodeId> {
-        let restricted =
-            self.paused_pairs.values().chain(self.holds.queues.keys().map(|(shard, _)| shard));
-        let restricted = restricted.map(|shard| &self.lanes[shard.to_index()]);
+        let paused: FxHashSet<_> = self.paused_pairs.values().collect();
+        let held = self.used.iter().filter(|shard| self.holds.has_holds(**shard));
+        let restricted = paused.into_iter().chain(held).map(|shard| &self.lanes[shard.to_index()]);
         self.iter_used_lanes()
             .filter(|lane| lane.is_waiting())
             .chain(restricted)

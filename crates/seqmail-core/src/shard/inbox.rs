@@ -24,6 +24,9 @@ pub(super) struct Inbox {
     /// Sections whose last reference has just gone.
     finished: Vec<SectionKey>,
     lanes: BTreeMap<NodeId, InboundLane>,
+    /// The traffic of closed lanes. A lane that reopened with the least window would be rewound for
+    /// a few senders at a time, and each rewind costs its sender a read of the whole queue.
+    closed_lanes: BTreeMap<NodeId, RecentBytes>,
     opening_count: u64,
     /// Peers whose lane has news.
     ack_due: BTreeSet<NodeId>,
@@ -176,7 +179,9 @@ impl ShardHost {
     /// Call once for each tick of the node.
     pub fn decay_traffic(&mut self) {
         let lanes = self.inbox.lanes.values_mut().map(|lane| &mut lane.recent_bytes);
+        let lanes = lanes.chain(self.inbox.closed_lanes.values_mut());
         lanes.chain([&mut self.inbox.recent_bytes]).for_each(RecentBytes::decay);
+        self.inbox.closed_lanes.retain(|_, recent_bytes| *recent_bytes != RecentBytes::default());
     }
 
     pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
@@ -191,7 +196,7 @@ impl ShardHost {
             window_bytes: initial_window_bytes,
             unflushed_bytes: 0,
             acked_at: Instant(0),
-            recent_bytes: RecentBytes::default(),
+            recent_bytes: self.inbox.closed_lanes.remove(&peer).unwrap_or_default(),
             is_congested: false,
         };
         self.inbox.lanes.insert(peer, lane);
@@ -202,6 +207,7 @@ impl ShardHost {
     pub(super) fn close_lane(&mut self, peer: NodeId) -> Option<LaneId> {
         let lane = self.inbox.lanes.remove(&peer)?;
         self.inbox.congested_count -= usize::from(lane.is_congested);
+        self.inbox.closed_lanes.insert(peer, lane.recent_bytes);
         Some(lane.id)
     }
 

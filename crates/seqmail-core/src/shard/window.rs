@@ -14,7 +14,7 @@ pub(crate) struct WindowBudget {
 }
 
 /// Bytes received, with an exponential decay of about half a second.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(super) struct RecentBytes(usize);
 
 impl WindowBudget {
