@@ -1,0 +1,84 @@
+# Evidence that a restarted replica is current
+
+It replaces the design in `stale-disks.md`.
+
+## Problem
+
+A restarted replica waited 4 s for its peer and for evidence, and then continued. One disk fault, with only
+pauses or late boots beside it, then lost accepted messages with a clean `status`:
+
+| Case | Why the evidence failed |
+|-|-|
+| A flipped bit in the primary's last write, the backup paused for 6 s | Evidence left with the next heartbeat, so nobody had it |
+| An old primary and a standby that had been down, the backup paused | Only the backup had it, and was overwritten on its return |
+| 40 machines, the old disk's partners boot 20 s late | Silence for 4 s counted as "no evidence exists" |
+
+The simulator missed all three because it healed the cluster before it restored a disk, and booted everything
+within 2 s. The earlier entry called these cases two faults. They are one: a pause is no fault.
+
+Waiting for the peer forever is safe and simple, but a total power loss with one machine gone must recover by itself.
+So a third party must know of every commit that matters, before it matters.
+
+## Options
+
+| Option | Outcome |
+|-|-|
+| B: every output waits until a witness on a third machine has synced the position | Built, in 1990a30. One rule, and recovery asks one node. It adds a round trip and an fsync to every hop. |
+| A: positions travel with outputs and are journaled with what depends on them; only clients need B | Built and kept. No added wait between actors, but recovery asks every node. |
+| Tell the witness in parallel with the backup's write | Rejected on paper. After an ordinary power loss the witness is then often ahead of an intact replica, which looks exactly like a lost last write. |
+| Send the witness the whole record in parallel | That is three replicas, at twice the replication bytes (`three-replicas.md`) |
+| A with one mark for each disk, not one floor for each shard | Eight times fewer entries, but a restarted disk reuses its entry numbers, so every node would need marks for each run of each peer. Floors compare without any history. |
+| A with the dependencies inside each shard's image | They would move with the shard for free, but be journaled once for each replica on a node, not once for each write |
+
+Eight nodes and 12,000 actors on one quiet 32-core machine, three alternating runs. A and B include other
+changes since the release, so only their difference is this decision's.
+
+| | Release | A | B |
+|-|-|-|-|
+| `random`, ns a vote | 429, 429, 463 | 438, 461, 471 | 456, 486, 464 |
+| `random`, p50 in ms | 28.7, 29.7, 32.0 | 28.2, 28.9, 29.7 | 29.7, 31.2, 31.5 |
+| `lock-step`, steps a second | 53.6, 54.6, 49.9 | 41.8, 46.0, 44.6 | 44.0, 42.4, 44.1 |
+| Network and disk bytes a vote | 109.5, 89.6 | 109.7, 89.8 | 109.8, 90.3 |
+| One message between quiet nodes, p50 in ms | 0.63, 0.55, 0.64 | 0.93, 0.85, 0.83 | 1.00, 1.09, 1.10 |
+| A client's send, p50 in ms | 0.59, 0.66, 0.68 | 1.23, 1.17, 0.97 | 1.10, 1.00, 1.09 |
+| Restart of three nodes with 300,000 actors, s | 5.3, 5.3, 5.2 | 1.3, 1.4, 1.2 | 1.3, 1.3, 1.1 |
+
+On one machine, with 0.2 ms fsyncs, B costs about 3% more CPU and 0.2 ms a hop, less than expected. A was kept
+because B's cost grows with what this machine lacks: on 200 small machines a round trip has a p99 of 42 ms, a strict
+step waits for the slowest machine in every phase, and a 5 ms fsync would double each hop. That was not measured.
+A client pays in both: its send takes about 0.45 ms longer.
+
+## What A needed beyond the idea
+
+| Gap | Rule |
+|-|-|
+| A record can survive on the backup's disk alone, and takeovers keep such tails | A primary forwards the floors that it got first-hand ahead of each update, and all floors when a feed starts. Forwarding everything each time would make every node carry every shard's floor. |
+| A paused primary can wake after the confirmation, with outputs that depend on the lost commit | Frames name the version that admitted their sender, and those of a node that is down are dropped |
+| An absent node's tail of *another* shard can depend on the lost commit | It checks its floors against the table's forks before it is admitted |
+| That node may be the only hope of a second shard | All waiting replicas are confirmed together or not at all |
+| A returning node hears a floor of the new epoch before it has the table, which would hide its own | Floors of earlier epochs are kept until the table has been checked |
+| A new witness lacks the earlier floors | The primary stops responding, and reports what clients have seen. One table change raises the floor and names the next witness. |
+
+**First plan: drop the absent node from every pair at the confirmation.** That made its tails harmless, but if the
+confirmed disk was then wiped, an intact copy was left unused. The check at admission gives the same safety.
+
+**The witness first followed the standby.** Each step of a move then cost another table change, and the busiest of
+120 nodes sent 1,053 KiB while a machine returned, above the test's 1,000. It now changes only when it is unfit, or with a new pair.
+
+## Consequences
+
+- A commit that no third machine has heard of can be undone. Nothing that remains depends on it. In seeds with
+  old or corrupt disks, the simulator's checker therefore confirms a turn only through clients and reads.
+- A silent standby now delays its shards' clients until it is evicted. It delays no actor.
+- Two of three machines cannot continue after a restart without the third or an operator, because they are a bare
+  majority of the controller.
+- Disk marks remain only to tell the operator that a disk was old.
+- With no safety left to it, `cold_start` fell from 4 s to 2 s. At 120 nodes that admitted the nodes in six changes,
+  because those that had chosen an absent relay need 2.4 s to notice, so large clusters wait that much longer.
+- `wait_until_redundant` returned while a restarted third node was still joining a controller that had shrunk to
+  two. The next kill then needed an operator, in 7 of 8 runs of a client test. It now waits for that node.
+
+## Open cost
+
+With random edges, a node forwards about one floor for each shard of the cluster to each of its backups on every
+tick: an estimated 64 KB, or 0.7% of its traffic, on 200 machines, and more than its votes' own headers on 1,000.
