@@ -231,6 +231,6 @@ pub(crate) fn draw_any_timeouts(rng: &mut Rng) -> Timeouts {
     }
 }
 
-fn draw_from_zero(rng: &mut Rng, low: Duration, high: Duration) -> Duration {
+pub(crate) fn draw_from_zero(rng: &mut Rng, low: Duration, high: Duration) -> Duration {
     if rng.draw_bool(0.2) { Duration::ZERO } else { rng.draw_duration(low, high) }
 }

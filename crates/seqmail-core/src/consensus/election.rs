@@ -23,6 +23,9 @@ use crate::time::Instant;
 /// different terms and cannot split the vote, and a forgotten vote is not cast again in its term.
 const TERM_RANDOM_BITS: u32 = 24;
 
+/// An election without a lost voter supersedes this many rounds, which only that voter may remember.
+const SKIPPED_ROUND_COUNT: u64 = 1 << 16;
+
 #[derive(Default)]
 pub struct Election {
     /// When to poll next.
@@ -375,7 +378,9 @@ impl<S: StateMachine> Consensus<S> {
             return false;
         }
         let terms = self.election.responses.values().map(|response| response.report.term);
-        self.start_campaign((terms.fold(own_report.term, u64::max) >> TERM_RANDOM_BITS) + 1);
+        let round = terms.fold(own_report.term, u64::max) >> TERM_RANDOM_BITS;
+        let has_lost_member = self.iter_silent_lost_members().any(|id| self.get_voters().contains(&id));
+        self.start_campaign(round + if has_lost_member { SKIPPED_ROUND_COUNT } else { 1 });
         true
     }
 

@@ -74,6 +74,7 @@ impl<S: StateMachine> Consensus<S> {
             }
         } else if self.leadership.is_none() {
             tracing::info!(node = %self.node_id, term, "controller leadership started");
+            self.has_relied_on_loss = false;
             self.leadership = Some(Leadership {
                 term,
                 first_index: self.get_last_position().index,
@@ -136,7 +137,9 @@ impl<S: StateMachine> Consensus<S> {
         if self.node.raft.raft_log.committed < self.get_last_position().index {
             let get_progress = |voter| (self.get_match_index(voter), self.get_support(voter));
             let index = self.build_quorum().find_replicated_index(get_progress);
+            let safe_index = self.get_log().build_quorum([]).find_replicated_index(get_progress);
             if self.node.raft.raft_log.maybe_commit(index, term) {
+                self.has_relied_on_loss |= safe_index < index;
                 self.node.raft.bcast_append();
             }
         }

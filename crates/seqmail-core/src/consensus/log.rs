@@ -112,11 +112,10 @@ impl<S: StateMachine> Log<S> {
     pub fn covers_version(&self, version: u64) -> bool {
         let Some(state) = &self.state else { return false };
         let entries = self.get_unapplied_entries();
-        let missing_count = version.saturating_sub(state.get_version());
-        if missing_count == 0 || missing_count > entries.len() as u64 {
-            return missing_count == 0;
+        if state.get_version() >= version || entries.is_empty() {
+            return state.get_version() >= version;
         }
-        // A command may leave the version unchanged, so only applying it to a copy can tell.
+        // A command may raise the version by any amount, so only applying it to a copy can tell.
         let mut copy = S::decode(&state.encode()).expect("a state decodes its own encoding");
         for entry in entries {
             if let Ok(Payload::Command(command)) = Payload::decode(&entry.data) {

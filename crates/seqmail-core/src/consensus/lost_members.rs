@@ -32,6 +32,14 @@ impl<S: StateMachine> Consensus<S> {
         if awaited.is_empty() { lost } else { awaited }
     }
 
+    /// Returns the lost voters if this leader could not have committed with them counted as absent.
+    /// One of them may then hold entries that the others have forgotten.
+    pub fn list_overruled_voters(&self) -> Vec<NodeId> {
+        let voters = self.get_log().build_quorum([]).list_voters();
+        let lost_members = self.lost_members.keys().copied();
+        lost_members.filter(|member| self.has_relied_on_loss && voters.contains(member)).collect()
+    }
+
     pub(super) fn build_quorum(&self) -> Quorum {
         self.get_log().build_quorum(self.iter_silent_lost_members())
     }

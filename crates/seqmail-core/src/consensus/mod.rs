@@ -40,7 +40,7 @@ use crate::time::Instant;
 
 /// The replicated state. Every method must be deterministic and free of side effects.
 pub trait StateMachine: Sized {
-    /// Applies a committed command, which raises the version by 0 or 1.
+    /// Applies a committed command, which may raise the version.
     fn apply(&mut self, command: &[u8]);
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError>;
@@ -77,6 +77,8 @@ pub struct Consensus<S: StateMachine> {
     required_position: LogPosition,
     /// The members that were declared lost, and since when each has been silent.
     lost_members: BTreeMap<NodeId, Instant>,
+    /// As the leader, this member has committed an entry only because a voter is lost.
+    has_relied_on_loss: bool,
     observed_version: u64,
     /// Sorted. Empty until the caller sets it, which leaves the membership as it is.
     desired_voters: Vec<NodeId>,
@@ -310,6 +312,7 @@ impl<S: StateMachine> Consensus<S> {
             is_recovering: false,
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
+            has_relied_on_loss: false,
             observed_version: 0,
             desired_voters: Vec::new(),
             election: Election::default(),

@@ -13,9 +13,6 @@ use crate::format::peer::ControlReport;
 use crate::id::{NodeId, Position};
 use crate::placement::{Assignment, Fork, Table};
 
-/// Older forks of a shard are forgotten. Each takes a restart of one replica without the other.
-const MAX_FORK_COUNT: usize = 16;
-
 /// `next` is the plan that follows `table`, complete in every other respect.
 pub(super) fn confirm_replicas(table: &Table, next: &mut Table, reports: &[&ControlReport]) {
     if !next.has_unconfirmed_replica() {
@@ -80,10 +77,8 @@ fn decide_on_all_reports(table: &mut Table) {
         let Some(position) = entry.unconfirmed_position else { continue };
         entry.is_halted = is_blocked;
         if !is_blocked && !is_undecided {
-            if entry.forks.len() == MAX_FORK_COUNT {
-                entry.forks.remove(0);
-            }
-            entry.forks.push(Fork { position, epoch: entry.epoch, declared_peer });
+            entry.add_fork(Fork { position, epoch: entry.epoch, declared_peer });
+            entry.is_floor_final = true;
             (entry.floor, entry.unconfirmed_position) = (entry.floor.max(position), None);
             table.recovery.fork_version = table.version + 1;
         }

@@ -5,6 +5,7 @@
 
 mod confirmation;
 mod eviction;
+mod generation;
 mod lost_nodes;
 mod plan;
 mod rebalance;
@@ -132,6 +133,14 @@ impl Controller {
     /// already, blank, because another founder's message came before the table.
     pub fn handle_table(&mut self, table: &Table, is_joined: bool, environment: &Environment) {
         let Environment { config, now, .. } = environment;
+        let state = self.consensus.as_ref().and_then(Consensus::get_state);
+        if state.is_some_and(|state| state.get_generation() < table.get_generation())
+            && table.recovery.excluded_voters.contains(&config.node_id)
+        {
+            let mut blank = recover_consensus(&[], environment).expect("no entry is malformed");
+            blank.request_checkpoint();
+            (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
+        }
         let is_blank = self.consensus.as_ref().is_none_or(|member| member.get_state().is_none());
         if table.version == 1 && is_blank && table.controllers.contains(&config.node_id) {
             let seed = config.incarnation.0;
@@ -304,6 +313,13 @@ impl Controller {
         let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
             return;
         };
+        let mut lost_voters = consensus.list_overruled_voters();
+        lost_voters.retain(|node_id| !table.is_lost(*node_id));
+        if !lost_voters.is_empty() {
+            let next = generation::start_generation(table, lost_voters);
+            let delta = table.compute_delta(&next).expect("a generation changes the table");
+            return consensus.propose(delta.encode_stored());
+        }
         let Environment { now, config, .. } = environment;
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         self.is_settled = false;

@@ -18,7 +18,7 @@ pub(super) fn find_lost_records(
     let positions = copies.map(|entry| (entry, false)).chain(floors.map(|entry| (entry, true)));
     let lost = positions.filter_map(|((shard, end), is_committed)| {
         let fork = table.get_assignment(shard)?.find_excluding_fork(end)?;
-        let records = LostRecords { shard, base: fork.position, end, is_committed };
+        let records = LostRecords { shard, end, is_committed };
         (is_committed || fork.declared_peer == Some(node_id)).then_some((shard, records))
     });
     lost.collect::<BTreeMap<_, _>>().into_values().collect()

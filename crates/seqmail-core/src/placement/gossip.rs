@@ -71,7 +71,12 @@ impl TableCopy {
             if self.deltas.len() == MAX_RETAINED_DELTAS {
                 self.deltas.pop_front();
             }
-            self.deltas.push_back(delta);
+            // A node with a forgotten table must get the whole of this one.
+            if delta.is_new_generation {
+                self.deltas.clear();
+            } else {
+                self.deltas.push_back(delta);
+            }
             (self.is_changed, self.behind_since) = (true, None);
         }
     }

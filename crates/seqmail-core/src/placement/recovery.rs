@@ -8,6 +8,11 @@ use serde::{Deserialize, Serialize};
 use super::{Assignment, Table};
 use crate::id::{Epoch, NodeId, Position, ShardId};
 
+/// The bits of a table version above these are its *generation*.
+const GENERATION_SHIFT: u32 = 32;
+/// Older forks of a shard are forgotten. Each takes a restart of one replica without the other.
+const MAX_FORK_COUNT: usize = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryState {
     /// Names the current request for floor reports. Reports for an earlier one are void.
@@ -17,12 +22,14 @@ pub struct RecoveryState {
     pub fork_version: u64,
     /// The nodes that returned with records beyond a fork. They are never admitted again.
     pub diverged_nodes: BTreeMap<NodeId, Divergence>,
+    /// The lost voters without which the current generation began. Their Raft logs may conflict.
+    pub excluded_voters: Vec<NodeId>,
 }
 
-/// A shard continued from a restarted replica while its other complete replica was away.
+/// A shard continued without a node that may have had more of its history.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fork {
-    /// The end of the restarted replica's copy.
+    /// The end of the restarted replica's copy, or of the last epoch before a new generation.
     pub position: Position,
     /// The first epoch of the continued history.
     pub epoch: Epoch,
@@ -40,8 +47,6 @@ pub struct Divergence {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostRecords {
     pub shard: ShardId,
-    /// The position from which the shard continued.
-    pub base: Position,
     pub end: Position,
     /// If false, they may also be records that never committed.
     pub is_committed: bool,
@@ -57,20 +62,24 @@ impl fmt::Display for Divergence {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let kind = if self.has_lost_commit() { "commits" } else { "possibly committed records" };
         write!(formatter, "machine {} has {kind} that the run's history lacks:", self.machine)?;
-        for (index, LostRecords { shard, base, end, .. }) in self.records.iter().enumerate() {
+        for (index, LostRecords { shard, end, .. }) in self.records.iter().enumerate() {
             let separator = if index == 0 { "" } else { "," };
-            write!(
-                formatter,
-                "{separator} shard {shard} from record {} to {}",
-                base.index + 1,
-                end.index
-            )?;
+            write!(formatter, "{separator} shard {shard} up to record {}", end.index)?;
         }
         Ok(())
     }
 }
 
 impl Table {
+    /// Rises after an election that relied on a declared loss.
+    pub fn get_generation(&self) -> u64 {
+        self.version >> GENERATION_SHIFT
+    }
+
+    pub(crate) fn get_next_generation_version(&self) -> u64 {
+        (self.get_generation() + 1) << GENERATION_SHIFT
+    }
+
     /// Whether a restarted replica waits for the floors of all nodes.
     pub fn has_unconfirmed_replica(&self) -> bool {
         self.assignments.iter().any(|assignment| assignment.unconfirmed_position.is_some())
@@ -89,11 +98,11 @@ impl Table {
 }
 
 impl Assignment {
-    /// Whether `floor` is known to cover every commit on which anything depends. It is so from a
-    /// fork until the shard next releases output.
-    pub fn is_floor_final(&self) -> bool {
-        self.forks.last().map_or(Epoch(0), |fork| fork.epoch) > self.complete_epoch
-            || self.complete_epoch == Epoch(0)
+    pub(crate) fn add_fork(&mut self, fork: Fork) {
+        if self.forks.len() == MAX_FORK_COUNT {
+            self.forks.remove(0);
+        }
+        self.forks.push(fork);
     }
 
     /// Returns the fork that left `position` out of the shard's history.

@@ -102,6 +102,7 @@ impl From<DeltaVersion1> for TableDelta {
         let (members, assignments) = (delta.members.into_iter(), delta.assignments.into_iter());
         Self {
             base_version: delta.base_version,
+            is_new_generation: false,
             members: members.map(|(id, member)| (id, member.map(Into::into))).collect(),
             controllers: delta.controllers,
             assignments: assignments.map(|(shard, entry)| (shard, entry.into())).collect(),
@@ -140,6 +141,7 @@ impl From<AssignmentVersion1> for Assignment {
             complete: entry.complete,
             complete_epoch: entry.complete_epoch,
             floor: entry.floor,
+            is_floor_final: entry.complete_epoch == Epoch(0),
             is_halted: entry.is_halted,
             home: entry.home,
             load_home: entry.load_home,

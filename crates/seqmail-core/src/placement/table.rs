@@ -10,7 +10,7 @@ use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
-    /// 1 at creation, and one higher with each delta.
+    /// 1 at creation, and one higher with each delta that stays in the generation.
     pub version: u64,
     pub members: BTreeMap<NodeId, Member>,
     /// The nodes that receive controller requests: the Raft voters and their replacements.
@@ -54,6 +54,9 @@ pub struct Assignment {
     pub complete_epoch: Epoch,
     /// A position known to be committed. A replica that is behind it is stale.
     pub floor: Position,
+    /// `floor` covers every commit on which anything depends. It is so before the first pair is
+    /// recorded, and from a confirmation until the next pair is.
+    pub is_floor_final: bool,
     /// No replica that is up is known to hold everything committed.
     pub is_halted: bool,
     /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
@@ -95,6 +98,7 @@ pub struct ShardMap {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableDelta {
     pub base_version: u64,
+    pub is_new_generation: bool,
     /// `None` removes the member.
     pub members: Vec<(NodeId, Option<Member>)>,
     pub controllers: Option<Vec<NodeId>>,
@@ -146,14 +150,15 @@ impl Table {
     /// Applies `delta` if it follows this version and refers to existing shards.
     pub fn apply_delta(&mut self, delta: &TableDelta) -> bool {
         if delta.base_version != self.version
-            || self.version == u64::MAX
+            || self.version >= u64::MAX / 2
             || delta.controllers.as_deref().is_some_and(|list| !is_valid_controller_list(list))
             || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
             || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
         {
             return false;
         }
-        self.version += 1;
+        self.version =
+            if delta.is_new_generation { self.get_next_generation_version() } else { self.version + 1 };
         for (node_id, member) in &delta.members {
             match member {
                 Some(member) => self.members.insert(*node_id, member.clone()),
@@ -180,6 +185,7 @@ impl Table {
         let changed = next.members.iter().filter(|(id, new)| self.members.get(id) != Some(new));
         let delta = TableDelta {
             base_version: self.version,
+            is_new_generation: next.get_generation() > self.get_generation(),
             members: (removed.map(|node_id| (*node_id, None)))
                 .chain(changed.map(|(node_id, member)| (*node_id, Some(member.clone()))))
                 .collect(),

@@ -150,15 +150,17 @@ impl Floors {
         buffer
     }
 
-    /// Call with each table that lists this node as admitted. Returns whether a floor was lowered
-    /// to a fork, which happens if it arrived between the node's check and its admission.
+    /// Call with each table that lists this node as admitted. Returns whether it dropped a floor
+    /// beyond a fork, which can arrive between the node's check and its admission.
     pub fn handle_table(&mut self, table: &Table) -> bool {
         let is_excluded = |(shard, floor): (ShardId, Position)| {
             table.get_assignment(shard).and_then(|entry| entry.find_excluding_fork(floor)).is_some()
         };
         let has_excluded_floor = self.iter_floors().any(is_excluded);
         for (floor, assignment) in self.positions.iter_mut().zip(&table.assignments) {
-            *floor = assignment.find_excluding_fork(*floor).map_or(*floor, |fork| fork.position);
+            if assignment.find_excluding_fork(*floor).is_some() {
+                *floor = Position::default();
+            }
         }
         let previous_count = self.superseded.len();
         self.superseded.retain(|&(shard, floor)| {

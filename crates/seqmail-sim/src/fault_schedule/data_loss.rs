@@ -68,6 +68,23 @@ impl FaultSchedule<'_> {
         self.advance(duration, false)
     }
 
+    /// It counts as the one loss of data, since the machine may have to set its journal aside.
+    pub(super) fn declare_absent_machine_lost(&mut self, machine: usize) -> Result<(), Violation> {
+        let duration = self.draw_absence();
+        if self.rng.bool() {
+            self.inject_for(Fault::PowerLoss(machine), duration)?;
+        } else {
+            self.partition(machine, 0.0, duration)?;
+        }
+        self.remove_other_machines(machine)?;
+        for node in self.list_nodes(machine) {
+            self.world.declare_lost(self.world.get_node_id(node));
+        }
+        self.advance(duration, false)?;
+        self.world.cancel_declarations();
+        Ok(())
+    }
+
     pub(super) fn draw_absence(&mut self) -> Duration {
         let max_duration = if self.rng.draw_bool(0.2) { MAX_ABSENCE } else { millis(10_000) };
         let min_duration = if self.rng.draw_bool(0.7) { max_duration / 8 } else { millis(1) };

@@ -44,6 +44,8 @@ enum Kind {
     Destroy,
     OldDisk,
     Corruption,
+    /// A machine that is only away is declared lost, while every disk is intact.
+    WrongDeclaration,
     /// Nodes restart with timeouts under which the cluster may make no progress.
     Timeouts,
     /// A total power loss after which one machine never returns, and no operator helps.
@@ -75,6 +77,7 @@ const KIND_WEIGHTS: &[(Kind, usize)] = &[
     (Kind::Destroy, 1),
     (Kind::OldDisk, 4),
     (Kind::Corruption, 2),
+    (Kind::WrongDeclaration, 1),
     (Kind::Timeouts, 2),
     (Kind::UnattendedRecovery, 1),
     (Kind::Outage, 2),
@@ -261,6 +264,8 @@ impl FaultSchedule<'_> {
                 return Ok(());
             }
             Kind::AddNode => return self.add_node(machine),
+            Kind::WrongDeclaration if !self.claim_machine_loss() => return Ok(()),
+            Kind::WrongDeclaration => return self.declare_absent_machine_lost(machine),
             Kind::Timeouts => return self.change_timeouts(node),
             Kind::UnattendedRecovery => return self.check_unattended_recovery(machine),
             Kind::Destroy if !self.claim_machine_loss() => return Ok(()),

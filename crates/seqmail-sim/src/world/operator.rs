@@ -42,6 +42,13 @@ impl World {
         }
     }
 
+    /// Stops repeating the declarations that the table does not show yet.
+    pub fn cancel_declarations(&mut self) {
+        for operation in self.operator.declarations.values() {
+            self.administrator.cancel_operation(*operation);
+        }
+    }
+
     /// Returns the nodes for which a shard or the controller says that it waits.
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let statuses = (0..self.nodes.len()).filter_map(|index| self.get_status(index));
@@ -94,11 +101,14 @@ impl World {
                 node.index
             );
         }
-        let diverged =
-            self.environment.tables.get_newest().map(|table| &table.recovery.diverged_nodes);
-        let is_valid = diverged.is_none_or(BTreeMap::is_empty)
-            || self.nodes.iter().any(|node| node.disk.was_changed);
-        ensure!(is_valid, Recovery, "every disk is intact, and nodes have diverged: {diverged:?}");
+        let table = self.environment.tables.get_newest();
+        for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
+            let is_valid = match divergence.has_lost_commit() {
+                true => self.nodes.iter().any(|node| node.disk.was_changed),
+                false => self.operator.declarations.contains_key(node_id),
+            };
+            ensure!(is_valid, Recovery, "no fault explains that {divergence}");
+        }
         Ok(())
     }
 }

@@ -277,43 +277,52 @@ fn declaration_does_not_override_a_known_commit() {
 }
 
 /// The declaration is wrong, and no other machine has seen the commits. They are lost to the run,
-/// but not silently.
+/// but not silently. An early copy also lacks table versions, epochs and Raft terms.
 #[test]
 fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
-    assert_scenario(
-        |seed| build_lagging_standbys(seed, 3),
-        |world| {
-            world.create_cluster()?;
-            let subject = add_subject_beside_client(world);
-            world.inject(Fault::Kill(subject.standby))?;
-            world.run_for(seconds(3))?;
-            let copy = world.copy_disk(subject.primary);
-            commit_state(world, subject)?;
-            world.run_for(seconds(1))?;
-            let mut faults = vec![Fault::KillClient(0), Fault::KillClient(1)];
-            faults.extend([subject.primary, subject.backup].map(Fault::Kill));
-            world.inject_all(faults)?;
-            world.restore_disk(subject.primary, copy);
-            world.lift(&Fault::Kill(subject.primary))?;
-            world.lift(&Fault::Kill(subject.standby))?;
-            let backup_id = world.get_node_id(subject.backup);
-            world.declare_lost(backup_id);
-            world.run_until("the shard continues", |world| {
-                let assignment = world.get_assignment(subject.shard);
-                assignment.is_active() && !assignment.complete.contains(&backup_id)
-            })?;
-            world.lift(&Fault::Kill(subject.backup))?;
-            world.run_for(seconds(10))?;
-            let divergence = &world.get_table().recovery.diverged_nodes[&backup_id];
-            assert!(divergence.has_lost_commit());
-            assert!(divergence.records.iter().any(|records| records.shard == subject.shard));
-            assert!(!world.get_status(subject.backup).unwrap().is_joined);
-            // Its next start leaves that journal as it is, and takes a new one.
-            world.restart_machine(subject.backup)?;
-            assert_ne!(world.get_node_id(subject.backup), backup_id);
-            world.wait_until_redundant()
-        },
-    );
+    for (is_copy_early, outage) in [false, true].into_iter().flat_map(|is_copy_early| {
+        [Fault::Kill as fn(usize) -> Fault, Fault::Pause].map(|outage| (is_copy_early, outage))
+    }) {
+        assert_scenario(
+            |seed| build_lagging_standbys(seed, 3),
+            |world| {
+                world.create_cluster()?;
+                let subject = add_subject_beside_client(world);
+                let early_copy = world.copy_disk(subject.primary);
+                world.inject(Fault::Kill(subject.standby))?;
+                for _ in 0..3 {
+                    world.run_for(seconds(2))?;
+                    world.restart_machine(subject.backup)?;
+                }
+                world.run_for(seconds(3))?;
+                let copy = if is_copy_early { early_copy } else { world.copy_disk(subject.primary) };
+                commit_state(world, subject)?;
+                world.run_for(seconds(1))?;
+                let mut faults = vec![Fault::KillClient(0), Fault::KillClient(1)];
+                faults.extend([Fault::Kill(subject.primary), outage(subject.backup)]);
+                world.inject_all(faults)?;
+                world.restore_disk(subject.primary, copy);
+                world.lift(&Fault::Kill(subject.primary))?;
+                world.lift(&Fault::Kill(subject.standby))?;
+                let backup_id = world.get_node_id(subject.backup);
+                world.declare_lost(backup_id);
+                world.run_until("the shard continues", |world| {
+                    let assignment = world.get_assignment(subject.shard);
+                    assignment.is_active() && !assignment.complete.contains(&backup_id)
+                })?;
+                world.lift(&outage(subject.backup))?;
+                world.run_for(seconds(10))?;
+                let divergence = &world.get_table().recovery.diverged_nodes[&backup_id];
+                assert!(divergence.has_lost_commit());
+                assert!(divergence.records.iter().any(|records| records.shard == subject.shard));
+                assert!(!world.get_status(subject.backup).unwrap().is_joined);
+                // Its next start leaves that journal as it is, and takes a new one.
+                world.restart_machine(subject.backup)?;
+                assert_ne!(world.get_node_id(subject.backup), backup_id);
+                world.wait_until_redundant()
+            },
+        );
+    }
 }
 
 #[test]
