@@ -135,6 +135,7 @@ impl Cluster {
             seed_addresses: ADDRESSES.map(str::to_owned).to_vec(),
             limits: workload::build_limits(),
             timeouts: workload::build_timeouts(),
+            controller_timeouts: Default::default(),
         };
         match Node::recover(config, self.application.clone(), disk.read_files(), self.get_now()) {
             Ok(node) => Process { node_id, node, disk },

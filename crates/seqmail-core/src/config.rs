@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::consensus;
 use crate::id::{Incarnation, NodeId};
 
 /// The largest message payload.
@@ -27,6 +28,7 @@ pub struct NodeConfig {
     pub seed_addresses: Vec<String>,
     pub limits: Limits,
     pub timeouts: Timeouts,
+    pub controller_timeouts: consensus::Timeouts,
 }
 
 /// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.

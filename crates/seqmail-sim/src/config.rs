@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use seqmail_core::config::{Limits, Timeouts};
+use seqmail_core::consensus;
 use seqmail_core::journal::BLOCK_BYTES;
 
 use crate::payload::MIN_PAYLOAD_BYTES;
@@ -231,6 +232,15 @@ pub(crate) fn draw_any_timeouts(rng: &mut Rng) -> Timeouts {
     }
 }
 
-pub(crate) fn draw_from_zero(rng: &mut Rng, low: Duration, high: Duration) -> Duration {
+/// The same for the controller. Its short timeouts are intervals between messages, which zero would
+/// send without end; the consensus tests draw those too.
+pub(crate) fn draw_controller_timeouts(rng: &mut Rng) -> consensus::Timeouts {
+    consensus::Timeouts::adjust_defaults(|default| match default <= millis(100) {
+        true => rng.draw_duration(millis(5), default * 4),
+        false => draw_from_zero(rng, millis(1), default * 4),
+    })
+}
+
+fn draw_from_zero(rng: &mut Rng, low: Duration, high: Duration) -> Duration {
     if rng.draw_bool(0.2) { Duration::ZERO } else { rng.draw_duration(low, high) }
 }

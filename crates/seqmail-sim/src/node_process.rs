@@ -1,17 +1,15 @@
 //! Drives one production `Node` as the real event loop does: sockets, a disk and workers.
 
 use std::sync::atomic::AtomicBool;
-use std::time::Duration;
 
 use seqmail_core::config::{NodeConfig, Timeouts};
-use seqmail_core::consensus;
 use seqmail_core::id::Incarnation;
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::Turn;
 
 use crate::checker::{Violation, ensure, violation};
-use crate::config::draw_from_zero;
+use crate::config::draw_controller_timeouts;
 use crate::disk::{Disk, DiskImage};
 use crate::network::{HostId, HostState, Input};
 use crate::random::{Draw, micros};
@@ -162,13 +160,17 @@ impl NodeProcess {
             seed_addresses: environment.seed_addresses.clone(),
             limits: environment.config.limits.clone(),
             timeouts: self.timeouts.as_ref().unwrap_or(&environment.config.timeouts).clone(),
+            controller_timeouts: match self.timeouts.is_some() && environment.rng.bool() {
+                true => draw_controller_timeouts(&mut environment.rng),
+                false => Default::default(),
+            },
         };
         tracing::info!("starts as {}", config.node_id);
         let origin = Instant(if environment.rng.bool() { time.0 } else { 0 });
         let now = Now { monotonic: Instant(time.0 - origin.0), wall: self.get_wall_time(time) };
         let is_corrupted = std::mem::take(&mut self.disk.is_corrupted);
         let application = environment.application.clone();
-        let mut node = match Node::recover(config, application, self.disk.read_segments(), now) {
+        let node = match Node::recover(config, application, self.disk.read_segments(), now) {
             Ok(node) => node,
             Err(error)
                 if (error.is_damage() && is_corrupted)
@@ -180,11 +182,6 @@ impl NodeProcess {
             }
             Err(error) => return Err(violation!(Recovery, "node {}: {error}", self.index)),
         };
-        if self.timeouts.is_some() && environment.rng.bool() {
-            let rng = &mut environment.rng;
-            let draw = |default: Duration| draw_from_zero(rng, default / 100, default * 4);
-            node.set_controller_timeouts(consensus::Timeouts::adjust_defaults(draw));
-        }
         self.run = Some(Run {
             node,
             origin,

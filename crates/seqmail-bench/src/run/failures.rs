@@ -98,7 +98,7 @@ impl FailureLog {
         self.table
             .as_ref()
             .zip(self.first_version)
-            .map_or(0, |(table, first)| table.version - first)
+            .map_or(0, |(table, first)| table.count_changes_since(first))
     }
 
     /// `group` is that of the workload's actors.

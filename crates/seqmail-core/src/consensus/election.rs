@@ -379,8 +379,8 @@ impl<S: StateMachine> Consensus<S> {
         }
         let terms = self.election.responses.values().map(|response| response.report.term);
         let round = terms.fold(own_report.term, u64::max) >> TERM_RANDOM_BITS;
-        let has_lost_member = self.iter_silent_lost_members().any(|id| self.get_voters().contains(&id));
-        self.start_campaign(round + if has_lost_member { SKIPPED_ROUND_COUNT } else { 1 });
+        let has_lost_voter = !self.list_silent_lost_voters().is_empty();
+        self.start_campaign(round + if has_lost_voter { SKIPPED_ROUND_COUNT } else { 1 });
         true
     }
 

@@ -74,7 +74,7 @@ impl<S: StateMachine> Consensus<S> {
             }
         } else if self.leadership.is_none() {
             tracing::info!(node = %self.node_id, term, "controller leadership started");
-            self.has_relied_on_loss = false;
+            self.overruled_voters.clear();
             self.leadership = Some(Leadership {
                 term,
                 first_index: self.get_last_position().index,
@@ -139,7 +139,9 @@ impl<S: StateMachine> Consensus<S> {
             let index = self.build_quorum().find_replicated_index(get_progress);
             let safe_index = self.get_log().build_quorum([]).find_replicated_index(get_progress);
             if self.node.raft.raft_log.maybe_commit(index, term) {
-                self.has_relied_on_loss |= safe_index < index;
+                if safe_index < index {
+                    self.overruled_voters = self.list_silent_lost_voters();
+                }
                 self.node.raft.bcast_append();
             }
         }

@@ -32,12 +32,15 @@ impl<S: StateMachine> Consensus<S> {
         if awaited.is_empty() { lost } else { awaited }
     }
 
-    /// Returns the lost voters if this leader could not have committed with them counted as absent.
-    /// One of them may then hold entries that the others have forgotten.
-    pub fn list_overruled_voters(&self) -> Vec<NodeId> {
+    /// Returns the lost voters on whose loss a commit has relied since the last call. One of them may
+    /// hold entries that the others have forgotten.
+    pub fn take_overruled_voters(&mut self) -> Vec<NodeId> {
+        std::mem::take(&mut self.overruled_voters)
+    }
+
+    pub(super) fn list_silent_lost_voters(&self) -> Vec<NodeId> {
         let voters = self.get_log().build_quorum([]).list_voters();
-        let lost_members = self.lost_members.keys().copied();
-        lost_members.filter(|member| self.has_relied_on_loss && voters.contains(member)).collect()
+        self.iter_silent_lost_members().filter(|member| voters.contains(member)).collect()
     }
 
     pub(super) fn build_quorum(&self) -> Quorum {

@@ -77,8 +77,8 @@ pub struct Consensus<S: StateMachine> {
     required_position: LogPosition,
     /// The members that were declared lost, and since when each has been silent.
     lost_members: BTreeMap<NodeId, Instant>,
-    /// As the leader, this member has committed an entry only because a voter is lost.
-    has_relied_on_loss: bool,
+    /// The lost voters without whose loss this leader could not have committed.
+    overruled_voters: Vec<NodeId>,
     observed_version: u64,
     /// Sorted. Empty until the caller sets it, which leaves the membership as it is.
     desired_voters: Vec<NodeId>,
@@ -312,7 +312,7 @@ impl<S: StateMachine> Consensus<S> {
             is_recovering: false,
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
-            has_relied_on_loss: false,
+            overruled_voters: Vec::new(),
             observed_version: 0,
             desired_voters: Vec::new(),
             election: Election::default(),

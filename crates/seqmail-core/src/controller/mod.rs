@@ -102,8 +102,9 @@ impl StateMachine for Table {
 
 impl Controller {
     pub fn recover(entries: &[Bytes], environment: &Environment) -> Result<Self, DecodeError> {
-        let consensus =
-            (!entries.is_empty()).then(|| recover_consensus(entries, environment)).transpose()?;
+        let consensus = (!entries.is_empty())
+            .then(|| recover_consensus(entries, 0, environment))
+            .transpose()?;
         Ok(Self { consensus, ..Self::default() })
     }
 
@@ -137,7 +138,8 @@ impl Controller {
         if state.is_some_and(|state| state.get_generation() < table.get_generation())
             && table.recovery.excluded_voters.contains(&config.node_id)
         {
-            let mut blank = recover_consensus(&[], environment).expect("no entry is malformed");
+            let mut blank =
+                recover_consensus(&[], table.version, environment).expect("no entry is malformed");
             blank.request_checkpoint();
             (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
         }
@@ -146,6 +148,7 @@ impl Controller {
             let seed = config.incarnation.0;
             let mut consensus =
                 Consensus::found(config.node_id, &table.controllers, table.clone(), seed, *now);
+            consensus.set_timeouts(config.controller_timeouts);
             if let Some(blank) = &self.consensus {
                 consensus.inherit_vote(blank);
             }
@@ -166,7 +169,7 @@ impl Controller {
     ) -> Result<(), DecodeError> {
         let consensus = match &mut self.consensus {
             Some(consensus) => consensus,
-            None => self.consensus.insert(recover_consensus(&[], environment)?),
+            None => self.consensus.insert(recover_consensus(&[], 0, environment)?),
         };
         consensus.handle_message(environment.now, peer, message)
     }
@@ -310,10 +313,11 @@ impl Controller {
         } else if environment.now < self.next_plan_at {
             return;
         }
+        let mut lost_voters = consensus.take_overruled_voters();
+        self.is_plan_due |= !lost_voters.is_empty();
         let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
             return;
         };
-        let mut lost_voters = consensus.list_overruled_voters();
         lost_voters.retain(|node_id| !table.is_lost(*node_id));
         if !lost_voters.is_empty() {
             let next = generation::start_generation(table, lost_voters);
@@ -361,16 +365,17 @@ impl Controller {
     }
 }
 
+/// `seed` differs for each member that one process runs.
 fn recover_consensus(
     entries: &[Bytes],
+    seed: u64,
     environment: &Environment,
 ) -> Result<Consensus<Table>, DecodeError> {
-    Consensus::recover(
-        environment.config.node_id,
-        entries,
-        environment.config.incarnation.0,
-        environment.now,
-    )
+    let Environment { config, now, .. } = environment;
+    let mut consensus =
+        Consensus::recover(config.node_id, entries, config.incarnation.0 ^ seed, *now)?;
+    consensus.set_timeouts(config.controller_timeouts);
+    Ok(consensus)
 }
 
 /// Whether the whole cluster has restarted and some members have yet to return. Waiting for them

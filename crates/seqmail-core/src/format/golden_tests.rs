@@ -38,8 +38,7 @@ const EPOCH: Epoch = Epoch(0x15);
 const BASE: Position = Position { epoch: Epoch(0x16), index: 0x17 };
 const FRAGMENT_ID: FragmentId = FragmentId { transfer: 8, index: 9 };
 const END: Position = Position { epoch: Epoch(0x18), index: 0x19 };
-const LOST_RECORDS: LostRecords =
-    LostRecords { shard: SHARD, base: BASE, end: END, is_committed: true };
+const LOST_RECORDS: LostRecords = LostRecords { shard: SHARD, end: END, is_committed: true };
 const BODY: Bytes = Bytes::from_static(b"\xaa\xbb");
 const DURATION: Duration = Duration::new(0x1a, 0x1b);
 
@@ -412,6 +411,7 @@ fn build_graph() -> GraphMap {
 fn build_delta() -> TableDelta {
     let Table { mut members, mut assignments, run, .. } = build_table();
     TableDelta {
+        is_new_generation: false,
         recovery: Some(build_table().recovery),
         base_version: 1,
         members: vec![(NODE, members.remove(&NODE)), (OTHER_NODE, None)],
@@ -446,6 +446,7 @@ fn build_table() -> Table {
         complete: [NodeId(8), NodeId(9)],
         complete_epoch: Epoch(10),
         floor: BASE,
+        is_floor_final: true,
         is_halted: false,
         home: NodeId(12),
         load_home: Some(NodeId(13)),
@@ -455,6 +456,7 @@ fn build_table() -> Table {
         recovery: RecoveryState {
             query_version: 6,
             fork_version: 7,
+            excluded_voters: vec![OTHER_NODE],
             diverged_nodes: [(NODE, divergence)].into(),
         },
         version: 1,

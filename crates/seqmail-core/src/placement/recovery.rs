@@ -76,6 +76,11 @@ impl Table {
         self.version >> GENERATION_SHIFT
     }
 
+    /// Returns the number of changes since table `version`, or since the generation began.
+    pub fn count_changes_since(&self, version: u64) -> u64 {
+        self.version - version.max(self.get_generation() << GENERATION_SHIFT)
+    }
+
     pub(crate) fn get_next_generation_version(&self) -> u64 {
         (self.get_generation() + 1) << GENERATION_SHIFT
     }

@@ -157,8 +157,11 @@ impl Table {
         {
             return false;
         }
-        self.version =
-            if delta.is_new_generation { self.get_next_generation_version() } else { self.version + 1 };
+        self.version = if delta.is_new_generation {
+            self.get_next_generation_version()
+        } else {
+            self.version + 1
+        };
         for (node_id, member) in &delta.members {
             match member {
                 Some(member) => self.members.insert(*node_id, member.clone()),

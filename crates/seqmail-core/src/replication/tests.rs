@@ -38,6 +38,7 @@ fn build_environment(node: NodeHello) -> Environment {
         seed_addresses: Vec::new(),
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),
+        controller_timeouts: Default::default(),
     };
     let hello =
         Hello { cluster_id: 1, application: None, node: Some(node), code: None, is_control: false };

@@ -13,6 +13,7 @@ fn build_storage() -> Storage {
         seed_addresses: Vec::new(),
         limits: Limits { journal_segment_bytes: 1 << 30, ..Limits::default() },
         timeouts: Timeouts::default(),
+        controller_timeouts: Default::default(),
     };
     Storage::recover(&config, Vec::new()).unwrap().0
 }

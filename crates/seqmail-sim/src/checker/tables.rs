@@ -12,6 +12,8 @@ pub(crate) struct TableChecker {
     tables: BTreeMap<u64, Table>,
     /// Outlives membership, because a table can name a replica that is no longer a member.
     machines: BTreeMap<NodeId, String>,
+    /// A generation need not continue from the last table of the previous one.
+    pub may_forget_tables: bool,
 }
 
 impl TableChecker {
@@ -38,7 +40,10 @@ impl TableChecker {
         );
         let older = self.tables.range(..version).next_back().map(|(_, older)| older);
         trace_changes(older, table);
-        older.map_or(Ok(()), |older| check_succession(older, table))?;
+        let is_predecessor = |older: &&Table| {
+            !self.may_forget_tables || older.get_generation() == table.get_generation()
+        };
+        older.filter(is_predecessor).map_or(Ok(()), |older| check_succession(older, table))?;
         let newer = self.tables.range(version..).next();
         newer.map_or(Ok(()), |(_, newer)| check_succession(table, newer))?;
         self.tables.insert(version, table.clone());

@@ -374,7 +374,11 @@ impl World {
             digest: self.environment.scheduler.get_digest(),
             simulated_time: self.get_time() - Instant(0),
             fault_count: self.fault_count,
-            table_version: self.environment.tables.get_newest().map_or(0, |table| table.version),
+            table_version: self
+                .environment
+                .tables
+                .get_newest()
+                .map_or(0, |table| table.count_changes_since(0)),
             turn_count,
             delivery_count,
             checkpoint_count: self

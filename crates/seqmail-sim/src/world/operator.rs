@@ -42,6 +42,11 @@ impl World {
         }
     }
 
+    /// Call before a wrong declaration beside an old disk, which is beyond the guarantee.
+    pub fn allow_forgotten_tables(&mut self) {
+        self.environment.tables.may_forget_tables = true;
+    }
+
     /// Stops repeating the declarations that the table does not show yet.
     pub fn cancel_declarations(&mut self) {
         for operation in self.operator.declarations.values() {

@@ -295,7 +295,8 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
                     world.restart_machine(subject.backup)?;
                 }
                 world.run_for(seconds(3))?;
-                let copy = if is_copy_early { early_copy } else { world.copy_disk(subject.primary) };
+                let copy =
+                    if is_copy_early { early_copy } else { world.copy_disk(subject.primary) };
                 commit_state(world, subject)?;
                 world.run_for(seconds(1))?;
                 let mut faults = vec![Fault::KillClient(0), Fault::KillClient(1)];
@@ -305,6 +306,7 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
                 world.lift(&Fault::Kill(subject.primary))?;
                 world.lift(&Fault::Kill(subject.standby))?;
                 let backup_id = world.get_node_id(subject.backup);
+                world.allow_forgotten_tables();
                 world.declare_lost(backup_id);
                 world.run_until("the shard continues", |world| {
                     let assignment = world.get_assignment(subject.shard);

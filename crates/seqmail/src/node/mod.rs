@@ -122,6 +122,7 @@ impl Node {
             seed_addresses: cluster.get_addresses().to_vec(),
             limits: options.limits.clone(),
             timeouts: options.timeouts.clone(),
+            controller_timeouts: Default::default(),
         };
         let application = Arc::new(app.build_application());
         let location = Location { machine: machine.clone(), address: address.clone() };
