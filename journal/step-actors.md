@@ -12,7 +12,8 @@ state, which journals every payload a second time, and sort them itself.
 ## Design
 
 The runtime selects the oldest vote of each voter from the mailbox (`shard/steps.rs`). Early votes stay
-where they arrived. Pair order already numbers the votes, so a vote carries no step number.
+where they arrived. Pair order already numbers the votes, so a vote first carried no step number
+(`step-numbers.md` says why it now does).
 
 **Telling votes from other messages.** The core decides by the sender's group, which it knows from the pair
 without reading the payload. A plain send from a voter would then count as a vote and shift all later ones.

@@ -45,3 +45,27 @@ the recipient finds it, unless it has changed its voters since; it then discards
 
 It has no step number. Pair counts give one only for an actor that was never rewired, which they cannot prove, and a
 wrong guess would discard votes of a correct run. Such actors therefore stay unnumbered at both ends.
+
+## Cost
+
+`bench --profile lock-step --nodes 3 --actors 3000`, alternating, at a load average above 50: 2.32, 2.42 and 2.44 million votes
+per CPU-second before, and 2.26, 2.10 and 2.13 after. A fourth pair, under `perf`, gave 1.88 and 1.96. The profile puts the
+change at about 2.5% of the samples: 1.2 for the comparison at arrival, 0.6 for sorting the recipients, and 0.6 for decoding the
+step numbers on replicas.
+
+## Early votes
+
+A step read and shifted the whole mailbox, so 100,000 steps of input that was voted ahead took 12 CPU seconds. A search from both
+ends, with an occasional sort by rank, takes 0.27. A queue for each pair would be simpler, but parking, returns and held duplicates
+all rely on one ordered mailbox. The scan for stale votes still reads all of it, in each step that rewires.
+
+## The end of a run
+
+A finish condition that held early gave exit status 0, in one test with 1,564 of 1,656 messages queued.
+
+| Option | Outcome |
+|-|-|
+| Fail if anything is queued | Fails correct programs whose last messages are in flight. |
+| Wait until nothing is queued | Never ends for a model that ticks or steps until it is stopped, which the finish condition allows. |
+| Hold timers and steps, and wait | Leaves step actors at different steps, with votes several steps ahead. |
+| The same, but let steps and voters run to a limit that the queued votes set | Chosen. The limit only rises to a step for which a vote exists, so it converges. |

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_core::id::ActorId;
 use seqmail_core::status::ShardStatus;
@@ -39,6 +40,7 @@ fn get_status(world: &World, actor: ActorId) -> ShardStatus {
 #[test]
 fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
     const STEP_COUNT: usize = 600;
+    const HEADER_BYTES: usize = 8;
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
         config.workload.step_graph = build_graph(&[&[1, 2, 3], &[], &[], &[]], STEP_COUNT);
@@ -57,7 +59,17 @@ fn mailbox_full_of_early_votes_still_takes_the_vote_of_a_slow_neighbor() {
         // The sources have no voters, so only flow control keeps them from sending every vote.
         let ShardStatus { mailbox_count, parked_bytes, .. } = get_status(world, actor);
         assert!(world.count_lane_messages(is_hold) > 0);
-        assert!(parked_bytes > 1 << 10, "{parked_bytes} parked bytes, {mailbox_count} messages");
+        // Parking stops at the first vote that does not fit three quarters of the inbox. It charges
+        // each vote more than the header that is stored.
+        let config = world.get_config();
+        let charged_bytes = parked_bytes as usize
+            + mailbox_count as usize * (DELIVERY_OVERHEAD_BYTES - HEADER_BYTES);
+        let max_vote_bytes = config.workload.max_payload_bytes + 2 + DELIVERY_OVERHEAD_BYTES;
+        assert!(
+            charged_bytes > config.limits.actor_backlog_bytes
+                && charged_bytes + max_vote_bytes > config.limits.shard_inbox_bytes / 4 * 3,
+            "{parked_bytes} parked bytes, {mailbox_count} messages"
+        );
         assert!((mailbox_count as usize) < STEP_COUNT / 4, "{mailbox_count} messages");
         world.call_actor(actor)?;
         world.run_for(seconds(3))?;
