@@ -48,6 +48,8 @@ pub enum Activity {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StepInspection {
+    /// The number of the running or next step.
+    pub next_step: u64,
     /// Sorted. Each is also in `ActorInspection::senders`.
     pub voters: Vec<ActorId>,
     /// The voters of which no vote is in the mailbox.

@@ -116,7 +116,7 @@ impl Details {
             mailbox_count: inspection.mailbox_count,
             parked_count: inspection.parked_count,
             mailbox_age_seconds: inspection.mailbox_age.as_ref().map(Duration::as_secs_f64),
-            step: inspection.step.as_ref().map(|step| build_step(step, &inspection, app)),
+            step: inspection.step.as_ref().map(|step| build_step(step, app)),
             timers: (inspection.timers.iter())
                 .map(|timer| Timer {
                     id: timer.id,
@@ -144,11 +144,9 @@ impl Details {
     }
 }
 
-fn build_step(step: &StepInspection, inspection: &ActorInspection, app: &App) -> Step {
-    let pairs = inspection.senders.iter();
-    let voter_pairs = pairs.filter(|pair| step.voters.binary_search(&pair.sender).is_ok());
+fn build_step(step: &StepInspection, app: &App) -> Step {
     Step {
-        next_sequence: voter_pairs.map(|pair| pair.sequence + 1).min(),
+        next_sequence: (!step.voters.is_empty()).then(|| step.next_step.saturating_add(1)),
         voter_count: step.voters.len(),
         missing_voters: step.missing_voters.iter().map(|id| app.format_address(*id)).collect(),
         wait_seconds: step.wait_time.as_secs_f64(),

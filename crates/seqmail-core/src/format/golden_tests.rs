@@ -366,7 +366,12 @@ impl Listing {
             parked_count: 3,
             mailbox_age: Some(DURATION),
             timers: vec![Timer { id: 4, due: 5, pacing: Pacing::None, delay: Some(6) }],
-            step: Some(StepInspection { voters, missing_voters, wait_time: DURATION }),
+            step: Some(StepInspection {
+                next_step: 7,
+                voters,
+                missing_voters,
+                wait_time: DURATION,
+            }),
             accepted_total: 6,
             handled_total: 7,
             senders: vec![InboundPair { sender: PEER, sequence: 8, mailbox_count: 9 }],
