@@ -49,7 +49,7 @@ pub(super) struct Details {
 
 #[derive(Debug, Serialize)]
 pub(super) struct Step {
-    /// The lowest sequence number among the votes of the next step. `None` without voters.
+    /// The number, from 1, of the votes that the next step takes. `None` without voters.
     pub next_sequence: Option<u64>,
     pub voter_count: usize,
     pub missing_voters: Vec<String>,
