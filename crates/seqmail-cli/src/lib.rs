@@ -5,6 +5,7 @@
 mod address_list;
 mod administration;
 mod arguments;
+mod background_log;
 mod checkpoint;
 mod config;
 mod dashboard;
@@ -108,6 +109,12 @@ impl Command {
     /// Returns the exit status. Logs to standard error, unless the program has set a `tracing` subscriber.
     pub fn run(self, program: impl Into<Program>) -> Result<u8> {
         start_logging()?;
+        let result = self.run_subcommand(program.into());
+        background_log::get_standard_error().wait_until_written();
+        result
+    }
+
+    fn run_subcommand(self, program: Program) -> Result<u8> {
         #[cfg(feature = "mimalloc")]
         configure_allocator();
         if matches!(self, Self::Node(_) | Self::Drive(_)) {
@@ -115,7 +122,6 @@ impl Command {
                 .and_then(|()| process::lifeline::bind_forked_children())
                 .context("cannot install fork handlers")?;
         }
-        let program = program.into();
         let app = &program.app;
         let result = match self {
             Self::Launch(arguments) => return arguments.run(&program),
@@ -153,10 +159,8 @@ fn start_logging() -> Result<()> {
         _ => Targets::new().with_default(LevelFilter::INFO),
     };
     let layer = tracing_subscriber::fmt::layer()
-        .with_writer(io::stderr)
-        .with_ansi(io::stderr().is_terminal())
-        // Reporting a failed write would panic, and a full log disk must not stop a node.
-        .log_internal_errors(false);
+        .with_writer(|| background_log::get_standard_error().clone())
+        .with_ansi(io::stderr().is_terminal());
     let _ = tracing_subscriber::registry().with(filter).with(layer).try_init();
     Ok(())
 }

@@ -1,9 +1,11 @@
 //! The hooks of `launch`, and the object that they get.
 
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::anyhow;
+use pyo3::exceptions::PyOSError;
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::types::PyBytes;
@@ -155,6 +157,13 @@ impl Run {
     }
 }
 
+/// Returns the `errno` of an `OSError` or its direct cause, from which `launch` recognizes an outage.
+fn find_error_number(py: Python<'_>, error: &PyErr) -> Option<i32> {
+    let errors = [Some(error.clone_ref(py)), error.cause(py)].into_iter().flatten();
+    (errors.filter(|error| error.is_instance_of::<PyOSError>(py)))
+        .find_map(|error| error.value(py).getattr("errno").ok()?.extract().ok())
+}
+
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
     Ok(import_cached!(message.py(), "seqmail._input", "dump_input")?
         .call1((message,))?
@@ -194,7 +203,14 @@ fn wrap_hook<T>(
             let run = Run { run: run.clone(), registry: registry.clone() };
             hook.bind(py).call1((run,)).and_then(convert).or_else(|error| {
                 let format_traceback = import_cached!(py, "seqmail._failures", "format_traceback")?;
-                Err(anyhow!("{}", format_traceback.call1((error.into_value(py),))?))
+                let error_number = find_error_number(py, &error);
+                let traceback = format_traceback.call1((error.into_value(py),))?.to_string();
+                Err(match error_number {
+                    Some(number) => {
+                        anyhow!(io::Error::from_raw_os_error(number)).context(traceback)
+                    }
+                    None => anyhow!(traceback),
+                })
             })
         })
     }

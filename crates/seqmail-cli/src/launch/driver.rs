@@ -24,11 +24,13 @@ use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
+use super::outage::{exit_after_outage, is_storage_error, retry_storage_errors};
 use super::output_log::OutputStore;
 use super::parameters::record_parameters;
 use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
+use super::shared_file::create_directory;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -43,10 +45,23 @@ pub struct DriveArguments {
 
 impl DriveArguments {
     pub(crate) fn run(self, program: &Program) -> Result<()> {
+        let driver = match self.connect_driver(program) {
+            Err(error) if is_storage_error(&error) => exit_after_outage(&error),
+            result => result?,
+        };
+        let Some(driver) = driver else { return Ok(()) };
+        // The panic hook has printed the message, which the other hosts should report too.
+        let result = catch_unwind(AssertUnwindSafe(|| driver.drive(program)));
+        let result = result.unwrap_or_else(|payload| Err(describe_panic(&*payload)));
+        result.or_else(|error| driver.record_failure(error))
+    }
+
+    /// Returns `None` if the driver has been replaced already.
+    fn connect_driver(&self, program: &Program) -> Result<Option<Arc<Driver>>> {
         let mut directory = LaunchDirectory::new(&self.run_directory, self.launch);
         let terms = Terms::open(&directory)?;
         if !acquire_files(&mut directory, &terms, self.term)? {
-            return Ok(());
+            return Ok(None);
         }
         let results = ResultsDirectory::new(&directory, self.term);
         let plan = directory.read()?.context("the launch has no plan")?;
@@ -56,7 +71,7 @@ impl DriveArguments {
         install_client_fence(launch.get_cluster_launch(), &cluster)?;
         let client = Client::connect_anonymous(&cluster)?;
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
-        let driver = Arc::new(Driver {
+        Ok(Some(Arc::new(Driver {
             events: EventCopier::new(launch.get_cluster_launch(), &cluster)?,
             launch,
             app: program.app.clone(),
@@ -66,11 +81,7 @@ impl DriveArguments {
             terms,
             term: self.term,
             ending: Mutex::default(),
-        });
-        // The panic hook has printed the message, which the other hosts should report too.
-        let result = catch_unwind(AssertUnwindSafe(|| driver.drive(program)));
-        let result = result.unwrap_or_else(|payload| Err(describe_panic(&*payload)));
-        result.or_else(|error| driver.record_failure(error))
+        })))
     }
 }
 
@@ -89,10 +100,18 @@ pub struct Driver {
 
 impl Driver {
     /// Returns `error`, unless the launch has ended: a hook fails once the cluster has stopped.
+    /// Exits the process if the cause may be an outage of the run directory.
     pub fn record_failure(&self, error: anyhow::Error) -> Result<()> {
         let _guard = self.lock_ending();
         if let Ok(Some(Outcome { .. })) = self.launch.directory.read() {
             return Ok(());
+        }
+        // A stop must end, even if its checkpoint never fits.
+        let is_stopping = matches!(self.launch.directory.read(), Ok(Some(StopRequest { .. })));
+        if (is_storage_error(&error) && !is_stopping)
+            || self.launch.directory.check_storage().is_err()
+        {
+            exit_after_outage(&error);
         }
         // Otherwise the launcher records the exit status.
         let _ = self.terms.record_failure(self.term, &format!("{error:#}"));
@@ -117,7 +136,7 @@ impl Driver {
         let Launch { directory, plan, config } = &self.launch;
         check_own_code(&program.app, &get_code_record_path(directory))?;
         if !directory.is_cluster_created(plan)? {
-            if let Err(error) = self.create_cluster() {
+            if let Err(error) = retry_storage_errors(|| self.create_cluster()) {
                 let message = format!("cannot create the cluster: {error:#}");
                 return directory.abort(plan, Status::Failed, message).map(drop);
             }
@@ -291,6 +310,8 @@ impl Driver {
     ) -> Result<Checkpoint> {
         let directory = &self.launch.directory;
         let target = directory.get_checkpoint_directory();
+        // Fails before the cluster is disturbed.
+        create_directory(&target)?;
         let staging = directory.writer.create_temporary_directory(&target)?;
         Ok(write(&self.client, staging.path())?.link_into(&target)?)
     }

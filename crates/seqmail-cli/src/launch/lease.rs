@@ -30,6 +30,7 @@ pub struct Lease {
     /// The latest term and its heartbeat, and when they last changed.
     observed: (u32, Option<String>),
     change_time: Instant,
+    renewal_time: Instant,
     heartbeat_count: u64,
 }
 
@@ -78,7 +79,15 @@ impl Terms {
 impl Lease {
     pub fn new(terms: Terms, host: String, timeout: Duration) -> Self {
         let change_time = Instant::now();
-        Self { terms, host, timeout, observed: (0, None), change_time, heartbeat_count: 0 }
+        Self {
+            terms,
+            host,
+            timeout,
+            observed: (0, None),
+            change_time,
+            renewal_time: change_time,
+            heartbeat_count: 0,
+        }
     }
 
     /// Returns the next term, if the latest one has ended or expired. This host must run no driver.
@@ -100,14 +109,19 @@ impl Lease {
         Ok((self.change_time.elapsed() >= delay).then_some(term + 1))
     }
 
+    /// The holder could not renew the lease either, so that `duration` does not count as its silence.
+    pub fn discount_outage(&mut self, duration: Duration) {
+        self.change_time += duration.min(self.change_time.elapsed());
+    }
+
     pub fn claim(&self, term: u32) -> Result<bool> {
         publish_text(&self.terms.get_path(term, "host"), &self.host)
     }
 
     /// Returns false if another host has claimed a later term.
     pub fn renew(&mut self, term: u32) -> Result<bool> {
-        if self.change_time.elapsed() >= (self.timeout / 10).min(MAX_HEARTBEAT_INTERVAL) {
-            self.change_time = Instant::now();
+        if self.renewal_time.elapsed() >= (self.timeout / 10).min(MAX_HEARTBEAT_INTERVAL) {
+            self.renewal_time = Instant::now();
             self.heartbeat_count += 1;
             // Any change counts, so the write need not be atomic or durable.
             let path = self.terms.get_path(term, "heartbeat");

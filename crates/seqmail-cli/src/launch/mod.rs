@@ -13,7 +13,9 @@ mod hosts;
 pub(crate) mod input_log;
 mod lease;
 mod monitor;
+mod node_log;
 mod nodes;
+mod outage;
 mod outcome;
 pub(crate) mod output_log;
 mod parameters;
@@ -41,6 +43,7 @@ pub use self::driver::DriveArguments;
 pub(crate) use self::events::{LaunchState, RunRecord};
 use self::hosts::{HostArguments, Hosts};
 use self::nodes::Nodes;
+use self::outage::is_storage_error;
 pub use self::outcome::OutcomeArguments;
 use self::records::{LaunchDirectory, Outcome, Plan, Status};
 use self::rendezvous::{Registration, poll_cluster_file};
@@ -85,8 +88,27 @@ pub struct LaunchArguments {
 impl LaunchArguments {
     /// Returns the exit status.
     pub(crate) fn run(self, program: &Program) -> Result<u8> {
-        let mut signals = StopSignals::install().context("cannot install signal handlers")?;
-        let (config, mut hosts) = (self.config.load()?, self.hosts.resolve()?);
+        let signals = StopSignals::install().context("cannot install signal handlers")?;
+        let config = self.config.load()?;
+        let (start_time, timeout) = (Instant::now(), config.get_launch_settings().start_timeout.0);
+        // Every step can be repeated, as by a launcher that was restarted.
+        loop {
+            match self.run_launch(program, config.clone(), &signals) {
+                Err(error)
+                    if is_storage_error(&error)
+                        && signals.poll_signal().is_none()
+                        && start_time.elapsed() < timeout =>
+                {
+                    tracing::warn!("{error:#}; retrying");
+                    thread::sleep(Duration::from_secs(1));
+                }
+                result => return result,
+            }
+        }
+    }
+
+    fn run_launch(&self, program: &Program, config: Config, signals: &StopSignals) -> Result<u8> {
+        let mut hosts = self.hosts.resolve()?;
         hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
         let own_code = program.app.get_code().compute_version()?;
         // The seed of an edited program does not matter if the run has its own copy.
@@ -118,16 +140,15 @@ impl LaunchArguments {
             (Err(error), _) => Err(error),
         };
         let outcome = match prepared {
-            Ok((code, (registration, _ports))) => {
-                match launch.wait_for_cluster_file(&mut signals)? {
-                    Ok(cluster) => {
-                        let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
-                        Supervisor::new(&launch, code, hosts.own_name, nodes)?.run(&mut signals)
-                    }
-                    Err(outcome) => outcome,
+            Ok((code, (registration, _ports))) => match launch.wait_for_cluster_file(signals)? {
+                Ok(cluster) => {
+                    let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
+                    Supervisor::new(&launch, code, hosts.own_name)?.run(nodes, signals)
                 }
-            }
-            Err(error) => launch.fail_registration(&hosts.own_name, &error, &mut signals)?,
+                Err(outcome) => outcome,
+            },
+            Err(error) if is_storage_error(&error) => return Err(error),
+            Err(error) => launch.fail_registration(&hosts.own_name, &error, signals)?,
         };
         Ok(outcome::report_outcome(&launch.directory, &outcome))
     }
@@ -238,17 +259,16 @@ impl Launch {
     }
 
     /// Returns the outcome instead if the launch ends first.
-    fn wait_for_cluster_file(
-        &self,
-        signals: &mut StopSignals,
-    ) -> Result<Result<ClusterFile, Outcome>> {
+    fn wait_for_cluster_file(&self, signals: &StopSignals) -> Result<Result<ClusterFile, Outcome>> {
         let Self { directory, plan, config } = self;
         let (start_time, timeout) = (Instant::now(), config.get_launch_settings().start_timeout.0);
         let (status, message) = loop {
             let missing_hosts = match poll_cluster_file(&self.get_cluster_launch(), &plan.hosts) {
                 Ok(Ok(cluster)) => return Ok(Ok(cluster)),
                 Ok(Err(missing_hosts)) => missing_hosts.join(","),
-                Err(error) if directory.is_cluster_created(plan)? => return Err(error),
+                Err(error) if is_storage_error(&error) || directory.is_cluster_created(plan)? => {
+                    return Err(error);
+                }
                 Err(error) => break (Status::Failed, format!("{error:#}")),
             };
             if let Some(outcome) = directory.read()? {
@@ -274,7 +294,7 @@ impl Launch {
         &self,
         host: &str,
         error: &anyhow::Error,
-        signals: &mut StopSignals,
+        signals: &StopSignals,
     ) -> Result<Outcome> {
         let Self { directory, plan, config } = self;
         let message = format!("host {host}: {error:#}");

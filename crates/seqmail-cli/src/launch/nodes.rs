@@ -11,11 +11,11 @@ use seqmail::ClusterFile;
 
 use super::Launch;
 use super::code::get_code_record_path;
+use super::node_log::NodeLog;
 use super::rendezvous::Registration;
 use super::saved_code::RunCode;
-use super::shared_file::create_directory;
 use super::signals::ignore_stop_signals;
-use crate::process::{CRASH_LOG_LINES, ChildProcess, read_log_tail};
+use crate::process::{CRASH_LOG_LINES, ChildProcess};
 
 /// Dropping it kills the nodes.
 pub struct Nodes {
@@ -34,23 +34,22 @@ impl Nodes {
         cluster: &ClusterFile,
     ) -> Result<Self> {
         let log_directory = launch.directory.get_path().join("logs");
-        create_directory(&log_directory)?;
         let entries = registration.nodes.iter().zip(registration.list_addresses());
         let nodes = entries.map(|(entry, address)| {
             let name = format!("{}-{}", entry.machine, entry.port);
             let directory_name = entry.format_directory_name(cluster);
-            SupervisedNode {
+            Ok(SupervisedNode {
                 process: None,
                 address,
                 machine: entry.machine.clone(),
                 data_directory: registration.data_directory.join(directory_name),
-                log_path: log_directory.join(format!("{name}.log")),
+                log: NodeLog::start(log_directory.join(format!("{name}.log")))?,
                 start_time: Instant::now(),
                 failure_count: 0,
-            }
+            })
         });
         Ok(Self {
-            nodes: nodes.collect(),
+            nodes: nodes.collect::<Result<_>>()?,
             code: code.clone(),
             code_record_path: get_code_record_path(&launch.directory),
             cluster_path: launch.get_cluster_launch().get_cluster_path(),
@@ -67,9 +66,10 @@ impl Nodes {
             let node = &mut self.nodes[index];
             let delay = node.schedule_restart();
             let error = format!("node {}: {error:#}", node.address);
-            tracing::warn!(log = %node.log_path.display(), "{error}; restarting in {delay:?}");
+            tracing::warn!(log = %node.log.path.display(), "{error}; restarting in {delay:?}");
+            // Also keeps the output of the next process after that of this one.
+            let log = node.log.take_tail(CRASH_LOG_LINES);
             if node.failure_count >= MAX_START_ATTEMPTS {
-                let log = read_log_tail(&node.log_path, CRASH_LOG_LINES);
                 persistent_error = Some(format!("{error}. Its log ends with:\n{log}"));
             }
         }
@@ -78,6 +78,7 @@ impl Nodes {
 
     pub fn stop(&mut self) {
         ChildProcess::kill_all(self.nodes.iter_mut().filter_map(|node| node.process.take()));
+        self.nodes.iter_mut().for_each(|node| node.log.wait_until_written());
     }
 
     pub fn remove_data(&self) {
@@ -110,7 +111,10 @@ impl Nodes {
         command.arg("--config").arg(&self.config_path);
         command.arg("--code-record").arg(&self.code_record_path);
         ignore_stop_signals(&mut command);
-        node.process = Some(ChildProcess::spawn_with_log(command, &node.log_path)?);
+        let executable = PathBuf::from(command.get_program());
+        let process = ChildProcess::spawn(command, node.log.open_pipe()?);
+        node.process =
+            Some(process.with_context(|| format!("cannot start {}", executable.display()))?);
         Ok(())
     }
 }
@@ -125,7 +129,7 @@ struct SupervisedNode {
     address: String,
     machine: String,
     data_directory: PathBuf,
-    log_path: PathBuf,
+    log: NodeLog,
     /// When the process started, or is to start.
     start_time: Instant,
     /// The consecutive exits.

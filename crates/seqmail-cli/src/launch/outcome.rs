@@ -1,12 +1,12 @@
 //! The `outcome` subcommand, and the message with which a launcher exits.
 
-use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
 
 use super::history::find_latest_launch;
 use super::records::{LaunchDirectory, Outcome, Status};
+use crate::background_log::get_standard_error;
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -36,12 +36,14 @@ impl OutcomeArguments {
     }
 }
 
+pub const DATA_ON_DISKS: &str =
+    "The run's data is on the hosts' disks. The same command on the same hosts continues it.\n";
 const NO_OUTCOME_STATUS: u8 = 3;
 
 /// Returns the exit status.
 pub fn report_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> u8 {
     // The status must not depend on a pipe to `srun`, which dies with its host.
-    let _ = io::stderr().write_all(format_outcome(launch, outcome).as_bytes());
+    get_standard_error().push_bytes(format_outcome(launch, outcome).as_bytes());
     outcome.status.get_exit_status()
 }
 
@@ -53,7 +55,7 @@ pub fn format_outcome(launch: &LaunchDirectory, outcome: &Outcome) -> String {
         Status::Failed => format!("error: launch {number} failed: {message}\n"),
     };
     if outcome.is_cluster_needed {
-        text += "The run's data is on the hosts' disks. The same command on the same hosts continues it.\n";
+        text += DATA_ON_DISKS;
     }
     text
 }

@@ -14,6 +14,7 @@ use anyhow::Result;
 use crc_fast::crc32_iscsi;
 use seqmail::{ActorId, Client, Received};
 
+use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory};
 use crate::Config;
 
@@ -53,8 +54,11 @@ impl OutputStore {
         self.outputs.push(output);
         if self.byte_count >= self.file_bytes {
             let path = build_path(&self.directory, self.outputs[0].number);
-            create_directory(&self.directory)?;
-            self.writer.replace_bytes(&path, &encode_file(&self.outputs)?)?;
+            let bytes = encode_file(&self.outputs)?;
+            retry_storage_errors(|| {
+                create_directory(&self.directory)?;
+                self.writer.replace_bytes(&path, &bytes)
+            })?;
             (self.outputs, self.byte_count) = (Vec::new(), 0);
             client.start_acknowledge(last_number)?;
         }

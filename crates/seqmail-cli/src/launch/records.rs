@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::shared_file::{Writer, read_record};
+use super::shared_file::{Writer, list_names, read_record};
 
 /// One start of the run on a set of hosts: the subdirectory `launch-NUMBER` of the run directory.
 #[derive(Clone, Debug)]
@@ -112,11 +112,15 @@ impl LaunchDirectory {
 
     /// Ends the launch without a checkpoint. A cluster that was created stays on its disks.
     pub fn abort(&self, plan: &Plan, status: Status, message: String) -> Result<Outcome> {
-        self.publish(&Outcome {
-            status,
-            message,
-            is_cluster_needed: self.is_cluster_created(plan)?,
-        })
+        // During an outage, a file can seem to be missing. A listing fails instead.
+        let names = list_names(&self.get_cluster_launch(plan).get_path());
+        let is_cluster_needed = names.map_or(true, |names| names.contains(Created::FILE_NAME));
+        self.publish(&Outcome { status, message, is_cluster_needed })
+    }
+
+    /// Fails during an outage of the run directory, and in a driver that has been replaced.
+    pub fn check_storage(&self) -> Result<()> {
+        self.writer.check_write(&self.get_path())
     }
 }
 

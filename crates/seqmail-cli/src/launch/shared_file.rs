@@ -61,10 +61,11 @@ impl Writer {
         remove().with_context(|| format!("cannot remove {}", path.display()))
     }
 
-    /// Fails once the staging directory is gone. It writes, because a lookup may be cached.
-    pub fn check_staging_directory(&self) -> Result<()> {
-        let Some(directory) = &self.staging_directory else { return Ok(()) };
-        NamedTempFile::new_in(directory).map(drop).with_context(|| describe_write(directory))
+    /// Writes a temporary file as if for `directory`. Unlike a lookup, that is never cached.
+    pub fn check_write(&self, directory: &Path) -> Result<()> {
+        let directory = self.staging_directory.as_deref().unwrap_or(directory);
+        let write = |mut file: NamedTempFile| file.write_all(b"\n").and(file.as_file().sync_data());
+        NamedTempFile::new_in(directory).and_then(write).with_context(|| describe_write(directory))
     }
 
     /// Returns a directory whose entries can be linked or renamed to `target`.

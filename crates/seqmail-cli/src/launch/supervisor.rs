@@ -1,6 +1,8 @@
 //! The launcher's main loop: keeps the nodes and, in turn with the other hosts, the driver running
 //! until the launch has an outcome.
 
+use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Mutex, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -9,6 +11,7 @@ use anyhow::{Context, Result};
 use super::Launch;
 use super::lease::{Lease, Terms};
 use super::nodes::Nodes;
+use super::outage::OUTAGE_EXIT_STATUS;
 use super::records::{Outcome, Status, StopRequest};
 use super::saved_code::RunCode;
 use super::signals::{StopSignals, ignore_stop_signals};
@@ -17,54 +20,104 @@ use crate::process::ChildProcess;
 pub struct Supervisor<'a> {
     launch: &'a Launch,
     code: RunCode,
-    nodes: Nodes,
     lease: Lease,
     /// The term and the process.
     driver: Option<(u32, ChildProcess)>,
     has_requested_stop: bool,
+    /// When the run directory last returned an error.
+    error_time: Option<Instant>,
+    /// When the driver started, and when it is replaced after an outage has ended it.
+    start_time: Instant,
+    restart_time: Option<Instant>,
+    restart_delay: Duration,
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(launch: &'a Launch, code: RunCode, host: String, nodes: Nodes) -> Result<Self> {
+    pub fn new(launch: &'a Launch, code: RunCode, host: String) -> Result<Self> {
         let timeout = launch.config.get_launch_settings().driver_timeout.0;
-        let lease = Lease::new(Terms::open(&launch.directory)?, host, timeout);
-        Ok(Self { launch, code, nodes, lease, driver: None, has_requested_stop: false })
+        Ok(Self {
+            launch,
+            code,
+            lease: Lease::new(Terms::open(&launch.directory)?, host, timeout),
+            driver: None,
+            has_requested_stop: false,
+            error_time: None,
+            start_time: Instant::now(),
+            restart_time: None,
+            restart_delay: MIN_RESTART_DELAY,
+        })
     }
 
-    pub fn run(mut self, signals: &mut StopSignals) -> Outcome {
-        let mut last_error = String::new();
-        let outcome = loop {
-            match self.poll(signals) {
-                Ok(Some(outcome)) => break outcome,
-                Ok(None) => last_error.clear(),
-                // The nodes need no shared storage, so they outlast its outage.
-                Err(error) if format!("{error:#}") != last_error => {
-                    last_error = format!("{error:#}");
-                    tracing::warn!("{last_error}; retrying");
+    /// The nodes have their own thread, because any call to the run directory can hang.
+    pub fn run(mut self, mut nodes: Nodes, signals: &StopSignals) -> Outcome {
+        let (node_error, (stop_sender, stop)) = (Mutex::new(None), mpsc::channel::<()>());
+        let lock_node_error = || node_error.lock().unwrap_or_else(PoisonError::into_inner);
+        let outcome = thread::scope(|scope| {
+            let (nodes, _stop_sender) = (&mut nodes, stop_sender);
+            scope.spawn(move || {
+                loop {
+                    if let Some(error) = nodes.poll() {
+                        *lock_node_error() = Some(error);
+                    }
+                    if stop.recv_timeout(NODE_POLL_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                        return;
+                    }
                 }
-                Err(_) => {}
-            }
-            if signals.is_forced() {
-                let message = "this host was stopped by a second SIGINT".to_owned();
-                return Outcome { status: Status::Interrupted, message, is_cluster_needed: true };
-            }
-            thread::sleep(self.launch.get_poll_interval());
-        };
+            });
+            self.wait_for_outcome(signals, || lock_node_error().take())
+        });
+        signals.report_outcome();
         self.wait_for_driver();
-        self.nodes.stop();
+        nodes.stop();
         if !outcome.is_cluster_needed {
-            self.nodes.remove_data();
+            nodes.remove_data();
         }
         outcome
     }
 
-    fn poll(&mut self, signals: &mut StopSignals) -> Result<Option<Outcome>> {
-        let Launch { directory, plan, .. } = self.launch;
-        let (signal, node_error) = (signals.poll_signal(), self.nodes.poll());
+    fn wait_for_outcome(
+        &mut self,
+        signals: &StopSignals,
+        take_node_error: impl Fn() -> Option<String>,
+    ) -> Outcome {
+        let mut warning_time: Option<Instant> = None;
+        loop {
+            let poll_time = Instant::now();
+            match self.poll(signals, take_node_error()) {
+                Ok(Some(outcome)) => return outcome,
+                Ok(None) if poll_time.elapsed() < SLOW_POLL_TIME => {}
+                Ok(None) => self.lease.discount_outage(poll_time.elapsed()),
+                // The nodes need no shared storage, so they outlast its outage.
+                Err(error) => {
+                    if !self.is_in_outage()
+                        || warning_time.is_none_or(|time| time.elapsed() >= WARNING_INTERVAL)
+                    {
+                        warning_time = Some(Instant::now());
+                        tracing::warn!("{error:#}; retrying while the nodes keep running");
+                    }
+                    self.error_time = Some(Instant::now());
+                    self.lease.discount_outage(Duration::MAX);
+                }
+            }
+            thread::sleep(self.launch.get_poll_interval());
+        }
+    }
+
+    /// A process that fails meanwhile may only have been unable to read its files.
+    fn is_in_outage(&self) -> bool {
+        self.error_time.is_some_and(|time| time.elapsed() < OUTAGE_MARGIN)
+    }
+
+    fn poll(
+        &mut self,
+        signals: &StopSignals,
+        node_error: Option<String>,
+    ) -> Result<Option<Outcome>> {
+        let (Launch { directory, plan, .. }, signal) = (self.launch, signals.poll_signal());
         if let Some(outcome) = directory.read()? {
             return Ok(Some(outcome));
         }
-        if let Some(error) = node_error
+        if let Some(error) = node_error.filter(|_| !self.is_in_outage())
             && !directory.is_cluster_created(plan)?
         {
             return directory.abort(plan, Status::Failed, error).map(Some);
@@ -74,9 +127,13 @@ impl<'a> Supervisor<'a> {
             if !directory.is_cluster_created(plan)? {
                 return directory.abort(plan, Status::Interrupted, reason).map(Some);
             }
-            tracing::info!("received {signal}; stopping after a checkpoint");
             directory.publish(&StopRequest { status: Status::Interrupted, reason })?;
+            tracing::info!("received {signal}; stopping after a checkpoint");
             self.has_requested_stop = true;
+        }
+        if signal.is_some() {
+            directory.check_storage()?;
+            signals.report_progress();
         }
         if self.driver.is_some() { self.poll_driver() } else { self.poll_lease() }.map(|()| None)
     }
@@ -86,15 +143,35 @@ impl<'a> Supervisor<'a> {
         if !self.lease.renew(*term)? {
             tracing::info!("another host has taken over the driver");
         } else if let Some(status) = process.poll_exit()? {
-            // A driver that succeeds publishes the outcome before it exits.
-            if self.launch.directory.read::<Outcome>()?.is_none() {
-                self.lease.terms.record_failure(*term, &format!("the driver ended ({status})"))?;
+            let term = *term;
+            if status.code() == Some(OUTAGE_EXIT_STATUS) || self.is_in_outage() {
+                self.delay_restart();
+            }
+            let directory = &self.launch.directory;
+            if let Some(time) = self.restart_time {
+                if Instant::now() < time && directory.read::<StopRequest>()?.is_none() {
+                    return Ok(());
+                }
+            } else if directory.read::<Outcome>()?.is_none() {
+                // A driver that succeeds publishes the outcome before it exits.
+                self.lease.terms.record_failure(term, &format!("the driver ended ({status})"))?;
             }
         } else {
             return Ok(());
         }
-        self.driver = None;
+        (self.driver, self.restart_time) = (None, None);
         Ok(())
+    }
+
+    /// A hook's file may keep failing while the launcher's small ones can be written.
+    fn delay_restart(&mut self) {
+        if self.restart_time.is_none() {
+            if self.start_time.elapsed() >= MAX_RESTART_DELAY {
+                self.restart_delay = MIN_RESTART_DELAY;
+            }
+            self.restart_time = Some(Instant::now() + self.restart_delay);
+            self.restart_delay = (self.restart_delay * 2).min(MAX_RESTART_DELAY);
+        }
     }
 
     fn poll_lease(&mut self) -> Result<()> {
@@ -111,7 +188,9 @@ impl<'a> Supervisor<'a> {
         }
         if self.lease.claim(term)? {
             match self.start_driver(term) {
-                Ok(process) => self.driver = Some((term, process)),
+                Ok(process) => {
+                    (self.driver, self.start_time) = (Some((term, process)), Instant::now())
+                }
                 Err(error) => self.lease.terms.record_failure(term, &format!("{error:#}"))?,
             }
         }
@@ -140,6 +219,14 @@ impl<'a> Supervisor<'a> {
     }
 }
 
-/// After that many, one more driver only writes a checkpoint. The loss of a host does not count.
+/// After that many, one more driver only writes a checkpoint. Neither the loss of a host nor an
+/// outage of the run directory counts.
 const MAX_DRIVER_FAILURES: usize = 3;
+const NODE_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const SLOW_POLL_TIME: Duration = Duration::from_millis(500);
+/// Above the interval of the heartbeat, which is the only regular write.
+const OUTAGE_MARGIN: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
+const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -17,13 +17,15 @@ pub const CRASH_LOG_LINES: usize = 100;
 
 pub fn read_log_tail(path: &Path, line_count: usize) -> String {
     match read_last_bytes(path) {
-        Ok(bytes) => {
-            let text = String::from_utf8_lossy(&bytes);
-            let lines: Vec<_> = text.lines().collect();
-            lines[lines.len().saturating_sub(line_count)..].join("\n")
-        }
+        Ok(bytes) => format_log_tail(&bytes, line_count),
         Err(error) => format!("cannot read {}: {error}", path.display()),
     }
+}
+
+pub fn format_log_tail(bytes: &[u8], line_count: usize) -> String {
+    let text = String::from_utf8_lossy(bytes);
+    let lines: Vec<_> = text.lines().collect();
+    lines[lines.len().saturating_sub(line_count)..].join("\n")
 }
 
 /// A log has everything that the handlers have printed, which can be gigabytes.

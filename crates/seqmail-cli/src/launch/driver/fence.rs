@@ -14,6 +14,7 @@ use anyhow::{Context, Result};
 use seqmail::{ActorId, App, Client, ClusterFile};
 
 use crate::launch::lease::Terms;
+use crate::launch::outage::retry_storage_errors;
 use crate::launch::records::{LaunchDirectory, Outcome};
 use crate::launch::shared_file::{Writer, create_directory, list_names, read_text};
 
@@ -76,14 +77,14 @@ pub fn install_client_fence(launch: LaunchDirectory, cluster: &ClusterFile) -> R
     let directory = get_client_directory(&launch);
     create_directory(&directory)?;
     Client::set_process_fence(cluster, move |name| {
-        let result = match name {
+        let result = retry_storage_errors(|| match name {
             // Registered before its use, so that the successor knows it.
             Some(name) => {
                 let path = directory.join(format!("{:016x}.name", ActorId::for_client(name).key));
                 launch.writer.publish_bytes(&path, name.as_bytes()).map(drop)
             }
-            None => launch.writer.check_staging_directory(),
-        };
+            None => launch.check_storage(),
+        });
         result.map_err(|error| format!("this driver may have been replaced: {error:#}"))
     });
     Ok(())
@@ -161,7 +162,7 @@ mod tests {
         let second = start_driver(directory, 2).unwrap();
         assert!(start_driver(directory, 1).is_none());
         assert!(create_directory(first.writer.staging_directory.as_ref().unwrap()).is_err());
-        assert!(first.writer.check_staging_directory().is_err());
+        assert!(first.check_storage().is_err());
         assert!(first.writer.replace_bytes(&path, b"stale").is_err());
         assert!(first.writer.replace_symlink(&path, Path::new("stale")).is_err());
         assert!(first.writer.remove_entry(&path).is_err());

@@ -8,6 +8,7 @@ use seqmail::{CheckpointError, Client, ClusterStatus};
 
 use super::Driver;
 use crate::launch::monitor::describe_faults;
+use crate::launch::outage::retry_storage_errors;
 use crate::launch::records::{Outcome, Status, StopRequest};
 use crate::launch::run::poll_until;
 
@@ -59,7 +60,7 @@ impl Driver {
         change: impl FnOnce(&Client) -> Result<(), CheckpointError>,
     ) -> Result<()> {
         let _guard = self.lock_ending();
-        self.launch.directory.writer.check_staging_directory()?;
+        retry_storage_errors(|| self.launch.directory.check_storage())?;
         ensure!(self.launch.directory.read::<Outcome>()?.is_none(), "the launch has ended");
         Ok(change(&self.client)?)
     }

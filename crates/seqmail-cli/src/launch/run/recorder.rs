@@ -8,6 +8,7 @@ use anyhow::{Result, ensure};
 use seqmail::{CallRecorder, ClientError};
 
 use crate::launch::input_log::InputLog;
+use crate::launch::outage::retry_storage_errors;
 
 #[derive(Default)]
 pub struct Recorder {
@@ -22,7 +23,7 @@ impl Recorder {
     }
 
     pub fn sync_log(&self) -> Result<()> {
-        self.lock_log().as_mut().map_or(Ok(()), InputLog::sync_file)
+        retry_storage_errors(|| self.lock_log().as_mut().map_or(Ok(()), InputLog::sync_file))
     }
 
     /// The outer error is that of the log.
@@ -37,7 +38,7 @@ impl Recorder {
             return Ok(run_skippable(compute));
         };
         let key = log.start_call(arguments);
-        if let Some(value) = log.find_value(key)? {
+        if let Some(value) = retry_storage_errors(|| log.find_value(key))? {
             return Ok(Ok(value));
         }
         drop(guard);

@@ -1,0 +1,60 @@
+//! Tells an outage of the shared storage, which a run waits out, from a failure of the run.
+
+use std::io::{self, ErrorKind};
+use std::time::Duration;
+use std::{process, thread};
+
+use anyhow::Result;
+use nix::errno::Errno;
+use seqmail::{CheckpointError, ClusterFileError, FileError};
+
+use crate::background_log::get_standard_error;
+
+/// The exit status of a driver that an outage has ended: `EX_IOERR` of `sysexits.h`.
+pub const OUTAGE_EXIT_STATUS: i32 = 74;
+
+/// Whether a file system was full or failed. Other errors, such as a wrong path, need a fix.
+pub fn is_storage_error(error: &anyhow::Error) -> bool {
+    // EIO has no kind of its own, and a message with a path keeps only the kind.
+    let io_error_kind = io::Error::from(Errno::EIO).kind();
+    error.chain().any(|cause| {
+        let error = match (cause.downcast_ref(), cause.downcast_ref()) {
+            (Some(CheckpointError::Io(error)), _)
+            | (Some(CheckpointError::File { error: FileError::Io(error), .. }), _)
+            | (_, Some(ClusterFileError::Read { error, .. }))
+            | (_, Some(ClusterFileError::Write { error, .. })) => Some(error),
+            _ => cause.downcast_ref(),
+        };
+        error
+            .map(io::Error::kind)
+            .is_some_and(|kind| kind == io_error_kind || OUTAGE_KINDS.contains(&kind))
+    })
+}
+
+/// Repeats `operation` until it has a result other than a storage error. This keeps the driver, so
+/// that the hooks need not run again.
+pub fn retry_storage_errors<T>(mut operation: impl FnMut() -> Result<T>) -> Result<T> {
+    let mut has_warned = false;
+    loop {
+        match operation() {
+            Err(error) if is_storage_error(&error) => {
+                if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("{error:#}; retrying");
+                }
+                thread::sleep(RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
+/// Ends a driver in a way that its launcher does not count as a failure.
+pub fn exit_after_outage(error: &anyhow::Error) -> ! {
+    tracing::warn!("{error:#}; the next driver continues once it can write the run directory");
+    get_standard_error().wait_until_written();
+    process::exit(OUTAGE_EXIT_STATUS)
+}
+
+const OUTAGE_KINDS: [ErrorKind; 3] =
+    [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::StaleNetworkFileHandle];
+const RETRY_DELAY: Duration = Duration::from_millis(250);
