@@ -93,4 +93,5 @@ The recorder's CPU time on three nodes under `bench`, once each, in the same pro
 | 100,000, at 0.2 Hz | 4.0 ms | 0.69% |
 
 A sample visits every actor with the node locked, as a status request does. Its interval grows from 1 s up to 10 s to
-keep that under 0.5% of the time.
+keep that under 0.5% of the time. That alone took an idle node with 100,000 actors over its target of 1% of a core, so a
+node that has run no turn and has no delay spends a tenth of it.

@@ -75,7 +75,7 @@ pub fn returned_machine_with_lost_commits_fails_the_cluster() {
 
     workspace.start_node(1);
     workspace.wait_for_verdict(&dashboard, "failed", 1);
-    let parts = ["host1 has commits that the run's history lacks: shard ", " from record "];
+    let parts = ["host1 has commits that the run's history lacks: shard ", " up to record "];
     dashboard.wait_for_element("#findings", &parts);
     dashboard.wait_for_element("#events", &parts);
 }

@@ -152,7 +152,7 @@ pub fn launches_are_stopped_failed_and_finished_with_their_history() {
     let launcher = start_launch();
     workspace.wait_for_status("healthy", 0);
     workspace.create_file(BLOCK_FILE);
-    workspace.wait_for_events("", &["stalled for "]);
+    workspace.wait_for_events("", &["stalled for ", "a turn of Module/2 running"]);
     workspace.remove_file(BLOCK_FILE);
     kill(Pid::from_raw(launcher.get_id() as i32), Signal::SIGTERM).unwrap();
     assert_eq!(wait_for_exit(launcher), Some(75));

@@ -9,6 +9,11 @@ use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use crate::placement::RunPhase;
 
 impl Node {
+    /// Returns `Counters::turn_count` without visiting any actor.
+    pub fn get_turn_count(&self) -> u64 {
+        self.environment.meter.counters.turn_count
+    }
+
     /// Returns for how long `peer` has owed this node an echo, if it does.
     pub fn get_peer_silence(&self, peer: NodeId) -> Option<Duration> {
         Some(self.environment.now - self.environment.links.get_link(peer)?.unanswered_since?)

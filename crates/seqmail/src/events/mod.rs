@@ -7,6 +7,7 @@ mod episodes;
 mod history;
 mod log;
 mod recorder;
+mod sampler;
 mod table_changes;
 #[cfg(test)]
 mod tests;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::ErrorKind;
+use std::mem;
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -12,15 +13,12 @@ use seqmail_core::node::Node as Core;
 
 use super::episodes::Episodes;
 use super::log::{EventLog, FILE_NAME, read_history, write_history};
+use super::sampler::{Sample, Sampler};
 use super::table_changes::{TableChanges, TableView};
 use super::{DiskChange, Event, EventCursor, EventHistory, EventKind, EventUpdate, Location};
-use crate::metrics::Delay;
-use crate::{NodeId, NodeStatus, Table};
+use crate::{NodeId, Table};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
-/// A sample visits every actor with the node locked, so a node with very many samples less often.
-const SAMPLE_COST_FACTOR: u32 = 200;
-const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(10);
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub(super) struct Timestamp {
@@ -49,12 +47,6 @@ pub(crate) struct Recorder {
     saved_revision: u64,
     has_save_failed: bool,
     has_recorded_lost_writes: bool,
-}
-
-pub(crate) struct Sample {
-    status: NodeStatus,
-    worst_delay: Option<(Delay, Option<Location>)>,
-    cost: Duration,
 }
 
 impl TableFeed {
@@ -137,32 +129,36 @@ impl Recorder {
         )
     }
 
-    pub fn take_sample(core: &Core) -> Sample {
-        let (start_time, status) = (Instant::now(), core.get_status());
-        let locate = |delay: &Delay| Some(core.get_table()?.members.get(&delay.node_id?)?.into());
-        let worst_delay = status.metrics.delays.first().map(|delay| (*delay, locate(delay)));
-        Sample { status, worst_delay, cost: start_time.elapsed() }
-    }
-
-    /// Returns when the node stops. `take_sample` returns `None` then.
-    pub fn run(mut self, take_sample: impl Fn() -> Option<Sample>) {
-        let mut sample_at = Instant::now() + SAMPLE_INTERVAL;
+    /// Returns when the node stops. `poll` passes the core to `Sampler::take_sample`, or returns
+    /// `None` once the node has stopped.
+    pub fn run(mut self, poll: impl Fn(&mut Sampler) -> Option<Option<Sample>>) {
+        let mut save_at = Instant::now() + SAVE_INTERVAL;
+        let (mut sampler, mut is_joined) = (Sampler::default(), false);
         loop {
-            match self.views.recv_timeout(sample_at.saturating_duration_since(Instant::now())) {
+            match self.views.recv_timeout(save_at.saturating_duration_since(Instant::now())) {
                 Ok(view) => self.record_table(view),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.save_log(),
             }
-            if Instant::now() >= sample_at {
-                let Some(sample) = take_sample() else { return self.save_log() };
-                let interval = sample.cost * SAMPLE_COST_FACTOR;
-                self.record_sample(sample);
-                sample_at = Instant::now() + interval.clamp(SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            if Instant::now() < save_at {
+                continue;
             }
+            let Some(sample) = poll(&mut sampler) else { return self.save_log() };
+            if let Some(sample) = sample {
+                is_joined = sample.status.is_joined;
+                self.record_sample(sample);
+            }
+            self.save_log();
+            if is_joined {
+                // The next process reads its downtime from it. After an error that is only too long.
+                let _ = File::open(self.data_directory.join(FILE_NAME))
+                    .and_then(|file| file.set_modified(SystemTime::now()));
+            }
+            save_at = Instant::now() + SAVE_INTERVAL;
         }
     }
 
-    /// Changes are saved with the next sample, so that their fsync does not delay a failover.
+    /// Changes are saved up to `SAVE_INTERVAL` later, so that their fsync does not delay a failover.
     fn record_table(&mut self, view: TableView) {
         let mut log = lock_log(&self.log);
         let is_first = log.start_recording(view.time.wall);
@@ -173,23 +169,16 @@ impl Recorder {
         }
     }
 
-    fn record_sample(&mut self, Sample { status, worst_delay, .. }: Sample) {
+    fn record_sample(&mut self, Sample { status, worst_delay }: Sample) {
         let (now, mut log) = (Timestamp::now(), lock_log(&self.log));
         let faults: Vec<_> = status.shards.iter().flat_map(|shard| &shard.faults).collect();
         self.episodes.record_delay(now, worst_delay, &mut log);
         self.episodes.record_faults(now, &faults, &self.location, &mut log);
-        if status.has_lost_writes && !std::mem::replace(&mut self.has_recorded_lost_writes, true) {
+        if status.has_lost_writes && !mem::replace(&mut self.has_recorded_lost_writes, true) {
             let change = DiskChange::LostWrites { incarnation: status.incarnation.0 };
             let kind = EventKind::Disk { node_id: status.node_id, change };
             let location = Some(self.location.clone());
             log.add_event(Event { time: now.wall, location, kind, is_ongoing: false });
-        }
-        drop(log);
-        self.save_log();
-        if status.is_joined {
-            // The next process reads its downtime from it. After an error that is only too long.
-            let _ = File::open(self.data_directory.join(FILE_NAME))
-                .and_then(|file| file.set_modified(now.wall));
         }
     }
 

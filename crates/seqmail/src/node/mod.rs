@@ -165,7 +165,7 @@ impl Node {
         (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
             .map_err(NodeError::Start)?;
         let recorder = runtime.spawn_thread("seqmail-events", |runtime| {
-            recorder.run(|| Some(Recorder::take_sample(&runtime.lock_state().ok()?.core)));
+            recorder.run(|sampler| Some(sampler.take_sample(&runtime.lock_state().ok()?.core)));
             Ok(())
         });
         node.recorder = Some(recorder.map_err(NodeError::Start)?);
