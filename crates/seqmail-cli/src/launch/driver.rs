@@ -41,6 +41,9 @@ pub struct DriveArguments {
     launch: u32,
     #[arg(long)]
     term: u32,
+    /// Each machine that the launcher's command lists
+    #[arg(long = "machine")]
+    machines: Vec<String>,
 }
 
 impl DriveArguments {
@@ -80,6 +83,7 @@ impl DriveArguments {
             results,
             terms,
             term: self.term,
+            machines: self.machines.clone(),
             ending: Mutex::default(),
         })))
     }
@@ -90,8 +94,9 @@ pub struct Driver {
     pub app: App,
     pub cluster: ClusterFile,
     pub client: Client,
+    pub machines: Vec<String>,
     results: ResultsDirectory,
-    events: EventCopier,
+    pub events: EventCopier,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.

@@ -107,6 +107,15 @@ impl Hosts {
         }
     }
 
+    /// Returns the machines of all hosts of this command.
+    pub fn list_machines(&self) -> Vec<String> {
+        if self.local_machine_count.is_some() {
+            self.list_own_machines()
+        } else {
+            self.names.clone()
+        }
+    }
+
     /// Returns the name or IP address that peers dial.
     pub fn choose_own_address(&self, interface: Option<&str>) -> Result<String> {
         if self.local_machine_count.is_some() {

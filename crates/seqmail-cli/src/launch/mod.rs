@@ -143,7 +143,7 @@ impl LaunchArguments {
             Ok((code, (registration, _ports))) => match launch.wait_for_cluster_file(signals)? {
                 Ok(cluster) => {
                     let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
-                    Supervisor::new(&launch, code, hosts.own_name)?.run(nodes, signals)
+                    Supervisor::new(&launch, code, &hosts)?.run(nodes, signals)
                 }
                 Err(outcome) => outcome,
             },

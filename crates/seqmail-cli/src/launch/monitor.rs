@@ -1,6 +1,6 @@
 //! The driver's background threads. They end the process while a hook may be blocked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -50,6 +50,11 @@ impl Monitor {
                 );
                 return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
             }
+            if let Some(message) = describe_lost_commits(&status, launch.directory.number) {
+                self.driver.events.copy_events();
+                return launch.directory.abort(&launch.plan, Status::Failed, message).map(drop);
+            }
+            self.declare_unlisted_machines(&status);
             stalls.report_stalls(&status, &self.driver.app);
             self.check_availability(&status)?;
             if let Some(reason) = self.find_lasting_fault(&status) {
@@ -59,6 +64,22 @@ impl Monitor {
                     .publish(&StopRequest { status: Status::Failed, reason })?;
             }
             thread::sleep(STATUS_INTERVAL);
+        }
+    }
+
+    /// A machine that the launcher's command does not list will not start its nodes.
+    fn declare_unlisted_machines(&self, status: &ClusterStatus) {
+        let Some(table) = &status.table else { return };
+        let (node_ids, machines): (Vec<_>, BTreeSet<_>) = (status.list_awaited_nodes().into_iter())
+            .filter_map(|node_id| Some((node_id, &table.members.get(&node_id)?.machine)))
+            .filter(|(_, machine)| !self.driver.machines.contains(machine))
+            .unzip();
+        if node_ids.is_empty() {
+            return;
+        }
+        tracing::warn!(?machines, "the cluster waits for unlisted hosts; declaring them lost");
+        if let Err(error) = self.client.declare_lost(&node_ids) {
+            tracing::warn!("{error}; retrying");
         }
     }
 
@@ -141,6 +162,16 @@ pub fn spawn_final_task(
         process::exit(1)
     })?;
     Ok(())
+}
+
+/// No checkpoint is possible then, since a restore would forget the loss.
+fn describe_lost_commits(status: &ClusterStatus, launch_number: u32) -> Option<String> {
+    let mut divergences = status.table.as_ref()?.recovery.diverged_nodes.values();
+    let divergence = divergences.find(|divergence| divergence.has_lost_commit())?;
+    Some(format!(
+        "data is lost: {divergence}.\nThe run cannot continue from its disks. Delete any checkpoint \
+         written since that machine was declared lost, and add `--abandon {launch_number}`."
+    ))
 }
 
 fn has_empty_disk(node: &NodeReport) -> bool {

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 
 use super::Launch;
+use super::hosts::Hosts;
 use super::lease::{Lease, Terms};
 use super::nodes::Nodes;
 use super::outage::OUTAGE_EXIT_STATUS;
@@ -21,6 +22,8 @@ pub struct Supervisor<'a> {
     launch: &'a Launch,
     code: RunCode,
     lease: Lease,
+    /// Of this launcher's command, which may list fewer hosts than the launch's plan.
+    machines: Vec<String>,
     /// The term and the process.
     driver: Option<(u32, ChildProcess)>,
     has_requested_stop: bool,
@@ -33,12 +36,13 @@ pub struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(launch: &'a Launch, code: RunCode, host: String) -> Result<Self> {
+    pub fn new(launch: &'a Launch, code: RunCode, hosts: &Hosts) -> Result<Self> {
         let timeout = launch.config.get_launch_settings().driver_timeout.0;
         Ok(Self {
             launch,
             code,
-            lease: Lease::new(Terms::open(&launch.directory)?, host, timeout),
+            lease: Lease::new(Terms::open(&launch.directory)?, hosts.own_name.clone(), timeout),
+            machines: hosts.list_machines(),
             driver: None,
             has_requested_stop: false,
             error_time: None,
@@ -204,6 +208,7 @@ impl<'a> Supervisor<'a> {
         let mut command = command_line.build_command("drive");
         command.arg("--run-dir").arg(&directory.run_directory);
         command.args([format!("--launch={}", directory.number), format!("--term={term}")]);
+        command.args(self.machines.iter().map(|machine| format!("--machine={machine}")));
         ignore_stop_signals(&mut command);
         ChildProcess::spawn_with_own_output(command)
             .with_context(|| format!("cannot start {}", command_line.executable.display()))

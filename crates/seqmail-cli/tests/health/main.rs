@@ -37,6 +37,7 @@ fn main() -> ExitCode {
         verdicts::launches_are_stopped_failed_and_finished_with_their_history,
         recovery::awaited_machine_is_named_and_can_be_declared_lost,
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
+        recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
         recovery::old_disk_is_reported_and_repaired,
     ];
     libtest_mimic::run(&Arguments::from_args(), tests).exit_code()

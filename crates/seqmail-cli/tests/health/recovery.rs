@@ -6,7 +6,7 @@ use std::process::Command;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use seqmail::testing::wait_until;
-use seqmail::{Address, Client};
+use seqmail::{Address, Client, ClusterFile};
 
 use crate::application::Module;
 use crate::harness::{Workspace, start_ring};
@@ -80,6 +80,49 @@ pub fn returned_machine_with_lost_commits_fails_the_cluster() {
     dashboard.wait_for_element("#events", &parts);
 }
 
+pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
+    let mut workspace = Workspace::new(0);
+    workspace.cluster_path = "run/cluster.toml";
+    // Below the default range, so that no other test takes a port while its launcher is down.
+    let settings = "[launch]\ndriver_timeout = 2\nports = '9800-9999'\n";
+    let config = fs::read_to_string(workspace.get_path("config.toml")).unwrap() + settings;
+    fs::write(workspace.get_path("config.toml"), config).unwrap();
+    let hosts = ["127.0.0.2", "127.0.0.3", "127.0.0.4"];
+    let start_host = |index: usize, listed: &[&str]| {
+        workspace.start_command(&format!(
+            "launch --run-dir run --config config.toml --hosts {} --host {} --data-dir data{index}",
+            listed.join(","),
+            hosts[index]
+        ))
+    };
+    let mut launchers = Vec::from([0, 1, 2].map(|index| start_host(index, &hosts)));
+    workspace.wait_for_status("healthy", 0);
+    let cluster = ClusterFile::load(&workspace.get_path(workspace.cluster_path)).unwrap();
+    let client = Client::connect_anonymous(&cluster).unwrap();
+    wait_for_steps(&client, 20);
+    launchers.pop();
+    workspace.wait_for_status("degraded", 4);
+    copy_disk(&workspace, &list_children(launchers[0].get_id()), "data0");
+    wait_for_steps(&client, 20);
+    launchers.clear();
+    workspace.wait_for_status("failed", 1);
+    restore_disk(&workspace, "data0");
+    launchers.extend([0, 2].map(|index| start_host(index, &[hosts[0], hosts[2]])));
+    workspace.wait_for_events("", &["127.0.0.3: a node was declared lost"]);
+    workspace.wait_for_status("healthy", 0);
+
+    launchers.push(start_host(1, &hosts));
+    for mut launcher in launchers {
+        let status = wait_until("the launcher exits", || launcher.poll_exit().unwrap());
+        assert_eq!(status.code(), Some(1));
+    }
+    let report = workspace.wait_for_status("failed", 1);
+    let text = report["verdict"]["findings"][0]["text"].as_str().unwrap();
+    assert!(text.contains("data is lost: machine 127.0.0.3 has commits"), "{text}");
+    assert!(seqmail::Checkpoint::open(workspace.get_path("run/checkpoints")).is_err());
+    assert_eq!(fs::read_dir(workspace.get_path("data1")).unwrap().count(), 1);
+}
+
 fn get_handled_count(client: &Client) -> u64 {
     client.inspect(Address::<Module>::new(0)).unwrap().map_or(0, |actor| actor.handled_total)
 }
@@ -107,4 +150,11 @@ fn copy_disk(workspace: &Workspace, process_ids: &[u32], name: &str) {
 fn restore_disk(workspace: &Workspace, name: &str) {
     fs::remove_dir_all(workspace.get_path(name)).unwrap();
     fs::rename(workspace.get_path("copy"), workspace.get_path(name)).unwrap();
+}
+
+fn list_children(process_id: u32) -> Vec<u32> {
+    let threads = fs::read_dir(format!("/proc/{process_id}/task")).unwrap().flatten();
+    let text: String =
+        threads.flat_map(|thread| fs::read_to_string(thread.path().join("children"))).collect();
+    text.split_whitespace().map(|id| id.parse().unwrap()).collect()
 }

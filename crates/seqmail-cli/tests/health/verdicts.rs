@@ -61,7 +61,8 @@ pub fn history_outlasts_restarts_without_a_monitor() {
     workspace.wait_for_status("degraded", 4);
     workspace.start_node(1);
     let restart = ["host1: node ", " restarted after ", " down"];
-    workspace.wait_for_events("--data-dir data0 --data-dir data2", &restart);
+    // Each node saves on its own schedule, and this disk is one that outlasts the test.
+    workspace.wait_for_events("--data-dir data0", &[&failure[..], &restart].concat());
     workspace.wait_for_status("healthy", 0);
 
     workspace.nodes.fill_with(|| None);
