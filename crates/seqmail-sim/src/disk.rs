@@ -31,13 +31,13 @@ pub enum DiskCondition {
 pub struct DiskImage {
     pub(crate) node_id: NodeId,
     pub(crate) segments: Vec<Vec<u8>>,
+    /// Whether the next recovery may report damage.
+    pub(crate) is_corrupted: bool,
 }
 
 pub(crate) struct Disk {
     pub image: DiskImage,
     pub condition: Option<DiskCondition>,
-    /// Whether the next recovery may report damage.
-    pub is_corrupted: bool,
     /// Whether the node has ever had an old or corrupt disk.
     pub was_changed: bool,
     pub write_count: u64,
@@ -58,7 +58,11 @@ struct PendingWrite {
 impl DiskImage {
     /// The id's last byte is `node_index`, which makes traces readable.
     pub(crate) fn format(node_index: usize, rng: &mut Rng) -> Self {
-        Self { node_id: NodeId(rng.u64(1..1 << 56) << 8 | node_index as u64), segments: Vec::new() }
+        Self {
+            node_id: NodeId(rng.u64(1..1 << 56) << 8 | node_index as u64),
+            segments: Vec::new(),
+            is_corrupted: false,
+        }
     }
 
     pub(crate) fn get_node_index(node_id: NodeId) -> usize {
@@ -71,7 +75,6 @@ impl Disk {
         Self {
             image,
             condition: None,
-            is_corrupted: false,
             was_changed: false,
             write_count: 0,
             last_write: None,
@@ -178,7 +181,7 @@ impl Disk {
     }
 
     fn record_corruption(&mut self, is_corrupted: bool) {
-        self.is_corrupted |= is_corrupted;
+        self.image.is_corrupted |= is_corrupted;
         self.was_changed |= is_corrupted;
     }
 

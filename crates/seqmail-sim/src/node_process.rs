@@ -168,7 +168,7 @@ impl NodeProcess {
         tracing::info!("starts as {}", config.node_id);
         let origin = Instant(if environment.rng.bool() { time.0 } else { 0 });
         let now = Now { monotonic: Instant(time.0 - origin.0), wall: self.get_wall_time(time) };
-        let is_corrupted = std::mem::take(&mut self.disk.is_corrupted);
+        let is_corrupted = std::mem::take(&mut self.disk.image.is_corrupted);
         let application = environment.application.clone();
         let node = match Node::recover(config, application, self.disk.read_segments(), now) {
             Ok(node) => node,

@@ -18,7 +18,7 @@ use crate::id::NodeId;
 /// learner that is slower than the voters never has the last one.
 const MAX_PROMOTION_LAG: u64 = 16;
 
-/// With fewer voters, no quorum survives the loss of one, so a joint membership gains nothing.
+/// With fewer voters, a joint membership gains nothing, unless it avoids two of three on one machine.
 const MIN_JOINT_VOTER_COUNT: usize = 3;
 
 /// All lists are sorted.
@@ -220,7 +220,10 @@ impl<S: StateMachine> Consensus<S> {
             (!state.is_same_machine(voter, learner), voter == self.node_id, self.is_active(voter))
         };
         let undesired = voters.iter().copied().filter(|voter| !self.desired_voters.contains(voter));
-        match undesired.min_by_key(get_rank).filter(|_| voters.len() >= MIN_JOINT_VOTER_COUNT) {
+        let needs_joint = |&voter: &NodeId| {
+            voters.len() >= MIN_JOINT_VOTER_COUNT || state.is_same_machine(voter, learner)
+        };
+        match undesired.min_by_key(get_rank).filter(needs_joint) {
             Some(voter) if voter == self.node_id => None,
             Some(voter) => Some(MembershipChange::StartReplacement { voter, learner }),
             None => Some(MembershipChange::Promote(learner)),

@@ -78,8 +78,8 @@ fn decide_on_all_reports(table: &mut Table) {
         entry.is_halted = is_blocked;
         if !is_blocked && !is_undecided {
             entry.add_fork(Fork { position, epoch: entry.epoch, declared_peer });
-            entry.is_floor_final = true;
-            (entry.floor, entry.unconfirmed_position) = (entry.floor.max(position), None);
+            // It is no floor: its last records may be uncommitted, and on this disk only.
+            (entry.confirmed_position, entry.unconfirmed_position) = (Some(position), None);
             table.recovery.fork_version = table.version + 1;
         }
     }

@@ -24,7 +24,7 @@ pub(super) fn start_generation(table: &Table, lost_voters: Vec<NodeId>) -> Table
         assignment.add_fork(Fork { position, epoch: assignment.epoch, declared_peer: None });
         // A forgotten table may have named another witness.
         (assignment.witness, assignment.witness_change_version) = (None, None);
-        assignment.unconfirmed_position = None;
+        (assignment.confirmed_position, assignment.unconfirmed_position) = (None, None);
     }
     next.recovery.fork_version = next.version;
     next.recovery.excluded_voters = lost_voters;

@@ -102,7 +102,7 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
         {
             assignment.complete = [primary, backup];
             assignment.complete_epoch = assignment.epoch;
-            (assignment.floor, assignment.is_floor_final) = (position, false);
+            (assignment.floor, assignment.confirmed_position) = (position, None);
             (assignment.is_halted, assignment.witness_change_version) = (false, None);
         }
         (ShardReport::WitnessReleased { change_version, floor }, _)
@@ -113,7 +113,7 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
         }
         (ShardReport::Unconfirmed { position }, _)
             if !assignment.is_active()
-                && !assignment.is_floor_final
+                && !assignment.is_confirmed(position)
                 && position >= assignment.floor =>
         {
             assignment.unconfirmed_position = Some(position);

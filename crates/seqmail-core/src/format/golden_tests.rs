@@ -451,7 +451,7 @@ fn build_table() -> Table {
         complete: [NodeId(8), NodeId(9)],
         complete_epoch: Epoch(10),
         floor: BASE,
-        is_floor_final: true,
+        confirmed_position: Some(BASE),
         is_halted: false,
         home: NodeId(12),
         load_home: Some(NodeId(13)),

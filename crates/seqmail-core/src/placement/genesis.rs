@@ -64,7 +64,7 @@ fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {
         complete: [primary, backup].map(|node| node.expect("the cluster has two machines")),
         complete_epoch: Epoch(0),
         floor: Position::default(),
-        is_floor_final: true,
+        confirmed_position: Some(Position::default()),
         is_halted: false,
         home,
         load_home: None,

@@ -141,7 +141,7 @@ impl From<AssignmentVersion1> for Assignment {
             complete: entry.complete,
             complete_epoch: entry.complete_epoch,
             floor: entry.floor,
-            is_floor_final: entry.complete_epoch == Epoch(0),
+            confirmed_position: (entry.complete_epoch == Epoch(0)).then(Position::default),
             is_halted: entry.is_halted,
             home: entry.home,
             load_home: entry.load_home,

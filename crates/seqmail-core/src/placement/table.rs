@@ -54,9 +54,9 @@ pub struct Assignment {
     pub complete_epoch: Epoch,
     /// A position known to be committed. A replica that is behind it is stale.
     pub floor: Position,
-    /// `floor` covers every commit on which anything depends. It is so before the first pair is
-    /// recorded, and from a confirmation until the next pair is.
-    pub is_floor_final: bool,
+    /// Nothing depends on a commit beyond it, so a restarted replica that has it needs no peer. It is
+    /// known before the first pair is recorded, and from a confirmation until the next pair is.
+    pub confirmed_position: Option<Position>,
     /// No replica that is up is known to hold everything committed.
     pub is_halted: bool,
     /// The preferred primary, unless there is a `load_home`. Nodes have equally many.
@@ -212,6 +212,10 @@ impl Assignment {
     /// Whether the current pair is recorded as complete, and so may release its commits.
     pub fn is_active(&self) -> bool {
         self.complete_epoch == self.epoch
+    }
+
+    pub fn is_confirmed(&self, position: Position) -> bool {
+        self.confirmed_position.is_some_and(|confirmed| position >= confirmed)
     }
 
     /// Returns the primary once it has finished its takeover and serves lanes and clients.

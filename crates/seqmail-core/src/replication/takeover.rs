@@ -102,7 +102,8 @@ impl Takeover {
             }
         }
         let floor = assignment.floor.max(environment.evidence.floors.get_floor(copy.shard));
-        self.needs_confirmation = is_alone && copy.may_be_old && !assignment.is_floor_final;
+        self.needs_confirmation =
+            is_alone && copy.may_be_old && !assignment.is_confirmed(own_position);
         if position < floor
             || (source.is_none()
                 && !self.needs_confirmation

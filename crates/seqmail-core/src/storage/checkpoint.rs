@@ -40,13 +40,21 @@ impl Storage {
             now >= self.next_estimate_at && self.get_retained_bytes() > self.target_bytes as u64;
         if is_due {
             self.next_estimate_at = now + ESTIMATE_INTERVAL;
+            // Raft's checkpoint is a table, and entries that have been applied since.
+            let table_bytes =
+                self.pins.get(&Owner::Table).map_or(usize::MAX, |pin| pin.checkpoint_bytes);
+            self.limit_pin(Owner::Consensus, table_bytes);
         }
         is_due
     }
 
     /// Without this, a backlog in a checkpoint would count as live long after it has drained.
     pub fn limit_live_bytes(&mut self, shard: ShardId, byte_count: usize) {
-        if let Some(pin) = self.pins.get_mut(&Owner::Shard(shard)) {
+        self.limit_pin(Owner::Shard(shard), byte_count);
+    }
+
+    fn limit_pin(&mut self, owner: Owner, byte_count: usize) {
+        if let Some(pin) = self.pins.get_mut(&owner) {
             pin.checkpoint_bytes = pin.checkpoint_bytes.min(byte_count);
         }
     }

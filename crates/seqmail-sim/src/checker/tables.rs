@@ -143,7 +143,7 @@ pub(crate) fn describe_assignment(entry: &Assignment) -> String {
         floor.epoch.0,
         floor.index,
         if entry.unconfirmed_position.is_some() { ", unconfirmed" } else { "" },
-        if entry.is_floor_final { " (final)" } else { "" },
+        if entry.confirmed_position.is_some() { ", confirmed" } else { "" },
     )
 }
 

@@ -256,6 +256,31 @@ fn two_machines_recover_from_one_wiped_disk() {
 }
 
 #[test]
+fn machine_is_lost_while_one_of_two_votes_moves_between_its_nodes() {
+    for delay in (0..8).map(millis) {
+        assert_scenario(
+            |seed| WorldConfig { node_counts: vec![2, 1], ..WorldConfig::new(seed, 2) },
+            |world| {
+                world.create_cluster()?;
+                let is_voter = |world: &World, node| {
+                    world.get_table().controllers.contains(&world.get_node_id(node))
+                };
+                let voter = if is_voter(world, 0) { 0 } else { 1 };
+                let successor_id = world.get_node_id(1 - voter);
+                world.inject(Fault::Drain(voter))?;
+                world.run_until("the vote moves", |world| {
+                    world.get_status(2).unwrap().controller_voters.contains(&successor_id)
+                })?;
+                world.run_for(delay / 4)?;
+                world.inject(Fault::PowerLoss(0))?;
+                (0..2).for_each(|node| world.wipe_disk(node));
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+#[test]
 fn declaration_does_not_override_a_known_commit() {
     assert_scenario(
         |seed| build_lagging_standbys(seed, 5),
