@@ -6,10 +6,11 @@ use std::process::{Command, Output};
 #[test]
 fn short_run_has_no_violation_and_leaves_no_file() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let kinds = "kill,pause,wipe,bit-flip,old-copy,restart-all-losing-machine,drain";
+    let kinds = "kill,pause,wipe,bit-flip,old-copy,restart-all-losing-machine,drain,\
+                 outage-with-zeroed-batches";
     let output = Command::new(PROGRAM)
         .args(["run", "--unprivileged", "--machines", "3", "--rate", "600"])
-        .args(["--faults", "10", "--kinds", kinds])
+        .args(["--faults", "10", "--kinds", kinds, "--max-outage", "4"])
         .arg("--data-dir")
         .arg(directory.path())
         .env("TMPDIR", directory.path())

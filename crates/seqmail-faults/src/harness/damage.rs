@@ -1,35 +1,116 @@
 //! Changes to the data directory of a stopped node. The layout is in `docs/journal-format.md`.
 
 use std::fs::{self, File};
-use std::io::ErrorKind;
+use std::io::{ErrorKind, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use fastrand::Rng;
 use seqmail::NodeId;
+use seqmail_cli::local_cluster::LocalCluster;
+
+use super::testbed::Testbed;
+
+/// What happens to the disks of the one faulty machine.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum DiskFault {
+    Wipe,
+    OldCopy,
+    BitFlip,
+    LastBatchFlip,
+    ZeroedBatches,
+    /// The machine never returns.
+    Loss,
+}
+
+impl DiskFault {
+    /// `machine` must be stopped. `OldCopy` restores `snapshot`.
+    pub fn apply(
+        self,
+        testbed: &mut Testbed,
+        random: &mut Rng,
+        machine: usize,
+        snapshot: Option<DiskSnapshot>,
+    ) -> Result<()> {
+        let directories = testbed.cluster.get_data_directories(machine);
+        let mut paths = directories.iter();
+        match self {
+            Self::Loss => return Ok(()),
+            Self::Wipe => return wipe_machine(testbed, machine),
+            Self::OldCopy => {
+                paths.try_for_each(|path| clear_directory(path))?;
+                snapshot.context("the disk has not been copied")?.restore()?;
+            }
+            Self::BitFlip => paths.try_for_each(|path| flip_bit(path, false, random))?,
+            Self::LastBatchFlip => paths.try_for_each(|path| flip_bit(path, true, random))?,
+            Self::ZeroedBatches => paths.try_for_each(|path| zero_last_batches(path, random))?,
+        }
+        testbed.operator.damaged_machine = Some(machine);
+        Ok(())
+    }
+}
+
+/// A machine's data directories at one instant. It is kept in memory, so that taking it rarely
+/// pauses the machine for long enough to evict it.
+#[derive(Default)]
+pub struct DiskSnapshot {
+    /// Parents first.
+    directories: Vec<PathBuf>,
+    files: Vec<(PathBuf, Vec<u8>)>,
+}
+
+impl DiskSnapshot {
+    pub fn take(cluster: &mut LocalCluster, machine: usize) -> Result<Self> {
+        let mut snapshot = Self::default();
+        cluster.pause(machine)?;
+        let directories = cluster.get_data_directories(machine);
+        directories.into_iter().try_for_each(|path| snapshot.read_directory(path))?;
+        cluster.resume(machine)?;
+        Ok(snapshot)
+    }
+
+    fn read_directory(&mut self, directory: PathBuf) -> Result<()> {
+        let paths = list_directory(&directory)?;
+        self.directories.push(directory);
+        for path in paths {
+            if path.is_dir() {
+                self.read_directory(path)?;
+                continue;
+            }
+            match fs::read(&path) {
+                // A rename can still be in progress when the process is told to stop.
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                bytes => self.files.push((path, bytes?)),
+            }
+        }
+        Ok(())
+    }
+
+    /// The files are durable, so that a later power loss does not damage them.
+    fn restore(self) -> Result<()> {
+        self.directories.iter().try_for_each(fs::create_dir_all)?;
+        for (path, bytes) in self.files {
+            let mut file = File::create(path)?;
+            file.write_all(&bytes)?;
+            file.sync_all()?;
+        }
+        Ok(self.directories.iter().try_for_each(|path| File::open(path)?.sync_all())?)
+    }
+}
+
+pub fn wipe_machine(testbed: &mut Testbed, machine: usize) -> Result<()> {
+    testbed.cluster.kill(machine);
+    testbed.operator.wiped_machines.insert(machine);
+    testbed.cluster.get_data_directories(machine).iter().try_for_each(|path| clear_directory(path))
+}
 
 /// Keeps the directory itself, which can be a mount point.
-pub fn clear_directory(directory: &Path) -> Result<()> {
+fn clear_directory(directory: &Path) -> Result<()> {
     for path in list_directory(directory)? {
         if path.is_dir() { fs::remove_dir_all(path)? } else { fs::remove_file(path)? }
     }
     Ok(File::open(directory)?.sync_all()?)
-}
-
-/// The copy is durable, so that a later power loss does not damage it.
-pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
-    fs::create_dir_all(destination)?;
-    for path in list_directory(source)? {
-        let copy_path = destination.join(path.file_name().context("a file has no name")?);
-        if path.is_dir() {
-            copy_directory(&path, &copy_path)?;
-        } else {
-            fs::copy(&path, &copy_path)?;
-            File::open(copy_path)?.sync_all()?;
-        }
-    }
-    Ok(File::open(destination)?.sync_all()?)
 }
 
 /// Deletes the damaged journals that the node `node_id` has set aside, as an operator would.
@@ -40,9 +121,8 @@ pub fn remove_old_journals(directory: &Path, node_id: NodeId) -> Result<()> {
 }
 
 /// Flips one bit of the last batch, or else of the first or a random batch that recovery needs.
-pub fn flip_bit(directory: &Path, is_last_batch: bool, random: &mut Rng) -> Result<()> {
+fn flip_bit(directory: &Path, is_last_batch: bool, random: &mut Rng) -> Result<()> {
     let mut batches = list_batches(directory)?;
-    batches.sort_by_key(|batch| batch.number);
     let last = batches.pop().with_context(|| format!("{} has no batch", directory.display()))?;
     batches.retain(|batch| batch.number >= last.first_needed_number);
     let (is_first, is_header) = (random.u32(..4) == 0, random.u32(..4) == 0);
@@ -59,6 +139,24 @@ pub fn flip_bit(directory: &Path, is_last_batch: bool, random: &mut Rng) -> Resu
     Ok(file.sync_all()?)
 }
 
+/// Zeroes the last 1 to 500 batches. In half of the calls the high-water mark goes with them, which
+/// leaves a journal that looks intact.
+fn zero_last_batches(directory: &Path, random: &mut Rng) -> Result<()> {
+    let batch_count = 500_f64.powf(random.f64()).round() as usize;
+    for batch in list_batches(directory)?.iter().rev().take(batch_count) {
+        let length = (HEADER_BYTES + batch.body_bytes as usize).next_multiple_of(BLOCK_BYTES);
+        let file = File::options().write(true).open(&batch.path)?;
+        file.write_all_at(&vec![0; length], batch.offset)?;
+        file.sync_all()?;
+    }
+    if random.bool() {
+        for journal in list_journals(directory)? {
+            File::create(journal.join("high-water-mark"))?.sync_all()?;
+        }
+    }
+    Ok(())
+}
+
 const BLOCK_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 76;
 
@@ -70,6 +168,7 @@ struct Batch {
     body_bytes: u64,
 }
 
+/// Returns the batches in the order in which they were written.
 fn list_batches(directory: &Path) -> Result<Vec<Batch>> {
     let mut batches = Vec::new();
     for journal in list_journals(directory)? {
@@ -91,6 +190,7 @@ fn list_batches(directory: &Path) -> Result<Vec<Batch>> {
             }
         }
     }
+    batches.sort_by_key(|batch| batch.number);
     Ok(batches)
 }
 

@@ -1,7 +1,6 @@
 //! The fault kinds: how each begins, is lifted, and ends in full recovery.
 
-use std::path::PathBuf;
-use std::{fmt, fs, mem, thread};
+use std::{fmt, mem, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::ValueEnum;
@@ -9,12 +8,16 @@ use fastrand::Rng;
 use seqmail::{ClientError, NodeId};
 use seqmail_cli::local_cluster::MachineState;
 
-use super::damage::{clear_directory, copy_directory, flip_bit};
+use super::damage::{DiskFault, DiskSnapshot, wipe_machine};
 use super::disks::Disk;
 use super::network::{Action, CLIENTS, FilterId, list_links};
+use super::outage::run_outages;
 use super::restore::restore_run;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
 use crate::load::draw_duration;
+
+/// From this size, a cluster recovers by itself from a total power loss with one machine gone.
+pub const MIN_MACHINES_FOR_AUTOMATIC_RECOVERY: usize = 4;
 
 /// `docs/fault-testing.md` describes each kind.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, ValueEnum)]
@@ -30,9 +33,16 @@ pub enum FaultKind {
     OldCopy,
     BitFlip,
     LastBatchFlip,
+    ZeroedBatches,
     RestartAllWithWipe,
     RestartAllWithOldCopy,
     RestartAllWithBitFlip,
+    OutageWithWipe,
+    OutageWithOldCopy,
+    OutageWithBitFlip,
+    OutageWithLastBatchFlip,
+    OutageWithZeroedBatches,
+    OutageWithLoss,
     AddMachine,
     Drain,
     Restore,
@@ -57,15 +67,25 @@ impl FaultKind {
         matches!(self, Kill | Pause | PowerLoss | Isolate | OneWayPartition | CutLink | LinkReset)
     }
 
-    /// A corrupt last batch looks like a torn write. If the other replica is down as well, nothing
-    /// shows that a commit is missing, which is beyond the guarantee.
-    pub fn allows_second(self) -> bool {
-        self != LastBatchFlip
-    }
-
     /// Whether another machine is running until the fault is lifted.
     pub fn allows_overlap(self) -> bool {
-        !self.stops_all() && !matches!(self, RollingRestart | Restore)
+        !self.stops_all() && !self.has_outages() && !matches!(self, RollingRestart | Restore)
+    }
+
+    fn has_outages(self) -> bool {
+        (OutageWithWipe..=OutageWithLoss).contains(&self)
+    }
+
+    pub fn get_disk_fault(self) -> Option<DiskFault> {
+        Some(match self {
+            Wipe | RestartAllWithWipe | OutageWithWipe => DiskFault::Wipe,
+            OldCopy | RestartAllWithOldCopy | OutageWithOldCopy => DiskFault::OldCopy,
+            BitFlip | RestartAllWithBitFlip | OutageWithBitFlip => DiskFault::BitFlip,
+            LastBatchFlip | OutageWithLastBatchFlip => DiskFault::LastBatchFlip,
+            ZeroedBatches | OutageWithZeroedBatches => DiskFault::ZeroedBatches,
+            LoseMachine | RestartAllLosingMachine | OutageWithLoss => DiskFault::Loss,
+            _ => return None,
+        })
     }
 
     pub fn has_one_target(self) -> bool {
@@ -101,23 +121,8 @@ pub fn select_kinds(requested: &[FaultKind], is_privileged: bool) -> Result<Vec<
 }
 
 /// Does what must precede the fault, and returns to full redundancy. It may change `machine`.
-pub fn prepare_fault(
-    testbed: &mut Testbed,
-    random: &mut Rng,
-    kind: FaultKind,
-    machine: &mut usize,
-) -> Result<()> {
+pub fn prepare_fault(testbed: &mut Testbed, kind: FaultKind, machine: &mut usize) -> Result<()> {
     match kind {
-        OldCopy | RestartAllWithOldCopy => {
-            testbed.faulty_machines.insert(*machine);
-            testbed.cluster.pause(*machine)?;
-            for path in testbed.cluster.get_data_directories(*machine) {
-                copy_directory(&path, &path.with_extension("copy"))?;
-            }
-            testbed.cluster.resume(*machine)?;
-            // The guarantee covers a copy that is older than the standbys' lag.
-            testbed.sleep(draw_duration(random, 2500, 5000))?;
-        }
         // The controller shrinks for a drain, but not below three members.
         Drain if testbed.list_running_machines(None).len() <= 3 => {
             let spare = find_stopped_spare(testbed).context("no spare machine is left")?;
@@ -160,12 +165,25 @@ impl ActiveFault {
         let mut others = testbed.list_running_machines(Some(machine));
         random.shuffle(&mut others);
         testbed.faulty_machines.insert(machine);
+        let mut snapshot = None;
+        if let Some(disk_fault) = kind.get_disk_fault() {
+            if kind.has_outages() {
+                return run_outages(testbed, random, disk_fault, machine).map(|()| fault);
+            } else if disk_fault == DiskFault::OldCopy {
+                snapshot = Some(DiskSnapshot::take(&mut testbed.cluster, machine)?);
+                testbed.sleep(draw_duration(random, 1, 5000))?;
+            }
+        }
+        if kind == RestartAllLosingMachine && others.len() + 1 < MIN_MACHINES_FOR_AUTOMATIC_RECOVERY
+        {
+            testbed.operator.declarable_machine = Some(machine);
+        }
         match kind {
             _ if kind.stops_all() => {
                 fault.stopped_machines = [vec![machine], others].concat();
                 cut_power(testbed, &fault.stopped_machines)?;
             }
-            Kill | LoseMachine | Wipe | OldCopy | BitFlip | LastBatchFlip => {
+            Kill | LoseMachine | Wipe | OldCopy | BitFlip | LastBatchFlip | ZeroedBatches => {
                 testbed.cluster.kill(machine);
                 fault.stopped_machines.push(machine);
             }
@@ -199,7 +217,9 @@ impl ActiveFault {
             DiskFull | DiskHang | DiskError => fault.break_disks(testbed)?,
             _ => fault.filter = Some(add_filter(testbed, random, kind, machine, others)?),
         }
-        fault.damage_data(testbed, random)?;
+        if let Some(disk_fault) = kind.get_disk_fault() {
+            disk_fault.apply(testbed, random, machine, snapshot)?;
+        }
         Ok(fault)
     }
 
@@ -209,7 +229,7 @@ impl ActiveFault {
             return Ok(());
         }
         let random = &mut random.fork();
-        testbed.log(format_args!("  lifting {}", self.kind));
+        testbed.log(format_args!("  lifting {} of machine {}", self.kind, self.machine));
         match self.kind {
             Pause => testbed.cluster.resume(self.machine)?,
             LoseMachine | RestartAllLosingMachine => {
@@ -235,7 +255,9 @@ impl ActiveFault {
     pub fn finish(self, testbed: &mut Testbed) -> Result<()> {
         match self.kind {
             Drain => wait_for_drain(testbed, self.machine)?,
-            LoseMachine | RestartAllLosingMachine => testbed.wait_for_recovery()?,
+            LoseMachine | RestartAllLosingMachine | OutageWithLoss => {
+                testbed.wait_for_recovery()?
+            }
             _ => return testbed.wait_for_recovery(),
         }
         testbed.log(format_args!("  replacing machine {}", self.machine));
@@ -243,26 +265,6 @@ impl ActiveFault {
         testbed.faulty_machines.insert(self.machine);
         testbed.cluster.restart(self.machine)?;
         testbed.wait_for_recovery()
-    }
-
-    fn damage_data(&self, testbed: &Testbed, random: &mut Rng) -> Result<()> {
-        let damage_directory = |path: PathBuf| match self.kind {
-            Wipe | RestartAllWithWipe => clear_directory(&path),
-            OldCopy | RestartAllWithOldCopy => {
-                let copy_path = path.with_extension("copy");
-                clear_directory(&path)?;
-                copy_directory(&copy_path, &path)?;
-                Ok(fs::remove_dir_all(copy_path)?)
-            }
-            BitFlip | RestartAllWithBitFlip => flip_bit(&path, false, random),
-            LastBatchFlip => flip_bit(&path, true, random),
-            _ => Ok(()),
-        };
-        testbed
-            .cluster
-            .get_data_directories(self.machine)
-            .into_iter()
-            .try_for_each(damage_directory)
     }
 
     fn break_disks(&self, testbed: &mut Testbed) -> Result<()> {
@@ -394,9 +396,4 @@ fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
         })?;
     }
     Ok(())
-}
-
-pub fn wipe_machine(testbed: &mut Testbed, machine: usize) -> Result<()> {
-    testbed.cluster.kill(machine);
-    testbed.cluster.get_data_directories(machine).iter().try_for_each(|path| clear_directory(path))
 }

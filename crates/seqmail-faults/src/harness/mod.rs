@@ -5,6 +5,8 @@ mod disks;
 mod faults;
 mod namespace;
 mod network;
+mod operator;
+mod outage;
 mod restore;
 mod testbed;
 
@@ -15,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use fastrand::Rng;
 
+use self::damage::DiskFault;
 use self::faults::{ActiveFault, FaultKind};
 use self::testbed::Testbed;
 use crate::checker::check_directory;
@@ -34,6 +37,9 @@ pub struct RunOptions {
     machine_count: u8,
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..=8))]
     nodes_per_machine: u8,
+    /// The longest pause or boot delay of the `outage-with-` kinds
+    #[arg(long = "max-outage", value_name = "SECONDS", default_value_t = 60)]
+    max_outage_s: u32,
     /// Use no namespace or mount, even as root
     #[arg(long = "unprivileged")]
     is_unprivileged: bool,
@@ -118,12 +124,12 @@ impl Injector {
     fn run_episode(&mut self, kind: FaultKind, kinds: &[FaultKind]) -> Result<()> {
         self.sleep_random(100, 1500)?;
         let mut machine = self.choose_machine(None);
-        faults::prepare_fault(&mut self.testbed, &mut self.random, kind, &mut machine)?;
+        faults::prepare_fault(&mut self.testbed, kind, &mut machine)?;
         let mut first = self.begin_fault(kind, machine)?;
         self.sleep_random(10, 4000)?;
 
         let second_kinds: Vec<_> = kinds.iter().filter(|kind| kind.can_be_second()).collect();
-        let has_second = self.random.f64() < SECOND_FAULT_PROBABILITY && kind.allows_second();
+        let has_second = self.random.f64() < SECOND_FAULT_PROBABILITY;
         match self.random.choice(second_kinds).filter(|_| has_second) {
             None => first.lift(&mut self.testbed, &mut self.random)?,
             Some(&second_kind) => self.inject_second_fault(&mut first, second_kind)?,
@@ -137,6 +143,10 @@ impl Injector {
 
     fn inject_second_fault(&mut self, first: &mut ActiveFault, kind: FaultKind) -> Result<()> {
         self.counts.second_count += 1;
+        // The survivors of a lost machine may have no evidence left once another of them fails.
+        if first.kind.get_disk_fault() == Some(DiskFault::Loss) {
+            self.testbed.operator.declarable_machine = Some(first.machine);
+        }
         let is_overlapping = self.random.bool() && first.kind.allows_overlap();
         if !is_overlapping {
             first.lift(&mut self.testbed, &mut self.random)?;

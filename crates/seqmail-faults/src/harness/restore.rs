@@ -6,7 +6,8 @@ use std::fs;
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 
-use super::faults::{cut_power, wipe_machine};
+use super::damage::wipe_machine;
+use super::faults::cut_power;
 use super::testbed::{SPARE_MACHINE_COUNT, Testbed};
 use crate::load::{Role, draw_duration, tolerate_faults};
 

@@ -16,10 +16,13 @@ use super::RunOptions;
 use super::damage::remove_old_journals;
 use super::disks::Disk;
 use super::network::Network;
+use super::operator::{Operator, run_operator};
 use crate::load::{Load, list_worker_ids};
 
 /// How many machines can be added to the initial ones.
 pub const SPARE_MACHINE_COUNT: usize = 2;
+
+const MAX_VOTER_COUNT: usize = 5;
 
 pub struct Testbed {
     // The fields drop in this order: the clients end first, and a frozen node can end only after
@@ -36,6 +39,8 @@ pub struct Testbed {
     pub faulty_machines: BTreeSet<usize>,
     /// The machine whose disk fault entitles its nodes to exit.
     pub exiting_machine: Option<usize>,
+    pub operator: Operator,
+    pub max_outage: Duration,
     leader_address: Arc<Mutex<Option<String>>>,
     eviction_count: u32,
     pub directory: PathBuf,
@@ -83,6 +88,8 @@ impl Testbed {
             table,
             faulty_machines: BTreeSet::new(),
             exiting_machine: None,
+            operator: Operator::default(),
+            max_outage: Duration::from_secs(options.max_outage_s.into()),
             leader_address,
             eviction_count: 0,
             directory: directory.to_owned(),
@@ -97,6 +104,10 @@ impl Testbed {
     pub fn finish(mut self) -> Result<()> {
         println!("{:>10}  client processes killed", self.load.kill_count);
         println!("{:>10}  healthy nodes evicted", self.eviction_count);
+        let operator = &self.operator;
+        println!("{:>10}  declarations of a lost machine", operator.declaration_count);
+        println!("{:>10}  reports of lost writes", operator.lost_write_reports.len());
+        println!("{:>10}  diverged nodes", operator.diverged_nodes.len());
         let result = self.load.finish(&mut || {
             ensure!(self.signals.poll_signal().is_none(), Interrupted);
             self.cluster.check_processes()
@@ -182,6 +193,7 @@ impl Testbed {
             Ok(idle_shard.map(|(shard, _)| format!("shard {shard} commits no turn")))
         })?;
         self.wait_until(Self::find_missing_redundancy)?;
+        self.check_node_ids(&previous_table)?;
         self.report_evictions(&previous_table);
         for (node_id, member) in self.table.members.iter().filter(|(_, member)| member.is_up) {
             if let Some(machine) = self.cluster.find_machine(&member.address) {
@@ -193,16 +205,19 @@ impl Testbed {
             }
         }
         self.faulty_machines.clear();
+        self.operator.clear_faults();
         Ok(())
     }
 
-    /// Updates `table`.
+    /// Updates `table`, and acts as the operator.
     pub fn find_missing_redundancy(&mut self) -> Result<Option<String>> {
-        match self.client.wait_until_redundant() {
+        let result = self.client.wait_until_redundant();
+        let status = self.client.get_status()?;
+        run_operator(self, &status)?;
+        match result {
             Err(error @ ClientError::Timeout { .. }) => return Ok(Some(error.to_string())),
             result => result?,
         }
-        let status = self.client.get_status()?;
         check_actor_faults(&status)?;
         let Some(table) = status.table else { return Ok(Some("no node has a table".to_owned())) };
         let joined_ids: BTreeMap<_, _> = (status.nodes.iter())
@@ -220,10 +235,12 @@ impl Testbed {
         if let Some(node_id) = up_ids.find(|node_id| !is_joined(node_id)) {
             return Ok(Some(format!("stopped node {node_id} counts as up")));
         }
-        // A lost voter can be replaced only on a machine that has none.
+        // Each machine that is up has a voter, up to the limit.
         let voter_count = table.controllers.iter().filter(|node_id| is_joined(node_id)).count();
-        if voter_count < table.controllers.len().min(machines.len()) {
-            return Ok(Some(format!("only {voter_count} of {:?} are up", table.controllers)));
+        let eligible = table.members.iter().filter(|(node_id, _)| table.is_eligible(**node_id));
+        let machine_names: BTreeSet<_> = eligible.map(|(_, member)| &member.machine).collect();
+        if voter_count < machine_names.len().min(MAX_VOTER_COUNT) {
+            return Ok(Some(format!("{voter_count} voters of {:?} are up", table.controllers)));
         }
         self.table = table;
         Ok(None)
@@ -242,6 +259,22 @@ impl Testbed {
             *counts.entry(shard.0).or_default() += pair_counts.handled_total;
         }
         Ok(Some(counts))
+    }
+
+    /// A node takes a new id when it finds its journal damaged, which only a disk fault explains.
+    fn check_node_ids(&self, previous_table: &Table) -> Result<()> {
+        for (node_id, before) in previous_table.members.iter().filter(|(_, member)| member.is_up) {
+            let is_replaced = (self.table.members.iter()).any(|(id, member)| {
+                member.is_up && member.address == before.address && id != node_id
+            });
+            if let Some(machine) = self.cluster.find_machine(&before.address) {
+                ensure!(
+                    !is_replaced || self.operator.is_replacement_expected(machine),
+                    "node {node_id} of machine {machine} has discarded an intact journal"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// An eviction costs time and no data, and a busy host can cause one, so it is only reported.
