@@ -11,7 +11,6 @@ use seqmail_core::time::Instant;
 
 use super::{Fault, World};
 use crate::checker::{Violation, ensure};
-use crate::disk::DiskImage;
 
 /// How long a destroyed machine is awaited before it is declared lost.
 const REACTION_TIME: Duration = Duration::from_secs(3);
@@ -94,7 +93,7 @@ impl World {
         Ok(())
     }
 
-    /// Only a disk that has lost synced writes may be reported, or may cost a commit.
+    /// Only a disk that has lost synced writes may be reported, and one alone costs no commit.
     fn check_disk_reports(&self) -> Result<(), Violation> {
         for node in &self.nodes {
             let is_reported =
@@ -108,14 +107,12 @@ impl World {
             );
         }
         let table = self.environment.tables.get_newest();
+        let changed_count = self.nodes.iter().filter(|node| node.disk.was_changed).count();
+        let declarations = &self.operator.declarations;
         for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
             let is_valid = match divergence.has_lost_commit() {
-                true => self.nodes.iter().any(|node| node.disk.was_changed),
-                // A disk that was replaced counts as lost, and an old copy of it may return.
-                false => {
-                    self.operator.declarations.contains_key(node_id)
-                        || self.nodes[DiskImage::get_node_index(*node_id)].disk.was_changed
-                }
+                true => changed_count + usize::from(!declarations.is_empty()) >= 2,
+                false => changed_count > 0 || declarations.contains_key(node_id),
             };
             ensure!(is_valid, Recovery, "no fault explains that {divergence}");
         }
