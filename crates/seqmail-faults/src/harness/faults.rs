@@ -323,6 +323,11 @@ fn add_filter(
     machine: usize,
     mut others: Vec<usize>,
 ) -> Result<FilterId> {
+    if kind == Isolate {
+        // A machine that is away now may return during the fault.
+        others =
+            (0..testbed.cluster.get_machine_count()).filter(|other| *other != machine).collect();
+    }
     ensure!(!others.is_empty(), "the fault {kind} needs a second running machine");
     let mut side = vec![machine];
     match kind {
