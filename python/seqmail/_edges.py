@@ -29,8 +29,9 @@ def convert_edges(edges: Any) -> tuple[NDArray[np.uint64], list[str] | None]:
 
 def get_column_names(table: Any) -> list[str] | None:
     if isinstance(table, list):
-        # Named tuples, as from `DataFrame.itertuples`.
-        names = getattr(table[0], "_fields", None)
+        # Named tuples, as from `DataFrame.itertuples`, or the series of `DataFrame.iterrows`.
+        row = table[0]
+        names = row.keys() if hasattr(row, "keys") else getattr(row, "_fields", None)
     else:
         # Arrow's `columns` are the data.
         names = getattr(table, "column_names", getattr(table, "columns", None))

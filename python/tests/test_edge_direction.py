@@ -23,7 +23,8 @@ def test_target_may_come_first(tmp_path: Path, source: str, target: str) -> None
     frame = build_reversed_frame(source, target)
     frame.to_csv(path := tmp_path / "edges.csv", index=False)
     arrow_table = pytest.importorskip("pyarrow").table(frame)
-    tables: list[Any] = [frame, arrow_table, frame.itertuples(index=False)]
+    rows = [row for _, row in frame.iterrows()]
+    tables: list[Any] = [frame, arrow_table, frame.itertuples(index=False), rows]
     for topology in [*map(Topology, tables), Topology.load(path)]:
         assert topology.edges.tolist() == EDGES
 
