@@ -38,6 +38,24 @@ failure stops it. `launch` therefore starts processes from a copy.
 - A copied executable loses `$ORIGIN` and what lies beside `current_exe`. The original path is used for as long as it is
   the launcher's own inode. Each process checks its digest against the launch's record, so a race only costs a restart.
 
+## Files that a script reads as it starts
+
+Keeping only the modules left the same fault one step away. With `PARAMETERS = json.load(open("params.json"))` at the top of
+the script, an edit of that file and one killed node gave totals of 200 and about 125,000 in one run, with exit status 0.
+So did a script that parses the launch's own `config.toml`, and an experiment that `runpy.run_path` or
+`spec_from_file_location` loads.
+
+| Option | Why not, or why |
+|-|-|
+| Compare the values of the script's globals | A start time, a host name or a process id differs in correct programs. |
+| An audit hook on `open` | It cannot be removed, is also called for every `id()`, and cannot redirect a read. |
+| Keep every file that is read | Data sets are large, and a cache that the first process builds would change the code's id. |
+| Let the first node pin each file, outside the id | A fix of the file after a failure would silently have no effect. |
+| Wrap `open` until `app.main()`, and add files with a configuration's suffix to the code | Chosen. They get the copy, the comparison and the upgrade flags of modules. |
+
+The launcher starts as a plain script, so it records only from `import seqmail` on. A node starts from the copy and sees
+every read, so it refuses an earlier one. Native code that opens a file itself is not seen, and neither is a Rust program.
+
 ## Changed code at the next launch
 
 Keeping the old code silently is right for an edit that was meant for another experiment, and wrong for a fix: the user

@@ -31,6 +31,9 @@ from seqmail._native import (
     Timer,
     Topology,
 )
+from seqmail._startup_files import record_startup_files as _record_startup_files
+
+_record_startup_files()
 
 __version__ = VERSION
 

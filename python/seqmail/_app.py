@@ -15,6 +15,7 @@ from seqmail._formats import Array
 from seqmail._handler_process import prepare_handler_process
 from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
+from seqmail._startup_files import StartupFiles
 from seqmail._user_code import application_packages
 
 ActorClass = TypeVar("ActorClass", bound=type)
@@ -129,6 +130,8 @@ class App:
 
     def _find_code(self) -> str | dict[str, bytes]:
         if self._code_version is not None:
+            if StartupFiles.installed:
+                StartupFiles.installed.uninstall()
             return str(self._code_version)
         if sys.argv[1:2] not in (["launch"], ["drive"], ["node"]):
             return {}

@@ -15,9 +15,11 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
+from seqmail._errors import SeqmailError
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
+from seqmail._startup_files import StartupFiles
 from seqmail._user_code import get_root, is_library_root
 
 # Stands for an import whose module name is computed.
@@ -31,13 +33,15 @@ def freeze_code(application_modules: Iterable[str]) -> dict[str, bytes]:
     """
     collector = _Collector({name.partition(".")[0] for name in application_modules})
     finder = next((entry for entry in sys.meta_path if isinstance(entry, SavedCodeFinder)), None)
+    if startup_files := StartupFiles.installed:
+        collector.add_startup_files(startup_files)
     for name, module in list(sys.modules.items()):
         collector.add_loaded_module(name, module)
     if finder is None:
         collector.add_imported_modules()
         finder = _install_finder(collector.files, None)
     finder.is_refused = collector.is_late_user_module
-    _pass_code_to_child_processes(finder)
+    _pass_code_to_child_processes(finder, startup_files)
     # A module that did not come from the copy must equal it, or the launch refuses this process.
     return finder.files | collector.files
 
@@ -63,12 +67,14 @@ def build_saved_code_command() -> tuple[str, list[str]] | None:
     return executable, [*options, "-P", run_saved_code.__code__.co_filename, description]
 
 
-def _pass_code_to_child_processes(finder: SavedCodeFinder) -> None:
+def _pass_code_to_child_processes(
+    finder: SavedCodeFinder, startup_files: StartupFiles | None
+) -> None:
     """A worker that `multiprocessing` spawns would otherwise load the script from its file."""
     get_data, main_module = multiprocessing.spawn.get_preparation_data, sys.modules["__main__"]
 
     def get_preparation_data(name: str) -> dict[str, Any]:
-        data = get_data(name) | {"seqmail_code": _FinderInstaller(finder)}
+        data = get_data(name) | {"seqmail_code": _FinderInstaller(finder, startup_files)}
         if "init_main_from_path" in data and (key := _get_script_key(main_module)) != "__main__.py":
             del data["init_main_from_path"]
             data["init_main_from_name"] = key.removesuffix(".py")
@@ -78,16 +84,20 @@ def _pass_code_to_child_processes(finder: SavedCodeFinder) -> None:
 
 
 class _FinderInstaller:
-    """Unpickling it installs a copy of the finder."""
+    """Unpickling it installs a copy of the finder, and of the startup files if they are saved."""
 
-    def __init__(self, finder: SavedCodeFinder) -> None:
-        self._finder = finder
+    def __init__(self, finder: SavedCodeFinder, startup_files: StartupFiles | None) -> None:
+        self._finder, self._startup_files = finder, startup_files
 
     def __reduce__(self) -> tuple[Any, ...]:
-        return _install_finder, (self._finder.files, self._finder.directory)
+        return _install_finder, (self._finder.files, self._finder.directory, self._startup_files)
 
 
-def _install_finder(files: dict[str, bytes], directory: Path | None) -> SavedCodeFinder:
+def _install_finder(
+    files: dict[str, bytes], directory: Path | None, startup_files: StartupFiles | None = None
+) -> SavedCodeFinder:
+    if startup_files and directory:
+        startup_files.install()
     sys.meta_path.insert(0, finder := SavedCodeFinder(files, directory))
     return finder
 
@@ -100,6 +110,16 @@ class _Collector:
         # Each yields module names that have not been looked up.
         self._pending_names: list[Iterator[str]] = []
         self._specs: dict[str, ModuleSpec | None] = {}
+        self._startup_paths: set[Path] = set()
+
+    def add_startup_files(self, startup_files: StartupFiles) -> None:
+        self.files |= startup_files.uninstall()
+        self._startup_paths = startup_files.read_paths
+        if startup_files.early_paths:
+            raise SeqmailError(
+                f"the script reads {startup_files.early_paths[0]} before `import seqmail`, so the "
+                "run cannot keep its content; import seqmail first"
+            )
 
     def add_loaded_module(self, name: str, module: ModuleType) -> None:
         # Any other attribute access would load a lazy module.
@@ -108,7 +128,9 @@ class _Collector:
         if isinstance(attributes.get("__loader__"), SavedSourceLoader):
             return
         if isinstance(spec, ModuleSpec):
-            self._add_spec(spec)
+            # The script may have loaded the module from a path, and so from the saved copy.
+            if Path(str(spec.origin)) not in self._startup_paths:
+                self._add_spec(spec)
         elif name == "__main__" and path and Path(path).is_file():
             self._add_file(_get_script_key(module), Path(path), "")
 

@@ -1,0 +1,128 @@
+"""A run keeps the configuration files that its script reads as it starts."""
+
+import os
+import re
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from test_code_versions import LAUNCH, read_values, run_python, wait_until, write_files
+
+SCRIPT = """
+import importlib.util, json, multiprocessing, os, pathlib, runpy, sys, tempfile, tomllib, warnings
+warnings.warn("this reads the script's source")
+import seqmail
+
+app = seqmail.App("script")
+
+def load_module(name, is_registered):
+    spec = importlib.util.spec_from_file_location(name, f"experiments/{name}.py")
+    module = importlib.util.module_from_spec(spec)
+    if is_registered:
+        sys.modules[name] = module
+    spec.loader.exec_module(module)
+    return module
+
+with open("../outside.toml", "rb") as file:
+    assert file.name == "../outside.toml"
+    VALUES = [
+        tomllib.load(file)["VALUE"],
+        tomllib.loads(pathlib.Path(__file__).with_name("beside.toml").read_text())["VALUE"],
+        runpy.run_path("experiments/executed.py")["VALUE"],
+        load_module("loaded", False).VALUE,
+        load_module("registered", True).VALUE,
+    ]
+
+# A file that each process writes for itself is not code.
+own_path = pathlib.Path(f"process-{os.getpid()}.json")
+own_path.write_text(str(os.getpid()))
+assert own_path.read_text() == str(os.getpid())
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key):
+        self.values = None
+
+    def handle(self, context, sender, message):
+        self.values = list(VALUES)
+
+@app.on_start
+def supply_input(run):
+    run.wait_until(lambda: pathlib.Path("waiting").touch() or not pathlib.Path("hold").exists())
+    for key in range(24):
+        run.send(seqmail.Address(Cell, key), None)
+
+@app.finish_when
+def is_finished(run):
+    return all(cell and cell.values for cell in run.client.read_many(Cell, range(24)))
+
+def get_values():
+    return VALUES
+
+@app.on_finish
+def write_results(run):
+    with multiprocessing.get_context("spawn").Pool(1) as pool:
+        rows = [VALUES, pool.apply(get_values)]
+    rows += [cell.values for cell in run.client.read_many(Cell, range(24))]
+    (run.results_directory / "values.json").write_text(json.dumps(rows))
+
+if __name__ == "__main__":
+    app.main()
+"""
+MODULE_NAMES = [f"experiments/{name}.py" for name in ("executed", "loaded", "registered")]
+FILES = dict.fromkeys(["../outside.toml", "beside.toml", *MODULE_NAMES], "VALUE = 1")
+ROW_COUNT = 26
+
+
+@contextmanager
+def start_held_launch(directory: Path, *target: str) -> Iterator[subprocess.Popen[bytes]]:
+    write_files(directory, {"model.py": SCRIPT, "hold": ""} | FILES)
+    with subprocess.Popen([sys.executable, *target, *LAUNCH], cwd=directory) as launcher:
+        try:
+            wait_until(lambda: (directory / "waiting").exists() or launcher.poll() is not None)
+            yield launcher
+        finally:
+            launcher.kill()
+
+
+@pytest.mark.parametrize("target", ["model.py", "-m model"])
+def test_restarted_nodes_and_driver_read_the_original_files(tmp_path: Path, target: str) -> None:
+    directory = tmp_path / "project"
+    with start_held_launch(directory, *target.split()) as launcher:
+        write_files(directory, FILES, value=1000)
+        for path in Path(f"/proc/{launcher.pid}/task").glob("*/children"):
+            for child in path.read_text().split():
+                os.kill(int(child), signal.SIGKILL)
+        (directory / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(directory) == [[1] * 5] * ROW_COUNT
+
+
+def test_interrupted_run_takes_a_changed_file_only_on_request(tmp_path: Path) -> None:
+    directory = tmp_path / "project"
+    with start_held_launch(directory, "model.py") as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (directory / "hold").unlink()
+    write_files(directory, {"beside.toml": "VALUE = 2"})
+    result = run_python(directory, "model.py", *LAUNCH)
+    assert result.returncode == 1
+    pattern = r"differs in startup-files/beside.toml from .*`--upgrade-from (\w+)`"
+    match = re.search(pattern, result.stderr)
+    assert match, result.stderr
+    result = run_python(directory, "model.py", *LAUNCH, "--upgrade-from", match[1])
+    assert result.returncode == 0, result.stderr
+    assert read_values(directory) == [[1, 2, 1, 1, 1]] * ROW_COUNT
+
+
+def test_file_that_is_read_before_the_import_of_seqmail_is_refused(tmp_path: Path) -> None:
+    script = "import pathlib; pathlib.Path('early.json').read_text()" + SCRIPT
+    write_files(directory := tmp_path / "project", {"model.py": script, "early.json": "1"} | FILES)
+    result = run_python(directory, "model.py", *LAUNCH)
+    assert result.returncode == 1
+    assert "early.json before `import seqmail`" in result.stderr
