@@ -1,17 +1,19 @@
-"""Keeps a `functools` cache, which a failover empties, from changing any random number."""
+"""Keeps a `functools` cache, which a failover empties, from changing any result."""
 
 import functools
 import itertools
 from typing import Any
 
 from seqmail._errors import StateError
+from seqmail._global_scan import Global
 from seqmail._global_values import is_generator
+from seqmail._global_watch import watch_value
 from seqmail._native import call_with_streams, get_streams
-from seqmail._object_graph import is_constant, walk_objects
+from seqmail._object_graph import UNORDERED_LABEL, is_constant, walk_objects
 from seqmail._references import replace_references
 from seqmail._streams import Streams, read_generator_state
 
-# The search for generators in the arguments is slow, so it ends after this many misses and objects.
+# The checks of the arguments and the result are slow, so they end after so many misses and objects.
 _CHECKED_MISS_COUNT = 16
 _MAX_CHECKED_OBJECT_COUNT = 1000
 
@@ -52,6 +54,9 @@ def _wrap_function(cached_function: Any) -> Any:
                 "failover, which empties its cache. Keep its results in an attribute of the actor. "
                 f"If they do not depend on those numbers, call seqmail.declare_cache({name!r})"
             )
+        # Every caller shares the result. That of other arguments may be part of an actor's state.
+        if miss_count < _CHECKED_MISS_COUNT and is_constant(key) and not is_constant(result):
+            watch_value(Global((name, UNORDERED_LABEL), result))
         miss_count += 1
         return result
 

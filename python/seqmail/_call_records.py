@@ -22,6 +22,7 @@ from seqmail._native import (
     encode_state,
     get_streams,
 )
+from seqmail._streams import read_generator_state
 
 # `crates/seqmail-python/src/actor.rs` reads it too. It holds a directory and a number of actors.
 RECORDING_VARIABLE = "SEQMAIL_CALL_RECORDING"
@@ -131,7 +132,9 @@ def _list_outcomes(
         arguments, options = pickle.loads(pickled)
         outcomes[f"context.{name} (call {index + 1}): arguments"] = [*arguments, *options.values()]
     outcomes["the position of context.random"] = generator.bit_generator.state
-    outcomes["the position of the global random streams"] = streams.get_state()[-1]
+    outcomes["the position of the global random streams"] = {
+        library: read_generator_state(stream) for library, stream in streams.items()
+    }
     return outcomes
 
 

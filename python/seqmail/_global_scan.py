@@ -15,8 +15,10 @@ from seqmail._main_module import get_import_name
 from seqmail._object_graph import ATOM_TYPES, UNORDERED_LABEL, Child, get_namespace
 from seqmail._user_code import is_user_module
 
-# The interpreter, `enum` and compilers such as PyTorch's keep their own records under these.
-_RESERVED_NAME = re.compile(r"__.*|_.*_|.*_\d{9,}_.*")
+# The interpreter and compilers such as PyTorch's keep their own records under these names.
+_RESERVED_NAME = re.compile(r"__.*|.*_\d{9,}_.*")
+# So does `enum`, in its classes and members.
+_ENUM_NAME = re.compile(r"_.*_")
 
 # A module's name, and the label of each reference from there
 Path = tuple[str, ...]
@@ -113,6 +115,8 @@ class GlobalScan:
 
     def is_watched(self, namespace: dict[str, Any], name: Any) -> bool:
         if not isinstance(name, str) or (id(namespace), name) in self._cache_variables:
+            return False
+        if _ENUM_NAME.fullmatch(name) and ("_member_map_" in namespace or "_value_" in namespace):
             return False
         is_special_method = name.endswith("__") and type(namespace.get(name)) is FunctionType
         return is_special_method or not _RESERVED_NAME.fullmatch(name)

@@ -10,6 +10,7 @@ import logging
 import operator
 import random
 import sys
+import threading
 import zlib
 from collections import deque
 from collections.abc import Callable, Iterator
@@ -25,6 +26,7 @@ from seqmail._object_graph import (
     Child,
     get_attributes,
     get_namespace,
+    is_constant,
     iterate_items,
     list_slot_names,
 )
@@ -37,7 +39,7 @@ CACHED_FUNCTION_TYPE = type(functools.cache(abs))
 # logger, a pool or a progress bar, are internals, which change in ordinary use.
 _DATA_MODULES = (
     *("abc", "argparse", "builtins", "collections", "networkx", "sklearn", "types", "typing"),
-    *("torch.nn", "torch.optim"),
+    *("torch.nn", "torch.optim", "scipy.stats._qmc"),
 )
 _REFERENCE_NAMES: dict[type, tuple[str, ...]] = {
     BuiltinMethodType: ("__self__",),
@@ -82,6 +84,8 @@ def describe_value(value: Any) -> Description:
         return Description(cells, is_container=True)
     if value_type is MappingProxyType:
         return Description(iter([(".mapping", _get_mapping(value))]))
+    if issubclass(value_type, enum.Enum) and is_user_class(value_type):
+        return Description(iter([(".value", value._value_)]), vars(value))
     if issubclass(value_type, (*DEFINITION_TYPES, enum.Enum, logging.Logger)):
         return Description()
     if is_stream_proxy(value) or value_type is object:
@@ -112,12 +116,22 @@ def _get_mapping(proxy: MappingProxyType[str, Any]) -> Any:
 
 def _describe_memory(value: Any) -> Description | None:
     read: Callable[[Any], Any]
+    children: Iterator[Child] = iter(())
     if is_generator(value):
         read, byte_count = read_generator_state, 10_000
     elif issubclass(type(value), np.ndarray):
         if not value.flags.writeable or isinstance(value, np.memmap):
             return Description(is_opaque=value.flags.writeable)
         read, byte_count = _hash_array, value.nbytes
+        if value.dtype == object:
+            items = iterate_items(np.asarray(value).ravel().tolist())
+            children = ((f".flat{label}", item) for label, item in items)
+    elif type(value) is np.random.SeedSequence:
+        read, byte_count = operator.attrgetter("n_children_spawned"), 0
+    elif type(value) is threading.local:
+        read, byte_count = _list_thread_values, 5000
+    elif is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
+        read, byte_count = _hash_sparse_matrix, 200_000 + 40 * value.nnz
     elif issubclass(type(value), (bytearray, array.array)):
         read, byte_count = zlib.crc32, memoryview(value).nbytes
     elif is_instance_of_library(value, "torch", "Tensor"):
@@ -126,7 +140,7 @@ def _describe_memory(value: Any) -> Description | None:
         read, byte_count = _hash_table, 1_000_000 + 8 * value.size
     else:
         return None
-    return Description(read_content=functools.partial(read, value), byte_count=byte_count + 500)
+    return Description(children, None, False, functools.partial(read, value), byte_count + 500)
 
 
 def _hash_array(value: Any) -> Any:
@@ -142,7 +156,26 @@ def _hash_tensor(tensor: Any) -> Any:
     # `numpy()` would make the storage's size fixed.
     storage = tensor.untyped_storage()
     memory = (ctypes.c_char * storage.nbytes()).from_address(storage.data_ptr() or 1)
-    return tensor.shape, zlib.crc32(memory)
+    gradient = tensor.grad if tensor.is_leaf else None
+    return tensor.shape, zlib.crc32(memory), None if gradient is None else _hash_tensor(gradient)
+
+
+def _hash_sparse_matrix(matrix: Any) -> Any:
+    # An operation that only reads may sort the entries in place.
+    entries = matrix.tocoo(copy=True)
+    entries.sum_duplicates()
+    return entries.shape, *map(_hash_array, (entries.row, entries.col, entries.data))
+
+
+def _list_thread_values(local: threading.local) -> Any:
+    """It refers to a dictionary with each thread's attributes."""
+    tables = [table for table in gc.get_referents(local) if type(table) is dict]
+    return {
+        (name, repr(value) if is_constant(value) else id(value))
+        for attributes in gc.get_referents(*tables)
+        if type(attributes) is dict
+        for name, value in list(attributes.items())
+    }
 
 
 def _hash_table(table: Any) -> Any:
@@ -169,7 +202,8 @@ def _describe_instance(value: Any) -> Description:
     value_type: Any = type(value)
     if not _has_only_data(value_type):
         # A value with its own hash, such as a path or a date, is immutable by convention.
-        return Description(is_opaque=value_type.__hash__ in (None, object.__hash__))
+        is_opaque = value_type.__hash__ in (None, object.__hash__)
+        return Description(_iterate_generators(value, depth=2), is_opaque=is_opaque)
     namespace, slot_names = get_namespace(value), list_slot_names(value_type)
     slots = get_attributes(value).items() if slot_names else ()
     children = itertools.chain(
@@ -179,6 +213,16 @@ def _describe_instance(value: Any) -> Description:
     )
     is_container = bool(slot_names) or issubclass(value_type, (dict, list, set, deque))
     return Description(children, namespace, is_container)
+
+
+def _iterate_generators(value: Any, depth: int) -> Iterator[Child]:
+    """Finds the NumPy generators of a library's object, such as a SciPy distribution."""
+    for name, item in list((get_namespace(value) or {}).items()):
+        if is_generator(item) and not isinstance(item, random.Random):
+            yield f".{name}", item
+        elif depth > 1 and not issubclass(type(item), DEFINITION_TYPES):
+            for label, generator in _iterate_generators(item, depth - 1):
+                yield f".{name}{label}", generator
 
 
 @functools.cache

@@ -7,20 +7,24 @@ import functools
 import gc
 import itertools
 import operator
+import time
 from collections import defaultdict, deque
 from collections.abc import Callable, Iterator
 from typing import Any
 
 from seqmail._errors import StateError
 from seqmail._global_scan import Global, Path, scan
-from seqmail._global_values import Description, is_generator
-from seqmail._native import Address
+from seqmail._global_values import Description, is_generator, is_instance_of_library
+from seqmail._native import Address, watch_references
 from seqmail._object_graph import DEFINITION_TYPES, format_item_label, is_constant
 from seqmail._user_code import is_user_module
 
 # About 100 microseconds of checking. A reference costs as much as this many bytes of an array.
 _GROUP_BYTES = 200_000
+_SLOW_GROUP_BYTES = 10 * _GROUP_BYTES
 _REFERENCE_BYTES = 40
+# About 2 microseconds in native code
+_TURN_GROUP_BYTES = 600 * _REFERENCE_BYTES
 _ABSENT = object()
 # Its element separates the references of two containers.
 _SEPARATOR = (_ABSENT,)
@@ -109,14 +113,20 @@ class _Group:
         self._references = new
         return [path for watch in list(self._container_watches) if (path := watch.find_change())]
 
+    def watch_every_turn(self) -> None:
+        watch_references(self._containers, tuple(self._references))
+
     def find_changes(self) -> list[Path]:
         paths = self.find_container_changes()
         return paths + [path for watch in self.content_watches if (path := watch.find_change())]
 
 
-# The first group has the small globals nearest to their modules. The others take turns.
-_first_group = _Group()
+# The turn group has the small containers nearest to their modules, and the first group the other
+# small globals. The other groups take turns, and the slowest ones apart from the rest.
+_turn_group, _first_group = _Group(), _Group()
 _other_groups: deque[_Group] = deque()
+_slow_groups: deque[_Group] = deque()
+_tiers = deque([_turn_group]), deque([_first_group]), _other_groups, _slow_groups
 _unreported_paths: list[Path] = []
 _errors: dict[Address, str] = {}
 _running_imports: list[str] = []
@@ -125,19 +135,43 @@ _running_imports: list[str] = []
 def watch_globals() -> None:
     scan.on_found = _add_watches
     scan.add_new_modules()
+    _turn_group.watch_every_turn()
+
+
+def watch_value(found: Global) -> None:
+    with scan.lock:
+        scan.add_globals([found])
+        _turn_group.watch_every_turn()
 
 
 def check_globals(actor: Address, tier: int) -> None:
-    """Tier 0 is the first group, and tier 1 the next of the others."""
+    """Checks the next group of `tier`."""
     with scan.lock:
-        if (tier and not _other_groups) or _is_importing_user_module():
+        groups = _tiers[tier]
+        if not groups or _is_importing_user_module():
             return
-        _other_groups.rotate(-tier)
-        paths = _unreported_paths + (_other_groups[-1] if tier else _first_group).find_changes()
+        groups.rotate(-1)
+        group = groups[-1]
+        paths = _unreported_paths + group.find_changes()
         _unreported_paths.clear()
+        if group is _turn_group:
+            group.watch_every_turn()
     if paths:
-        _errors[actor] = _describe_change(paths[0])
+        _errors[actor] = _describe_change(paths[0], "this turn, or by an earlier one on its node")
         raise StateError(_errors[actor])
+
+
+def check_all_globals() -> None:
+    """Runs before a checkpoint. It keeps failing until a turn has reported the change."""
+    while True:
+        with scan.lock:
+            if not _is_importing_user_module():
+                for group in _list_groups():
+                    _unreported_paths.extend(group.find_changes())
+                if _unreported_paths:
+                    raise StateError(_describe_change(_unreported_paths[0], "a handler"))
+                return
+        time.sleep(0.01)
 
 
 def raise_earlier_error(actor: Address) -> None:
@@ -149,7 +183,8 @@ def accept_changes_of_import(name: str, import_module: Callable[[], Any]) -> Any
     """Every process runs a module's code, so what that changes, such as a registry, is no error."""
     with scan.lock:
         if not _running_imports:
-            _unreported_paths.extend(_first_group.find_container_changes())
+            for group in (_turn_group, _first_group):
+                _unreported_paths.extend(group.find_container_changes())
         _running_imports.append(name)
     try:
         return import_module()
@@ -158,8 +193,13 @@ def accept_changes_of_import(name: str, import_module: Callable[[], Any]) -> Any
             _running_imports.remove(name)
             if is_user_module(name) and not _is_importing_user_module():
                 scan.add_new_modules()
-                for group in (_first_group, *_other_groups):
+                for group in _list_groups():
                     group.find_container_changes()
+                _turn_group.watch_every_turn()
+
+
+def _list_groups() -> list[_Group]:
+    return list(itertools.chain(*_tiers))
 
 
 def _is_importing_user_module() -> bool:
@@ -169,7 +209,11 @@ def _is_importing_user_module() -> bool:
 def _add_watches(owner: Global, description: Description) -> None:
     for container in _iterate_containers(owner, description):
         watch = _ContainerWatch(owner, container)
-        _reserve_group(watch.byte_count).add_container_watch(watch)
+        if _turn_group.byte_count + watch.byte_count <= _TURN_GROUP_BYTES:
+            _turn_group.byte_count += watch.byte_count
+            _turn_group.add_container_watch(watch)
+        else:
+            _reserve_group(watch.byte_count).add_container_watch(watch)
     if description.read_content:
         group = _reserve_group(description.byte_count)
         group.content_watches.append(_ContentWatch(owner, description.read_content))
@@ -185,6 +229,8 @@ def _iterate_containers(owner: Global, description: Description) -> Iterator[Any
 def _reserve_group(byte_count: int) -> _Group:
     if byte_count < _GROUP_BYTES // 8 and _first_group.byte_count + byte_count <= _GROUP_BYTES:
         group = _first_group
+    elif byte_count > _SLOW_GROUP_BYTES:
+        _slow_groups.append(group := _Group())
     else:
         if not _other_groups or _other_groups[-1].byte_count + byte_count > _GROUP_BYTES:
             _other_groups.append(_Group())
@@ -199,16 +245,19 @@ def _is_equivalent(before: Any, after: Any) -> bool:
     )
 
 
-def _describe_change(path: Path) -> str:
+def _describe_change(path: Path, cause: str) -> str:
     def is_attribute(label: str) -> bool:
         return label[1:].isidentifier() and not label.startswith(".__")
 
     variable = path[0] + "".join(itertools.takewhile(is_attribute, path[1:]))
     remedy = "Keep the value in an attribute of the actor"
-    if is_generator(scan.find_value(path)):
+    value = scan.find_value(path)
+    if is_instance_of_library(value, "torch", "Tensor") and value.requires_grad:
+        remedy += ", or call requires_grad_(False) if only its grad changes"
+    if is_generator(value):
         remedy = "Draw from context.random, or from a generator in an attribute of the actor"
     return (
-        f"the global {''.join(path)} was changed by this turn, or by an earlier one on its node. "
+        f"the global {''.join(path)} was changed by {cause}. "
         f"Globals and class attributes are not saved, so a failover would reset it. {remedy}. If "
         f"no result depends on it, call seqmail.declare_cache({variable!r}) beside its definition"
     )

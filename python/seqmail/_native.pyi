@@ -6,6 +6,7 @@ from typing import Any, ClassVar, Self, SupportsIndex, TypeAlias, TypeVar, final
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
+from typing_extensions import disjoint_base
 
 from seqmail._app import ActorType, App, Hooks
 from seqmail._streams import Streams
@@ -24,6 +25,7 @@ __all__ = [
     "ReplyTo",
     "Run",
     "StateRecorder",
+    "StreamMethod",
     "Timer",
     "Topology",
     "apply_set_layout",
@@ -36,6 +38,7 @@ __all__ = [
     "expand_path",
     "get_streams",
     "run_vote_mesh",
+    "watch_references",
 ]
 
 _T = TypeVar("_T")
@@ -274,6 +277,13 @@ def encode_state(
     actor: object, generator: np.random.Generator | None, streams: Streams | None
 ) -> bytes: ...
 def decode_state(actor_class: type, saved_state: bytes) -> tuple[Any, Any, Any]: ...
+def watch_references(containers: Sequence[Any], references: tuple[Any, ...]) -> None: ...
+
+@disjoint_base
+class StreamMethod:
+    def __new__(cls, library: str, name: str, target: list[Any]) -> Self: ...
+    def __call__(self, *arguments: Any, **options: Any) -> Any: ...
+
 def get_streams() -> Streams | None: ...
 def call_with_streams(streams: Streams | None, function: Callable[[], _T]) -> _T: ...
 def clear_streams() -> None: ...

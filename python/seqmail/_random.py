@@ -13,11 +13,11 @@ def create_generator(seed: int, group: int, key: int) -> np.random.Generator:
     return np.random.Generator(np.random.PCG64(np.random.SeedSequence(seed, spawn_key=spawn_key)))
 
 
-def get_generator_state(generator: Any) -> GeneratorState:
-    """Returns built-in values, which pickle several times faster than the generator."""
-    bit_generator = generator.bit_generator
-    seeds = bit_generator.seed_seq
-    return seeds.entropy, seeds.spawn_key, seeds.n_children_spawned, bit_generator.state
+def build_position(*values: int) -> dict[str, Any]:
+    """Returns the `state` of a PCG64."""
+    state, increment, has_half, half = values
+    position = {"state": {"state": state, "inc": increment}, "has_uint32": has_half}
+    return {"bit_generator": "PCG64", **position, "uinteger": half}
 
 
 def restore_generator(state: GeneratorState) -> np.random.Generator:

@@ -18,8 +18,10 @@ def list_bound_methods(objects: list[Any]) -> list[Any]:
 
 def replace_references(replacements: list[tuple[Any, Any]], excluded: object = None) -> None:
     """Each pair has an old and a new object. A tuple, and the list `excluded`, keep the old one."""
+    if not replacements:
+        return
     new_objects = {id(old): new for old, new in replacements}
-    holders = gc.get_referrers(*(old for old, _ in replacements)) if replacements else []
+    holders = gc.get_referrers(*(old for old, _ in replacements))
     # A class caches its attributes, so it must see the assignment.
     classes = {id(gc.get_referents(vars(cls))[0]): cls for cls in _list_classes()}
     for holder in holders:

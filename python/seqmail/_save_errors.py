@@ -10,7 +10,7 @@ from seqmail._errors import StateError
 from seqmail._native import Address
 from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, walk_objects
 from seqmail._reducers import list_tensor_hooks, reduce_special_object
-from seqmail._user_code import is_user_class
+from seqmail._user_code import is_user_data
 
 _MAX_PATH_LENGTH = 200
 # Smaller integers are not addresses.
@@ -56,10 +56,6 @@ def explain_loading_error(actor: object, error: BaseException) -> StateError:
 
 def check_id_keys(actor: object, loaded_actor: object) -> None:
     """Fails if the loaded actor still has the `id` of one of the original's objects as a key."""
-
-    def is_user_data(value: Any) -> bool:
-        return isinstance(value, CONTAINER_TYPES) or is_user_class(type(value))
-
     keys = {
         key: path
         for path, value in walk_objects(loaded_actor, "self", is_user_data)

@@ -14,11 +14,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._errors import StateError
+from seqmail._generator_state import restore_generators
 from seqmail._native import Address
 from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
 from seqmail._sentinels import SentinelId, restore_sentinel
-from seqmail._streams import Streams, restore_streams
+from seqmail._streams import Streams
 
 # offset, type code or dtype index, shape, strides, is_writeable, is_owner
 Layout = tuple[int, str | int, tuple[int, ...], tuple[int, ...], bool, bool]
@@ -44,13 +45,15 @@ def restore_actor(
     records: list[Record],
     segments: list[Segment],
     pickled_dtypes: bytes,
-    pickled_generators: bytes,
-    has_streams: bool = False,
+    pickled_generator: bytes,
+    has_generator_segment: bool = False,
 ) -> tuple[object, np.random.Generator | None, Streams | None]:
     actor: Any = object.__new__(actor_class)
-    source = io.BytesIO(pickled_generators)
-    streams = restore_streams(pickle.load(source)) if has_streams else None
-    generator = restore_generator(pickle.loads(rest)) if (rest := source.read()) else None
+    generator, streams = None, None
+    if has_generator_segment:
+        generator, streams = restore_generators(segments.pop()[0])
+    elif pickled_generator:
+        generator = restore_generator(pickle.loads(pickled_generator))
     dtypes = pickle.loads(pickled_dtypes) if pickled_dtypes else []
     # The roots have the ids -3, -2 and -1.
     roots = [generator and generator.bit_generator, generator, actor]

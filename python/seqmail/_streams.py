@@ -14,17 +14,12 @@ import pickle
 import random
 import sys
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Self
 
 import numpy as np
 
-from seqmail._mersenne_twister import (
-    encode_numpy_state,
-    encode_python_state,
-    set_numpy_state,
-    set_python_state,
-)
-from seqmail._native import clear_streams, get_streams
+from seqmail._native import StreamMethod, clear_streams, get_streams
+from seqmail._numpy_stream import NumpyStream
 from seqmail._references import list_bound_methods, replace_references
 
 # Each library's module and variable for its global generator
@@ -41,31 +36,33 @@ _seed_digests: dict[str, bytes] = {}
 class Streams(dict[str, Any]):
     """The generator of each library that one actor has drawn from."""
 
+    __slots__ = ("owner", "revision", "seed")
+
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
-        self.seed, self._owner = seed, owner
+        self.seed, self.owner = seed, owner
+        # It changes whenever a state moves to other memory.
+        self.revision = 0
 
     def __missing__(self, library: str) -> Any:
-        sources = repr((self.seed, self._owner, library, _seed_digests.get(library)))
+        sources = repr((self.seed, self.owner, library, _seed_digests.get(library)))
+        self.revision += 1
         return self.setdefault(library, _create_generator(library, sources.encode()))
 
-    def get_state(self) -> tuple[Any, ...]:
-        states = {library: _encode_state(library, generator) for library, generator in self.items()}
-        return self.seed, self._owner, states
 
-
-class _ProxyMethod:
+class _ProxyMethod(StreamMethod):
     """Replaces a function such as `random.random`. It equals the original, by which a compiler such
     as Numba may have registered its own implementation.
     """
 
-    def __init__(self, original: Any, method: Any) -> None:
-        # A tuple keeps the original from being replaced.
-        self._originals, self._method, self.__self__ = (original,), method, method.__self__
-        functools.update_wrapper(self, method, updated=())
-        self.__module__ = original.__module__
+    def __new__(cls, original: Any, proxy: Any, target: list[Any]) -> Self:
+        return super().__new__(cls, _proxy_libraries[type(proxy)], original.__name__, target)
 
-    def __call__(self, *arguments: Any, **options: Any) -> Any:
-        return self._method(*arguments, **options)
+    def __init__(self, original: Any, proxy: Any, target: list[Any]) -> None:
+        # A tuple keeps the original from being replaced.
+        self._originals, self.__self__ = (original,), proxy
+        self._method = getattr(proxy, original.__name__)
+        functools.update_wrapper(self, self._method, updated=())
+        self.__module__ = original.__module__
 
     def __eq__(self, other: object) -> bool:
         return other is self or other in self._originals
@@ -75,13 +72,6 @@ class _ProxyMethod:
 
     def __reduce__(self) -> Any:
         return self._method.__reduce__()
-
-
-def restore_streams(state: tuple[Any, ...]) -> Streams:
-    seed, owner, states = state
-    streams = Streams(seed, owner)
-    streams.update({library: _decode_state(library, saved) for library, saved in states.items()})
-    return streams
 
 
 def get_global_generator(library: str) -> Any:
@@ -126,8 +116,13 @@ def install_stream_proxies(*libraries: str) -> None:
             state = original.getstate() if library == "random" else read_generator_state(original)
             _seed_digests[library] = hashlib.sha256(repr(state).encode()).digest()
     for method in list_bound_methods(originals):
-        proxy = proxies[originals.index(method.__self__)]
-        replacements.append((method, _ProxyMethod(method, getattr(proxy, method.__name__))))
+        index = originals.index(method.__self__)
+        replacements.append((method, _ProxyMethod(method, proxies[index], targets[index])))
+    if "numpy" in libraries:
+        # This function would give a PCG64 the seed.
+        index = libraries.index("numpy")
+        seed_method = _ProxyMethod(np.random.seed, proxies[index], targets[index])
+        replacements.append((np.random.seed, seed_method))
     replace_references(replacements, excluded=originals)
     for target, original in zip(targets, originals, strict=True):
         target.append(original)
@@ -139,15 +134,10 @@ def _create_proxy(library: str, base: Any, target: list[Any]) -> Any:
         return target[0] if streams is None else streams[library]
 
     def forward_method(name: str) -> Callable[..., Any]:
-        function = getattr(base, name)
-
-        @functools.wraps(function)
-        def call_method(self: Any, *arguments: Any, **options: Any) -> Any:
-            streams = get_streams()
-            generator = target[0] if streams is None else streams[library]
-            return function(generator, *arguments, **options)
-
-        return call_method
+        call = StreamMethod(library, name, target)
+        return functools.wraps(getattr(base, name))(
+            lambda _, *arguments, **options: call(*arguments, **options)
+        )
 
     names = [name for name in dir(base) if name[0] != "_" and callable(getattr(base, name))]
     members = {
@@ -171,25 +161,8 @@ def _create_generator(library: str, sources: bytes) -> Any:
     if library == "random":
         return random.Random(digest)
     if library == "numpy":
-        return np.random.RandomState(np.frombuffer(digest, "<u4"))
+        return NumpyStream(int.from_bytes(digest))
     return importlib.import_module("torch").Generator().manual_seed(int.from_bytes(digest[:7]))
-
-
-def _encode_state(library: str, generator: Any) -> Any:
-    if library == "random":
-        return encode_python_state(generator)
-    return encode_numpy_state(generator) if library == "numpy" else read_generator_state(generator)
-
-
-def _decode_state(library: str, saved: Any) -> Any:
-    generator = _create_generator(library, b"")
-    if library == "random":
-        set_python_state(generator, saved)
-    elif library == "numpy":
-        set_numpy_state(generator, saved)
-    else:
-        generator.set_state(importlib.import_module("torch").tensor(np.frombuffer(saved, np.uint8)))
-    return generator
 
 
 def _is_seeded(library: str, generator: Any) -> bool:

@@ -4,8 +4,9 @@ import functools
 import sys
 import sysconfig
 from pathlib import Path
+from types import SimpleNamespace
 
-from seqmail._object_graph import get_namespace
+from seqmail._object_graph import CONTAINER_TYPES, get_namespace
 
 # The packages of the actor classes, which count even if they are installed.
 application_packages: set[str] = set()
@@ -27,6 +28,11 @@ def is_user_module(name: object) -> bool:
 
 def is_user_class(value_type: type) -> bool:
     return is_user_module(vars(value_type).get("__module__"))
+
+
+def is_user_data(value: object) -> bool:
+    """Whether the user's code, and not a library's, decides what `value` holds."""
+    return isinstance(value, (*CONTAINER_TYPES, SimpleNamespace)) or is_user_class(type(value))
 
 
 @functools.cache

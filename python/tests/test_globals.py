@@ -10,14 +10,19 @@ import logging
 import queue
 import random
 import re
+import threading
+import time
 import types
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import Any, ClassVar
 
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.sparse
+import scipy.stats
 
 import seqmail
 from seqmail import Address, Context, ReplyTo
@@ -54,6 +59,15 @@ class Access(enum.Flag):
     WRITE = 2
 
 
+class Stage(enum.Enum):
+    WARMUP = {"rate": 0.1}  # noqa: RUF012
+
+
+@functools.cache
+def get_history() -> list[int]:
+    return []
+
+
 def create_counter() -> Callable[[], int]:
     count = 0
 
@@ -67,6 +81,13 @@ def create_counter() -> Callable[[], int]:
 
 def remember(value: int, values: list[int] = []) -> None:  # noqa: B006
     values.append(value)
+
+
+def change_weights_later(marker: Path) -> None:
+    while not marker.exists():
+        time.sleep(0.01)
+    LARGE_WEIGHTS[5] += 1
+    marker.unlink()
 
 
 def import_plugin() -> Any:
@@ -99,6 +120,11 @@ GROUPS: collections.defaultdict[int, list[int]] = collections.defaultdict(list)
 CACHE: dict[int, int] = {}
 ALIASES = [CACHE]
 MODEL = None
+THREAD_VALUES, SEEDS, OBJECTS = threading.local(), np.random.SeedSequence(0), np.array([{}])
+SPARSE = scipy.sparse.csr_array(([1.0, 2.0, 3.0], [1, 0, 1], [0, 3, 3]))
+DISTRIBUTION, SAMPLER = scipy.stats.norm(), scipy.stats.qmc.Halton(1)
+DISTRIBUTION.random_state = np.random.default_rng(0)
+_total_ = 0
 seqmail.declare_cache("CACHE", "MODEL", "Shape.memo")
 
 # Each statement, and the global that its error must name
@@ -126,6 +152,16 @@ CHANGES = {
     "GROUPS[1].append(1)": "GROUPS[1]",
     "increment_counter()": "increment_counter.__closure__[0]",
     "remember(1)": "remember.__defaults__[0]",
+    "Stage.WARMUP.value['rate'] = 1": "Stage.WARMUP.value['rate']",
+    "Stage.WARMUP.count = 1": "Stage.WARMUP.count",
+    "THREAD_VALUES.count = 1": "THREAD_VALUES",
+    "SEEDS.spawn(1)": "SEEDS",
+    "OBJECTS[0][1] = 1": "OBJECTS.flat[0][1]",
+    "SPARSE.data *= 2": "SPARSE",
+    "DISTRIBUTION.rvs()": "DISTRIBUTION.dist._random_state",
+    "SAMPLER.random()": "SAMPLER.num_generated",
+    "global _total_; _total_ += 1": "_total_",
+    "get_history().append(1)": "get_history{...}",
     "REGISTRY['early'] = 1; import_plugin()": "REGISTRY['early']",
 }
 ORDINARY_USES = [
@@ -140,6 +176,7 @@ ORDINARY_USES = [
     "GROUPS[5]; TABLE.describe(); WEIGHTS.sum()",
     "global LIMIT; LIMIT = float('1000')",
     "CACHE[1] = 1; Shape.memo[1] = 1",
+    "SPARSE.max(); DISTRIBUTION.pdf(0); vars(THREAD_VALUES); get_history(); ~Access.READ",
     "global MODEL; MODEL = np.ones(3)",
     "random.random(); np.random.seed(3)",
 ]
@@ -205,6 +242,35 @@ def test_ordinary_uses_of_globals_and_declared_caches_pass() -> None:
             assert client.request(Address(Interpreter, 0), statement)
         # The first error on that node must be the one of this change.
         assert "SEEN was changed" in get_error(cluster, 0, "SEEN.add(1)")
+
+
+def test_small_container_is_checked_after_every_turn_of_a_busy_node() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        addresses = [Address(Interpreter, key) for key in range(2000, 5000)]
+        # These turns use up the time of the budgeted checks.
+        for request in [client.start_request(address, "pass") for address in addresses]:
+            request.wait()
+        for address in addresses[:20]:
+            client.start_request(address, "global COUNT; COUNT += 1")
+        cluster.wait_until(lambda: len(client.get_failures()) == 20, allow_failures=True)
+
+
+def test_checkpoint_needs_a_complete_check_of_the_globals(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), Address(Interpreter, 0)
+        client.request(address, "pass")
+        path = client.write_checkpoint(tmp_path)
+        # No check after a turn sees this change, because no turn follows it.
+        marker = tmp_path / "marker"
+        client.request(address, f"get_pool().submit(change_weights_later, Path('{marker}'))")
+        marker.touch()
+        cluster.wait_until(lambda: not marker.exists())
+        for _ in range(2):
+            with pytest.raises(seqmail.SeqmailError, match=r"LARGE_WEIGHTS was changed.*declare_"):
+                client.write_checkpoint(tmp_path)
+        assert list(tmp_path.glob("*.seqmail")) == [path]
+        assert "LARGE_WEIGHTS was changed" in get_error(cluster, 0, "pass")
 
 
 def test_cache_is_declared_by_name() -> None:

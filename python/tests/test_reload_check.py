@@ -22,7 +22,7 @@ class Hypothesis:
 class Cell:
     def __init__(self, key):
         self.total, self.weights = 0, np.zeros(3)
-        self.hypotheses = {{Hypothesis(score) for score in range(200)}}
+        self.hypotheses = [Hypothesis(score) for score in range(200)]
         {initialization}
 
     @functools.cache
@@ -94,7 +94,7 @@ def test_model_that_survives_reloads_passes(tmp_path: Path, arguments: list[str]
         ),
         (
             "",
-            "context.emit('out', [item.score for item in self.hypotheses])",
+            "context.emit('out', [item.score for item in set(self.hypotheses)])",
             "step 0: context.emit (call 1)",
         ),
         (

@@ -1,10 +1,13 @@
 """An actor that is loaded again behaves as the original would have."""
 
+import argparse
 import dataclasses
 import io
 import math
 import pickle
 import random
+import signal
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -103,10 +106,32 @@ def test_sets_keep_repeated_references_cycles_and_attributes() -> None:
     assert (list(loaded_tags), loaded_tags.label) == ([8, 0], "label")
 
 
-def test_set_whose_hashes_change_in_a_load_finds_its_elements() -> None:
-    elements = reload_value({Holder(key) for key in range(100)} | {1, 2})
+def test_set_of_a_library_whose_hashes_change_in_a_load_finds_its_elements() -> None:
+    elements = {Holder(key) for key in range(100)} | {1, 2}
+    elements = reload_value(argparse.Action([], "", default=elements)).default
     assert len(elements) == 102
     assert all(element in elements for element in list(elements))
+
+
+@dataclasses.dataclass(frozen=True)
+class Edge:
+    target: Any
+
+
+@pytest.mark.parametrize("set_type", [set, frozenset, Tags])
+@pytest.mark.parametrize(
+    "element", [Holder(0), (1, Holder(0)), frozenset([Holder(0)]), Edge(Holder(0))]
+)
+def test_set_that_is_ordered_by_addresses_is_refused(set_type: Any, element: Any) -> None:
+    expected = r"the set self.value\[0\] holds an instance of Holder.* give Holder a __hash__"
+    with pytest.raises(seqmail.StateError, match=expected):
+        reload_value([set_type([element, 1])])
+    assert len(reload_value(set_type([element]))) == 1
+
+
+def test_set_that_is_ordered_by_values_is_accepted() -> None:
+    elements = {Edge(1), Vertex(1, Holder(0)), (1, "a"), np.int64(5), 0.5, signal.SIGINT, Path("a")}
+    assert list(reload_value(elements)) == list(elements)
 
 
 def test_damaged_set_layout_is_an_error_or_leaves_the_same_elements() -> None:

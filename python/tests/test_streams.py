@@ -129,6 +129,41 @@ def test_seed_of_the_script_selects_the_streams_and_that_of_a_handler_works_as_u
     assert set(pairs[0]).isdisjoint(pairs[2])
 
 
+def use_numpy_states(actor: Caller) -> list[Any]:
+    np.random.randint(5, dtype=np.int32)
+    standard_normal()
+    duplicate, state = copy.deepcopy(actor.generator), np.random.get_state()
+    expected = [standard_normal(), np.random.randint(2**30), np.random.rand()]
+    assert [duplicate.standard_normal(), duplicate.randint(2**30), duplicate.rand()] == expected
+    np.random.RandomState().set_state(state)
+    np.random.seed(5)
+    duplicate.seed(5)
+    assert np.random.rand() == duplicate.rand() == np.random.RandomState(5).rand()
+    np.random.set_state(state)
+    assert [standard_normal(), np.random.randint(2**30), np.random.rand()] == expected
+    return [*expected, standard_normal(), np.random.randint(2**30)]
+
+
+def seed_once_and_draw(actor: Caller) -> list[Any]:
+    if actor.first_number:
+        actor.first_number = 0
+        np.random.seed(5)
+    return [standard_normal()]
+
+
+def test_numpy_state_can_be_copied_and_restored_around_a_seed() -> None:
+    expected = run_actors(use_numpy_states, should_restart=False, machine_count=2)
+    actual = run_actors(use_numpy_states, should_restart=True, machine_count=2)
+    np.testing.assert_array_equal(actual, expected)
+    assert len(np.unique(actual)) == actual.size
+
+
+def test_seeded_numpy_stream_continues_with_the_usual_numbers_after_a_restart() -> None:
+    actual = run_actors(seed_once_and_draw, should_restart=True, machine_count=2)
+    expected = np.random.RandomState(5).standard_normal(STEP_COUNT)
+    np.testing.assert_array_equal(actual[..., 0].T, [expected] * ACTOR_COUNT)
+
+
 REGISTRY = {random.random: "random", np.random.rand: "rand"}
 
 

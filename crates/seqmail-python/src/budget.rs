@@ -26,10 +26,20 @@ impl Budget {
         Self { factor, due_micros: AtomicU64::new(0) }
     }
 
+    /// Returns the `now_micros` of `run_if_due`.
     #[inline]
-    pub fn run_if_due(&self, py: Python<'_>, check: impl FnOnce() -> PyResult<()>) -> PyResult<()> {
+    pub fn read_clock() -> u64 {
         static START: LazyLock<Instant> = LazyLock::new(Instant::now);
-        let now_micros = START.elapsed().as_micros() as u64;
+        START.elapsed().as_micros() as u64
+    }
+
+    #[inline]
+    pub fn run_if_due(
+        &self,
+        py: Python<'_>,
+        now_micros: u64,
+        check: impl FnOnce() -> PyResult<()>,
+    ) -> PyResult<()> {
         if now_micros + MAX_CREDIT_MICROS * self.factor < self.due_micros.load(Ordering::Relaxed) {
             return Ok(());
         }

@@ -35,6 +35,8 @@ mod _native {
     #[pymodule_export]
     use crate::context::{Context, Timer};
     #[pymodule_export]
+    use crate::globals::watch_references;
+    #[pymodule_export]
     use crate::local_cluster::LocalCluster;
     #[pymodule_export]
     use crate::message::ReplyTo;
@@ -47,7 +49,7 @@ mod _native {
         StateRecorder, apply_set_layout, decode_state, encode_set_layout, encode_state,
     };
     #[pymodule_export]
-    use crate::streams::{call_with_streams, clear_streams, get_streams};
+    use crate::streams::{StreamMethod, call_with_streams, clear_streams, get_streams};
     #[pymodule_export]
     use crate::topology::Topology;
 

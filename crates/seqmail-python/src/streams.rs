@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use pyo3::prelude::*;
+use pyo3::types::{PyDict, PyString, PyTuple};
 use seqmail::ActorId;
 
 use crate::interpreter::import_cached;
@@ -48,6 +49,37 @@ pub fn get_streams(py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
     };
     SCOPE.set(Scope::Used(streams.clone_ref(py)));
     Ok(Some(streams))
+}
+
+/// Calls the method `name` of the running actor's generator of `library`.
+#[pyclass(module = "seqmail._native", frozen, subclass)]
+pub struct StreamMethod {
+    library: Py<PyAny>,
+    name: Py<PyString>,
+    /// A list with the generator of the process.
+    target: Py<PyAny>,
+}
+
+#[pymethods]
+impl StreamMethod {
+    #[new]
+    fn new(py: Python<'_>, library: Py<PyAny>, name: &str, target: Py<PyAny>) -> Self {
+        Self { library, name: PyString::intern(py, name).unbind(), target }
+    }
+
+    #[pyo3(signature = (*arguments, **options))]
+    fn __call__<'py>(
+        &self,
+        arguments: &Bound<'py, PyTuple>,
+        options: Option<&Bound<'py, PyDict>>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let py = arguments.py();
+        let generator = match get_streams(py)? {
+            Some(streams) => streams.bind(py).get_item(&self.library)?,
+            None => self.target.bind(py).get_item(0)?,
+        };
+        generator.call_method(self.name.bind(py), arguments, options)
+    }
 }
 
 /// Calls `function` with other streams, or for `None` with those of the process.

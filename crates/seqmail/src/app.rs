@@ -21,7 +21,7 @@ pub struct App {
     identity: String,
     code: Code,
     groups: BTreeMap<GroupId, Registration>,
-    pub(crate) query_handler: Option<QueryHandler>,
+    pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
     pub(crate) has_global_lock: bool,
 }
@@ -44,7 +44,7 @@ impl App {
             identity: format!("{name} {version}"),
             code: Code::default(),
             groups: BTreeMap::new(),
-            query_handler: None,
+            query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
             has_global_lock: false,
         }
@@ -113,7 +113,18 @@ impl App {
     /// outside any turn, one call at a time, and nothing about it is durable.
     #[must_use]
     pub fn on_query(mut self, handler: impl Fn(&[u8]) -> Vec<u8> + Send + Sync + 'static) -> Self {
-        self.query_handler = Some(Arc::new(handler));
+        self.query_handler.application = Some(Arc::new(handler));
+        self
+    }
+
+    /// Sets a check of the node's process, which every running node must pass after the cut of a
+    /// checkpoint. Otherwise the checkpoint fails with the check's message. It runs outside any turn.
+    #[must_use]
+    pub fn set_process_check(
+        mut self,
+        check: impl Fn() -> Result<(), String> + Send + Sync + 'static,
+    ) -> Self {
+        self.query_handler.process_check = Some(Arc::new(check));
         self
     }
 
@@ -209,7 +220,15 @@ impl App {
     }
 }
 
-pub(crate) type QueryHandler = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+#[derive(Clone, Default)]
+pub(crate) struct QueryHandlers {
+    pub application: Option<Arc<QueryFunction>>,
+    pub process_check: Option<Arc<CheckFunction>>,
+}
+
+type QueryFunction = dyn Fn(&[u8]) -> Vec<u8> + Send + Sync;
+
+type CheckFunction = dyn Fn() -> Result<(), String> + Send + Sync;
 
 type RenderFunction = dyn Fn(u64, &[u8]) -> Result<serde_json::Value, CodecError> + Send + Sync;
 

@@ -38,4 +38,6 @@ pub(crate) enum Query {
     Application(Vec<u8>),
     /// Answered by a `Usage` and then the `EventUpdate` since the cursor, as `postcard`.
     UsageAndEvents(Option<EventCursor>),
+    /// Answered by the result of the `App::set_process_check` function, as `postcard`.
+    ProcessCheck,
 }

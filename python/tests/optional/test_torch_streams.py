@@ -1,5 +1,6 @@
 """Each actor has its own stream of PyTorch's generator. The nodes import it in a handler."""
 
+import functools
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,13 @@ from seqmail.testing import LocalCluster
 from test_streams import run_actors
 
 app = seqmail.App("torch-streams")
+
+
+@functools.cache
+def get_shared_layer() -> Any:
+    import torch
+
+    return torch.nn.Linear(2, 1)
 
 
 @app.actor(1)
@@ -69,6 +77,19 @@ def draw_after_seeding(actor: Trainer | None) -> list[Any]:
     own_generator = torch.Generator().manual_seed(1)
     numbers.append(torch.poisson(torch.ones(9), own_generator).tolist())
     return [*numbers, torch.rand(2, generator=own_generator).tolist(), torch.randn(3).tolist()]
+
+
+def accumulate_gradient(actor: Trainer) -> None:
+    get_shared_layer().weight.sum().backward()
+
+
+def test_gradient_of_a_shared_parameter_is_a_change() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), Address(Trainer, 0)
+        client.start_request(address, accumulate_gradient)
+        failures = cluster.wait_until(client.get_failures, allow_failures=True)
+    assert "['weight'] was changed" in failures[address]
+    assert "requires_grad_(False)" in failures[address]
 
 
 def test_seed_of_a_handler_works_as_usual() -> None:

@@ -22,7 +22,13 @@ use crate::interpreter::import_cached;
 /// A shorter `bytes` object stays in the pickle, where a change of length before it rewrites it.
 const MIN_SEGMENT_BYTES: usize = 1024;
 
-pub type TypeAddresses = SmallVec<[usize; 8]>;
+/// What the checks of a save need to know.
+pub struct Contents {
+    /// The addresses of the classes of the objects that `pickle` handles.
+    pub types: SmallVec<[usize; 8]>,
+    /// The sets with several elements.
+    pub sets: Vec<Py<PyAny>>,
+}
 
 /// The pickler's output file and its `persistent_id` function.
 #[pyclass(module = "seqmail._native")]
@@ -39,8 +45,8 @@ pub struct Collector {
     /// Pickled objects with memory that an array could share, such as a `bytearray`.
     exporters: Vec<Py<PyAny>>,
     has_borrowed_memory: bool,
-    /// The addresses of the classes of the objects that `pickle` handles.
     types: FxHashSet<usize>,
+    sets: Vec<Py<PyAny>>,
     plan: SegmentPlan,
 }
 
@@ -57,6 +63,7 @@ impl Collector {
             if object.is_exact_instance_of::<PySet>()
                 || object.is_exact_instance_of::<PyFrozenSet>()
             {
+                self.add_set(object)?;
                 return self.share_id(object, |_| {
                     import_cached!(py, "seqmail._sets", "SetReference")?.call1((object,))
                 });
@@ -66,6 +73,9 @@ impl Collector {
                 return self.identify_sentinel(object);
             }
             let Ok(address) = object.cast_exact::<Address>() else {
+                if object.is_instance_of::<PySet>() || object.is_instance_of::<PyFrozenSet>() {
+                    self.add_set(object)?;
+                }
                 self.types.insert(object.get_type_ptr().addr());
                 return Ok(None);
             };
@@ -118,7 +128,7 @@ impl Collector {
         &mut self,
         py: Python<'_>,
         snapshot: &mut Snapshot,
-    ) -> PyResult<TypeAddresses> {
+    ) -> PyResult<Contents> {
         // These two can run Python code, which may move an array's memory, so they come first.
         snapshot.dtypes = self.pickle_dtypes(py)?;
         let exported_extents = self.find_exported_extents(py);
@@ -140,7 +150,14 @@ impl Collector {
         self.shared_ids.clear();
         self.exporters.clear();
         self.has_borrowed_memory = false;
-        Ok(self.types.drain().collect())
+        Ok(Contents { types: self.types.drain().collect(), sets: std::mem::take(&mut self.sets) })
+    }
+
+    fn add_set(&mut self, set: &Bound<'_, PyAny>) -> PyResult<()> {
+        if set.len()? > 1 && !self.shared_ids.contains_key(&set.as_ptr().addr()) {
+            self.sets.push(set.clone().unbind());
+        }
+        Ok(())
     }
 
     fn identify_sentinel<'py>(

@@ -4,6 +4,7 @@
 //! the ranges that differ. `seqmail/_state.py` is the other half.
 
 mod collector;
+mod generators;
 mod pickler;
 mod segments;
 mod set_layout;
@@ -20,12 +21,14 @@ use seqmail_core::format::patch::apply_patches;
 
 pub use self::set_layout::{apply_set_layout, encode_set_layout};
 
-use self::collector::TypeAddresses;
+use self::collector::Contents;
+use self::generators::GeneratorLayout;
 use self::pickler::Pickler;
 use self::snapshot::{RestoredActor, Snapshot};
 use self::verification::verify_snapshot;
 use crate::application::{ActorType, Application};
 use crate::errors::StateError;
+use crate::interpreter::import_cached;
 use crate::streams::lend_streams;
 
 /// A live actor, and what its last save recorded.
@@ -35,6 +38,7 @@ pub struct ActorState {
     pub generator: Option<Py<PyAny>>,
     /// `None` until the actor draws from a global generator, such as that of `numpy.random`.
     pub streams: Option<Py<PyAny>>,
+    generator_layout: Option<GeneratorLayout>,
     snapshot: Snapshot,
     saver: StateSaver,
     is_new: bool,
@@ -56,7 +60,7 @@ impl ActorState {
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
         let (snapshot, saver) = Snapshot::load_saved(saved_state)?;
         let (object, generator, streams) = snapshot.restore(actor_type.class.bind(py))?;
-        Ok(Self { object, generator, streams, snapshot, saver, is_new: false })
+        Ok(Self { generator, streams, snapshot, saver, is_new: false, ..Self::new(object) })
     }
 
     #[inline]
@@ -71,7 +75,11 @@ impl ActorState {
 
     /// Brings the snapshot up to date. After an error, `self` must not be used again.
     pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
-        let types = self.update_snapshot(py)?;
+        let Contents { types, sets } = self.update_snapshot(py)?;
+        if !sets.is_empty() {
+            import_cached!(py, "seqmail._set_order", "check_set_orders")?
+                .call1((&self.object, sets))?;
+        }
         let is_first_save = std::mem::take(&mut self.is_new);
         verify_snapshot(self.object.bind(py), actor_type, &self.snapshot, &types, is_first_save)
     }
@@ -93,20 +101,34 @@ impl ActorState {
     }
 
     #[inline]
-    fn update_snapshot(&mut self, py: Python<'_>) -> PyResult<TypeAddresses> {
+    fn update_snapshot(&mut self, py: Python<'_>) -> PyResult<Contents> {
         let object = self.object.bind(py);
         let state = object.call_method0(intern!(py, "__getstate__"))?;
         let [generator, streams] = [&self.generator, &self.streams]
             .map(|value| value.as_ref().map(|value| value.bind(py)));
-        self.snapshot.set_generators(generator, streams)?;
-        Pickler::with_thread_local(py, |pickler| {
+        let mut content = self.snapshot.take_generators();
+        let contents = Pickler::with_thread_local(py, |pickler| {
             pickler.capture(object, generator, &state, &mut self.snapshot)
-        })
+        })?;
+        if generator.is_some() || streams.is_some() {
+            let layout = &mut self.generator_layout;
+            GeneratorLayout::save_generators(py, layout, [generator, streams], &mut content)?;
+            self.snapshot.set_generators(content);
+        }
+        Ok(contents)
     }
 
     fn new(object: Py<PyAny>) -> Self {
         let (snapshot, saver) = Default::default();
-        Self { object, generator: None, streams: None, snapshot, saver, is_new: true }
+        Self {
+            object,
+            generator: None,
+            streams: None,
+            generator_layout: None,
+            snapshot,
+            saver,
+            is_new: true,
+        }
     }
 }
 

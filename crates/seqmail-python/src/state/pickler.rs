@@ -5,7 +5,7 @@ use std::cell::Cell;
 use pyo3::intern;
 use pyo3::prelude::*;
 
-use super::collector::{Collector, TypeAddresses};
+use super::collector::{Collector, Contents};
 use super::snapshot::Snapshot;
 use super::type_filter::add_type_filter;
 use crate::interpreter::import_cached;
@@ -24,18 +24,18 @@ impl Pickler {
     #[inline]
     pub fn with_thread_local(
         py: Python<'_>,
-        run: impl FnOnce(&Self) -> PyResult<(usize, TypeAddresses)>,
-    ) -> PyResult<TypeAddresses> {
+        run: impl FnOnce(&Self) -> PyResult<(usize, Contents)>,
+    ) -> PyResult<Contents> {
         thread_local!(static IDLE: Cell<Option<Pickler>> = const { Cell::new(None) });
         let pickler = IDLE.take().map_or_else(|| Self::new(py), Ok)?;
-        let (length, types) = run(&pickler)?;
+        let (length, contents) = run(&pickler)?;
         if length <= MAX_REUSED_PICKLE_BYTES {
             IDLE.set(Some(pickler));
         }
-        Ok(types)
+        Ok(contents)
     }
 
-    /// Updates `snapshot` to the `state` of `actor`, and returns its pickle's length and classes.
+    /// Updates `snapshot` to the `state` of `actor`, and returns its pickle's length and contents.
     #[inline]
     pub fn capture<'py>(
         &self,
@@ -43,7 +43,7 @@ impl Pickler {
         generator: Option<&Bound<'py, PyAny>>,
         state: &Bound<'py, PyAny>,
         snapshot: &mut Snapshot,
-    ) -> PyResult<(usize, TypeAddresses)> {
+    ) -> PyResult<(usize, Contents)> {
         let py = actor.py();
         let mut roots = [actor.as_ptr().addr(), 0, 0];
         if let Some(generator) = generator {
@@ -55,9 +55,9 @@ impl Pickler {
             let explain = import_cached!(py, "seqmail._save_errors", "explain_pickling_error")?;
             return Err(PyErr::from_value(explain.call1((actor, state, error.into_value(py)))?));
         }
-        let types = self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
+        let contents = self.collector.borrow_mut(py).update_snapshot(py, snapshot)?;
         self.clear_memo.call0(py)?;
-        Ok((snapshot.pickle.len(), types))
+        Ok((snapshot.pickle.len(), contents))
     }
 
     fn new(py: Python<'_>) -> PyResult<Self> {

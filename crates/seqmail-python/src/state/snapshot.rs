@@ -1,6 +1,5 @@
 //! The stored form of a Python actor.
 
-use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 use seqmail::{CodecError, State, StateSaver, TrackedBuffer, load_state};
@@ -8,7 +7,6 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::errors::StateError;
-use crate::format::Format;
 use crate::interpreter::import_cached;
 
 /// A restored segment keeps its address modulo this, which selects code paths in vector libraries.
@@ -29,9 +27,9 @@ pub struct Snapshot {
     #[serde(with = "serde_bytes")]
     pub dtypes: Vec<u8>,
     pub segments: Vec<Segment>,
-    /// A pickle of the streams if `version` says so, and then one of `Context.random` once it is used.
+    /// Only in `Version::First`: a pickle of `Context.random`, once it is used.
     #[serde(with = "serde_bytes")]
-    generators: Vec<u8>,
+    pickled_generator: Vec<u8>,
     /// The result of the object's `__getstate__`.
     pub pickle: TrackedBuffer,
 }
@@ -40,7 +38,8 @@ pub struct Snapshot {
 enum Version {
     #[default]
     First,
-    WithStreams,
+    /// The last segment has the actor's random generators.
+    WithGenerators,
 }
 
 /// The encoded `Version` of a snapshot whose other fields may have any layout.
@@ -108,28 +107,20 @@ impl Snapshot {
         })
     }
 
+    /// Leaves only the segments of the object, and returns the generators' content.
     #[inline]
-    pub fn set_generators(
-        &mut self,
-        generator: Option<&Bound<'_, PyAny>>,
-        streams: Option<&Bound<'_, PyAny>>,
-    ) -> PyResult<()> {
-        self.generators.clear();
-        let mut append = |state: Bound<'_, PyAny>| {
-            Format::Pickle
-                .encode(&state)
-                .map(|encoded| encoded.read(|bytes| self.generators.extend_from_slice(bytes)))
-        };
-        if let Some(streams) = streams {
-            append(streams.call_method0(intern!(streams.py(), "get_state"))?)?;
-            self.version = Version::WithStreams;
+    pub fn take_generators(&mut self) -> TrackedBuffer {
+        self.pickled_generator.clear();
+        match std::mem::take(&mut self.version) {
+            Version::First => TrackedBuffer::new(),
+            Version::WithGenerators => self.segments.pop().unwrap_or_default().bytes,
         }
-        if let Some(generator) = generator {
-            let get_state =
-                import_cached!(generator.py(), "seqmail._random", "get_generator_state")?;
-            append(get_state.call1((generator,))?)?;
-        }
-        Ok(())
+    }
+
+    #[inline]
+    pub fn set_generators(&mut self, bytes: TrackedBuffer) {
+        self.segments.push(Segment { bytes, address: 0, misalignment: 0 });
+        self.version = Version::WithGenerators;
     }
 
     /// NumPy checks each layout against its segment.
@@ -153,8 +144,8 @@ impl Snapshot {
             records.collect::<PyResult<Vec<_>>>()?,
             segments.collect::<Vec<_>>(),
             PyBytes::new(py, &self.dtypes),
-            PyBytes::new(py, &self.generators),
-            matches!(self.version, Version::WithStreams),
+            PyBytes::new(py, &self.pickled_generator),
+            matches!(self.version, Version::WithGenerators),
         );
         import_cached!(py, "seqmail._state", "restore_actor")?.call1(arguments)?.extract()
     }

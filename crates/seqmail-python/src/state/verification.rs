@@ -36,7 +36,7 @@ pub fn verify_snapshot(
     };
     match is_first_save || is_suspect || actor_type.should_verify_every_save {
         true => verify(),
-        false => BUDGET.run_if_due(actor.py(), verify),
+        false => BUDGET.run_if_due(actor.py(), Budget::read_clock(), verify),
     }
 }
 

@@ -1,19 +1,24 @@
 //! Checkpoints of a running cluster.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::path::Path;
+use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records};
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
+use seqmail_core::format::decode_value;
 use seqmail_core::placement::{Divergence, ShardMap};
 
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
+use super::status::{POLL_INTERVAL, QUERIED_NODE_TIMEOUT};
 use super::{Client, ClientError};
 use crate::checkpoint::{PendingCheckpoint, prepare_directory};
 use crate::context::to_wall_time;
+use crate::query::Query;
 use crate::{Checkpoint, CheckpointError, RunPhase};
 
 /// This many cuts may be lost while they are being read, and more until the client's timeout.
@@ -113,6 +118,38 @@ impl Client {
         }
     }
 
+    /// Waits until every primary, and every other node that answers, has passed its process check.
+    fn check_processes(&self) -> Result<(), CheckpointError> {
+        let deadline = self.shared.start_deadline("write_checkpoint");
+        // An answer can be lost, and a check can be slow.
+        let mut timeout = QUERIED_NODE_TIMEOUT;
+        loop {
+            let (table, answers) = self.ask_nodes(|_| Some(Query::ProcessCheck), timeout)?;
+            let assignments = table.iter().flat_map(|table| &table.assignments);
+            let mut unchecked: BTreeSet<_> = assignments.filter_map(|item| item.primary).collect();
+            for answer in answers {
+                let Some(node_id) = answer.get_node_id() else { continue };
+                match answer.body.and_then(|body| decode_value(&body).ok()) {
+                    Some(Ok(())) => drop(unchecked.remove(&node_id)),
+                    Some(Err(message)) => {
+                        return Err(CheckpointError::FailedCheck {
+                            address: answer.address,
+                            message,
+                        });
+                    }
+                    None => drop(unchecked.insert(node_id)),
+                }
+            }
+            let Some(node_id) = unchecked.first() else { return Ok(()) };
+            if deadline.get_remaining().is_zero() {
+                let cause = format!("node {node_id} has not completed its process check");
+                return Err(deadline.build_error(cause).into());
+            }
+            thread::sleep(POLL_INTERVAL);
+            timeout = timeout.saturating_mul(2).min(deadline.get_remaining());
+        }
+    }
+
     fn start_snapshot(&self, name: &'static str, kind: SnapshotKind) -> SnapshotReader<'_> {
         let operation = self.shared.start_operation(|core| core.start_snapshot(kind));
         SnapshotReader {
@@ -145,6 +182,7 @@ impl Client {
                     pending.as_mut().expect(STARTED_FIRST).write_records(&records)?
                 }
                 SnapshotStep::Complete => {
+                    self.check_processes()?;
                     self.check_fence()?;
                     // A restore would forget the loss.
                     let mut divergences = self.list_divergences().into_iter();

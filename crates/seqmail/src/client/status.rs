@@ -21,11 +21,11 @@ use crate::{ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealt
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same for a node that the table lists as down, and for a query, whose answer may be lost.
 const DOWN_NODE_TIMEOUT: Duration = Duration::from_millis(500);
-const QUERIED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const QUERIED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Added to each of these durations for each node of the cluster file, because all requests and
 /// answers pass through one machine.
 const TIME_PER_NODE: Duration = Duration::from_millis(1);
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct ClusterStatus {
@@ -189,7 +189,7 @@ impl Client {
     }
 
     /// Asks each listed node and each member for its status, and the query for its address if any.
-    fn ask_nodes(
+    pub(super) fn ask_nodes(
         &self,
         build_query: impl Fn(&str) -> Option<Query>,
         timeout: Duration,
@@ -329,9 +329,9 @@ struct Call<'a> {
 }
 
 pub(super) struct Answer {
-    address: String,
+    pub address: String,
     pub status: Result<NodeStatus, NodeFailure>,
-    body: Option<Bytes>,
+    pub body: Option<Bytes>,
 }
 
 impl Call<'_> {
@@ -353,7 +353,7 @@ impl Call<'_> {
 }
 
 impl Answer {
-    fn get_node_id(&self) -> Option<NodeId> {
+    pub fn get_node_id(&self) -> Option<NodeId> {
         self.status.as_ref().ok().map(|status| status.node_id)
     }
 }

@@ -151,9 +151,15 @@ impl Io {
                 self.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::Application(body)) => {
-                if self.queries.try_send(ApplicationQuery { connection, request_id, body }).is_err()
-                {
+                let query = ApplicationQuery { connection, request_id, body };
+                if self.queries.application.try_send(query).is_err() {
                     tracing::warn!("dropped a query: the App::on_query function is not keeping up");
+                }
+            }
+            Ok(Query::ProcessCheck) => {
+                let query = ApplicationQuery { connection, request_id, body: Vec::new() };
+                if self.queries.process_checks.try_send(query).is_err() {
+                    tracing::warn!("dropped a process check, because earlier ones have not ended");
                 }
             }
             Err(error) => tracing::warn!(%error, "dropped a query"),

@@ -3,14 +3,17 @@
 use std::fs;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
+use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
 use rustix::time::{ClockId, clock_gettime};
 use seqmail_core::format::client::RequestId;
+use seqmail_core::format::encode_value;
 use seqmail_core::id::ConnectionId;
 
+use super::NodeError;
 use super::runtime::{Runtime, Stopped};
-use crate::app::QueryHandler;
+use crate::app::QueryHandlers;
 use crate::{DiskSpace, Usage};
 
 /// Bounds the memory behind an `App::on_query` function that does not return.
@@ -22,21 +25,39 @@ pub(super) struct ApplicationQuery {
     pub body: Vec<u8>,
 }
 
-pub(super) type QueryQueue = SyncSender<ApplicationQuery>;
+pub(super) struct QueryQueue {
+    pub application: SyncSender<ApplicationQuery>,
+    pub process_checks: SyncSender<ApplicationQuery>,
+}
 
-pub(super) fn create_query_queue() -> (QueryQueue, Receiver<ApplicationQuery>) {
-    sync_channel(MAX_QUEUED_QUERY_COUNT)
+pub(super) fn create_query_queue() -> (QueryQueue, [Receiver<ApplicationQuery>; 2]) {
+    let [(application, queries), (process_checks, checks)] =
+        [(); 2].map(|()| sync_channel(MAX_QUEUED_QUERY_COUNT));
+    (QueryQueue { application, process_checks }, [queries, checks])
 }
 
 /// The body of the query thread. Returns when the node stops.
 pub(super) fn serve_queries(
+    runtime: &Arc<Runtime>,
+    [queries, checks]: [Receiver<ApplicationQuery>; 2],
+    QueryHandlers { application, process_check }: QueryHandlers,
+) -> Result<(), Stopped> {
+    // An `App::on_query` function that does not return must not prevent a checkpoint.
+    let check = move |_: &[u8]| encode_value(&process_check.as_ref().map_or(Ok(()), |run| run()));
+    (runtime.spawn_thread("seqmail-check", |runtime| answer_queries(runtime, checks, check)))
+        .map_err(|error| runtime.fail(NodeError::Start(error)))?;
+    answer_queries(runtime, queries, |body| {
+        application.as_ref().map(|handler| handler(body)).unwrap_or_default()
+    })
+}
+
+fn answer_queries(
     runtime: &Runtime,
     queries: Receiver<ApplicationQuery>,
-    handler: Option<QueryHandler>,
+    handler: impl Fn(&[u8]) -> Vec<u8>,
 ) -> Result<(), Stopped> {
     for ApplicationQuery { connection, request_id, body } in queries {
-        let answer = (handler.as_ref())
-            .and_then(|handler| catch_unwind(AssertUnwindSafe(|| handler(&body))).ok());
+        let answer = catch_unwind(AssertUnwindSafe(|| handler(&body)));
         let mut state = runtime.lock_state()?;
         state.core.answer_query(connection, request_id, answer.unwrap_or_default().into());
         runtime.interrupt_poll(&mut state);
