@@ -37,7 +37,7 @@ impl Evidence {
         let mut floors = Floors::default();
         if let Some(entry) = &recovered.version_1_evidence {
             let stored: BTreeMap<ShardId, Position> = Reader::new(entry).read_value()?;
-            stored.into_iter().for_each(|(shard, floor)| _ = floors.raise_floor(shard, floor));
+            stored.into_iter().for_each(|(shard, floor)| floors.raise_floor(shard, floor));
         }
         let mut partner_marks = PartnerMarks::new();
         for entry in &recovered.evidence_entries {

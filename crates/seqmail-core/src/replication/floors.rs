@@ -29,6 +29,8 @@ pub(crate) enum Scope {
 pub(crate) struct Floors {
     /// Indexed by shard.
     positions: Vec<Position>,
+    /// This node's last commit of each shard. A floor of a later epoch does not cover it after a fork.
+    commits: Vec<Position>,
     /// Floors of earlier epochs, until the table shows that no fork excludes them.
     superseded: Vec<(ShardId, Position)>,
     /// How many of `superseded` are in the journal.
@@ -72,33 +74,49 @@ impl Floors {
 
     /// Call when this node, as the primary, has committed `position`.
     pub fn record_commit(&mut self, shard: ShardId, position: Position) {
-        if self.raise_floor(shard, position) {
+        let commit = get_or_extend(&mut self.commits, shard);
+        if position > *commit {
+            *commit = position;
+            self.record_first_hand(shard, position);
             self.changes[Scope::Own as usize].push(shard);
         }
     }
 
-    /// Returns whether `position` is higher than the floor was.
     #[inline]
-    pub fn raise_floor(&mut self, shard: ShardId, position: Position) -> bool {
+    pub fn raise_floor(&mut self, shard: ShardId, position: Position) {
         let previous = self.get_floor(shard);
         if position <= previous {
-            return false;
+            return;
         }
         if previous.epoch != position.epoch && previous != Position::default() {
             self.superseded.push((shard, previous));
         }
         *get_or_extend(&mut self.positions, shard) = position;
         self.changes[Scope::All as usize].push(shard);
-        true
+    }
+
+    /// A record here may depend on this commit, so it is kept even if a later epoch's came first.
+    fn record_first_hand(&mut self, shard: ShardId, position: Position) {
+        self.raise_floor(shard, position);
+        let is_covering = |&(other, floor): &(ShardId, Position)| {
+            other == shard && floor.epoch == position.epoch && floor >= position
+        };
+        if position.epoch < self.get_floor(shard).epoch && !self.superseded.iter().any(is_covering)
+        {
+            self.superseded.push((shard, position));
+            self.changes[Scope::All as usize].push(shard);
+        }
     }
 
     /// Takes the floors of a frame, or of a journal entry.
     pub fn merge_encoded(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
         read_floors(bytes, |shard, position, is_own| {
-            self.raise_floor(shard, position);
-            // Even if it is no news: it may have come second-hand, which is not passed on.
             if is_own {
+                self.record_first_hand(shard, position);
+                // Even if it is no news: it may have come second-hand, which is not passed on.
                 self.changes[Scope::FirstHand as usize].push(shard);
+            } else {
+                self.raise_floor(shard, position);
             }
         })
     }
@@ -118,9 +136,11 @@ impl Floors {
         let mut buffer = Vec::new();
         for (index, (log, cursor)) in self.changes.iter().zip(cursors).enumerate().take(scope_count)
         {
+            let is_own = index == Scope::Own as usize;
+            let positions = if is_own { &self.commits } else { &self.positions };
             for shard in log.iter_from(mem::replace(cursor, log.change_count)) {
-                let position = self.positions.get(shard.to_index()).copied().unwrap_or_default();
-                write_floor(&mut buffer, shard, position, index == Scope::Own as usize);
+                let position = positions.get(shard.to_index()).copied().unwrap_or_default();
+                write_floor(&mut buffer, shard, position, is_own);
             }
         }
         buffer
@@ -142,10 +162,13 @@ impl Floors {
         let log = &self.changes[Scope::All as usize];
         let cursor = mem::replace(&mut self.stored_cursor, log.change_count);
         let start = mem::replace(&mut self.stored_superseded_count, self.superseded.len());
-        let changed = log.iter_from(cursor).map(|shard| (shard, self.get_floor(shard)));
         let mut buffer = Vec::new();
-        for (shard, position) in self.superseded[start..].iter().copied().chain(changed) {
-            write_floor(&mut buffer, shard, position, false);
+        // Recovery keeps a floor that follows one of a later epoch only if it is first-hand.
+        for &(shard, position) in &self.superseded[start..] {
+            write_floor(&mut buffer, shard, position, true);
+        }
+        for shard in log.iter_from(cursor) {
+            write_floor(&mut buffer, shard, self.get_floor(shard), false);
         }
         buffer
     }
@@ -251,6 +274,28 @@ mod tests {
         origin.record_commit(ShardId(3), to_position(1, 5));
         floors.merge_encoded(&origin.encode_for_peer(PEER)).unwrap();
         assert_eq!(list_shards(&receive_frame(&mut floors, Scope::FirstHand)), [3]);
+    }
+
+    /// Neither node has the table that evicted it, but both have heard from the continued shard.
+    #[test]
+    fn floor_of_a_later_epoch_does_not_hide_the_commit_that_a_message_depends_on() {
+        let (shard, commit, later) = (ShardId(0), to_position(1, 5), to_position(2, 3));
+        for is_commit_first in [true, false] {
+            let [mut sender, mut recipient, mut recovered] = <[Floors; 3]>::default();
+            if is_commit_first {
+                sender.record_commit(shard, commit);
+            }
+            sender.raise_floor(shard, later);
+            sender.record_commit(shard, commit);
+            recipient.raise_floor(shard, later);
+            recovered.merge_encoded(&recipient.encode_for_journal(true)).unwrap();
+            recipient.merge_encoded(&sender.encode_for_peer(PEER)).unwrap();
+            assert!(recipient.has_unstored_change());
+            recovered.merge_encoded(&recipient.encode_for_journal(false)).unwrap();
+            for floors in [sender, recipient, recovered] {
+                assert_eq!(Vec::from_iter(floors.iter_floors()), [(shard, commit), (shard, later)]);
+            }
+        }
     }
 
     #[test]
