@@ -92,6 +92,12 @@ impl Disk {
         self.image.segments.iter().map(|segment| Bytes::copy_from_slice(segment)).collect()
     }
 
+    /// Returns the bytes of the last synced write, unless another is outstanding.
+    pub fn get_last_write(&self) -> Option<&[u8]> {
+        let (segment, range) = self.last_write.clone().filter(|_| self.pending.is_none())?;
+        self.image.segments.get(segment)?.get(range)
+    }
+
     /// Starts the write and returns its bytes.
     pub fn submit(&mut self, write: &JournalWrite, now: Instant, rng: &mut Rng) -> &[u8] {
         assert!(self.pending.is_none(), "{write:?} was issued while a write was outstanding");

@@ -61,6 +61,11 @@ impl World {
         self.nodes[node_index].disk.write_count
     }
 
+    /// Returns the bytes of the node's last synced write, unless another is outstanding.
+    pub fn get_last_write(&self, node_index: usize) -> Option<&[u8]> {
+        self.nodes[node_index].disk.get_last_write()
+    }
+
     /// Returns the traffic since the previous call: of each node, and of all clients together.
     pub fn take_traffic(&mut self) -> (Vec<Traffic>, Traffic) {
         let network = &mut self.environment.network;

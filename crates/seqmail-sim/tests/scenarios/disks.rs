@@ -50,12 +50,17 @@ fn bit_flip_at_the_start_middle_or_end_of_a_journal_is_repaired_from_the_other_r
             for value in [0x50, 0x60, 0x70] {
                 patterns.push(store_pattern(world, subject, value)?);
             }
+            world.run_until("the disk is idle", |world| world.get_last_write(node).is_some())?;
+            let pattern = &patterns[record_index];
+            let mut windows = world.get_last_write(node).unwrap().windows(pattern.len());
+            let is_in_last_write = windows.any(|window| window == pattern);
             // All stop, so that the damaged replica is not just replaced. It also boots first.
             set_all_power(world, false)?;
-            assert!(world.corrupt_pattern(node, &patterns[record_index]) > 0);
+            assert!(world.corrupt_pattern(node, pattern) > 0);
             world.lift(&Fault::PowerLoss(node))?;
             // Damage to the last write looks like a crash, so the node keeps its id and its role.
-            undetected_count.update(|count| count + u32::from(world.get_node_id(node) == node_id));
+            assert_eq!(world.get_node_id(node) == node_id, is_in_last_write);
+            undetected_count.update(|count| count + u32::from(is_in_last_write));
             world.run_for(seconds(1))?;
             world.check_convergence()?;
             assert_eq!(world.get_primary(subject.actor), subject.primary);

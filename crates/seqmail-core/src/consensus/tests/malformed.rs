@@ -161,7 +161,7 @@ impl Generator<'_> {
             last: self.create_position(),
             commit: self.create_position(),
             observed_version: 0,
-            can_vote: true,
+            can_vote: self.random.u8(..3) > 0,
             is_disk_stalled: self.random.bool(),
             stable_voters_checksum: self.process.compute_stable_voters_checksum(),
         }
