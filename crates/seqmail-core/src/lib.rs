@@ -35,3 +35,10 @@ mod rate_limit;
 mod replication;
 mod shard;
 mod storage;
+
+/// The decisions that `seqmail-model` calls instead of restating them.
+#[doc(hidden)]
+pub mod rules {
+    pub use crate::controller::dry_run::compute_next_table;
+    pub use crate::node::divergence::find_lost_records;
+}

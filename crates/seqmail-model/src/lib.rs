@@ -3,3 +3,4 @@
 //! A model has no clock: any enabled action may come next, which covers every value of every timeout.
 
 pub mod election;
+pub mod recovery;

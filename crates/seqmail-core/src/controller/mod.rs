@@ -4,6 +4,7 @@
 //! once; the leader turns all current reports into one table change.
 
 mod confirmation;
+pub(crate) mod dry_run;
 mod eviction;
 mod generation;
 mod lost_nodes;

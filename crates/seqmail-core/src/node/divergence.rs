@@ -12,7 +12,7 @@ use crate::placement::{LostRecords, Table};
 ///
 /// One disk fault can also leave a commit beyond a fork on complete evidence. It is kept and reported,
 /// but nobody has seen it, so it does not count as a lost commit.
-pub(super) fn find_lost_records(
+pub fn find_lost_records(
     node_id: NodeId,
     table: &Table,
     floors: impl Iterator<Item = (ShardId, Position)>,

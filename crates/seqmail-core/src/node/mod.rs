@@ -9,7 +9,7 @@ mod clocks;
 mod crashes;
 mod delays;
 mod dispatch;
-mod divergence;
+pub(crate) mod divergence;
 mod flush;
 mod frame_budget;
 mod imports;

@@ -5,6 +5,7 @@ mod absent_machines;
 mod clocks;
 mod disks;
 mod flow_control;
+mod forks;
 mod interleavings;
 mod isolation;
 mod metrics;
