@@ -9,7 +9,7 @@ import struct
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 import pytest
@@ -61,7 +61,8 @@ def is_finished(run: Run) -> bool:
 
 @app.on_finish
 def write_totals(run: Run) -> None:
-    if Path("full").exists() and len(Path("starts").read_text()) <= OUTAGE_COUNT:
+    is_full = Path("full").exists() and len(Path("starts").read_text()) <= OUTAGE_COUNT
+    if is_full or Path("always-full").exists():
         Path("/dev/full").write_text("totals")
     counters = run.client.read_many(Counter, range(ACTOR_COUNT))
     totals = [counter and counter.total for counter in counters]
@@ -82,9 +83,11 @@ class Workspace:
         (self.directory / "link").symlink_to(target)
         (self.directory / "link").rename(self.directory / "shared")
 
-    def start_launcher(self, output: int | None = None) -> subprocess.Popen[bytes]:
+    def start_launcher(
+        self, output: int | None = None, prefix: Sequence[str] = ()
+    ) -> subprocess.Popen[bytes]:
         with (self.directory / "launcher.log").open("w") as log:
-            command, target = [sys.executable, *LAUNCH], output or log
+            command, target = [*prefix, sys.executable, *LAUNCH], output or log
             launcher = subprocess.Popen(command, cwd=self.directory, stdout=target, stderr=target)
         self.launchers.append(launcher)
         return launcher
@@ -95,6 +98,16 @@ class Workspace:
     def wait_for_file(self, name: str) -> None:
         wait_until(lambda: (self.directory / name).exists() or self.launchers[-1].poll())
         assert self.launchers[-1].poll() is None, self.read_log()
+
+    def wait_for_status(self, exit_status: int, text: str, prefix: Sequence[str] = ()) -> None:
+        cluster_path = self.directory / "storage/run/cluster.toml"
+        command = [*prefix, sys.executable, __file__, "status", f"--cluster={cluster_path}"]
+
+        def has_status() -> bool:
+            result = subprocess.run(command, capture_output=True, text=True)
+            return result.returncode == exit_status and text in result.stdout
+
+        wait_until(has_status)
 
     def expect_complete_run(self) -> None:
         assert self.launchers[-1].wait(120) == 0, self.read_log()
@@ -170,6 +183,34 @@ def test_hook_is_repeated_until_its_file_fits(tmp_path: Path, workspace: Workspa
     workspace.start_launcher()
     workspace.expect_complete_run()
     assert (tmp_path / "starts").read_text() == "x" * (OUTAGE_COUNT + 1)
+
+
+def test_status_is_stalled_while_a_hook_cannot_write(tmp_path: Path, workspace: Workspace) -> None:
+    (tmp_path / "always-full").touch()
+    workspace.start_launcher()
+    workspace.wait_for_status(1, "the driver waits after a storage error")
+    (tmp_path / "always-full").unlink()
+    workspace.expect_complete_run()
+
+
+def test_status_is_stalled_while_the_run_directory_is_full(
+    tmp_path: Path, workspace: Workspace
+) -> None:
+    unshare = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c"]
+    mount = "mount -t tmpfs -o size=16m tmpfs storage"
+    if subprocess.run([*unshare, mount], cwd=tmp_path).returncode != 0:
+        pytest.skip("mount namespaces are unavailable")
+    (tmp_path / "hold-1").touch()
+    launcher = workspace.start_launcher(prefix=[*unshare, f'{mount} && exec "$@"', "sh"])
+    workspace.wait_for_file("waiting-1")
+    nsenter = ["nsenter", f"--target={launcher.pid}", "--user", "--mount", "--preserve-credentials"]
+    filler = Path(f"/proc/{launcher.pid}/cwd/storage/filler")
+    with pytest.raises(OSError, match="No space left"):
+        filler.write_bytes(bytes(16 << 20))
+    (tmp_path / "hold-1").unlink()
+    workspace.wait_for_status(1, "the run directory's file system is full", nsenter)
+    filler.unlink()
+    assert launcher.wait(120) == 0, workspace.read_log()
 
 
 def test_input_waits_in_the_same_driver_while_the_disk_is_full(

@@ -116,6 +116,7 @@ impl Driver {
         if (is_storage_error(&error) && !is_stopping)
             || self.launch.directory.check_storage().is_err()
         {
+            self.terms.record_outage(self.term, &format!("{error:#}"));
             exit_after_outage(&error);
         }
         // Otherwise the launcher records the exit status.

@@ -10,6 +10,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result};
+use nix::sys::statvfs::statvfs;
 use seqmail::events::EventHistory;
 use seqmail::{Client, ClusterFile, summarize_error};
 
@@ -53,6 +54,9 @@ pub struct LaunchState {
     /// Whether its cluster exists, and is the one in the cluster file.
     pub is_cluster_created: bool,
     pub outcome: Option<Outcome>,
+    /// The storage error that has ended the latest driver, until the next one starts.
+    pub outage: Option<String>,
+    pub is_run_directory_full: bool,
     directory: LaunchDirectory,
 }
 
@@ -106,6 +110,8 @@ impl RunRecord {
             is_cluster_created: plan.cluster_launch == cluster_launch.number
                 && directory.is_cluster_created(&plan)?,
             outcome: directory.read()?,
+            outage: Terms::read_outage(&directory)?,
+            is_run_directory_full: is_file_system_full(&directory.run_directory),
             directory,
         };
         let get_key = |launch: &LaunchState| (launch.number, launch.outcome.is_some());
@@ -151,6 +157,11 @@ impl Status {
             Self::Failed => Health::Failed,
         }
     }
+}
+
+/// Some file systems report no blocks at all.
+fn is_file_system_full(path: &Path) -> bool {
+    statvfs(path).is_ok_and(|status| status.blocks() > 0 && status.blocks_available() == 0)
 }
 
 fn find_launch(cluster_path: &Path) -> Option<LaunchDirectory> {

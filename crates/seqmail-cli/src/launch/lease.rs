@@ -65,6 +65,20 @@ impl Terms {
         Ok(())
     }
 
+    /// Tells `status` why the term's driver has exited. Even a full disk may take the empty file.
+    pub fn record_outage(&self, term: u32, message: &str) {
+        let _ = fs::write(self.get_path(term, "outage"), message);
+    }
+
+    /// Returns the message of the outage that has ended the latest term. It creates no file.
+    pub fn read_outage(launch: &LaunchDirectory) -> Result<Option<String>> {
+        let terms = Self(launch.get_path().join(DIRECTORY_NAME));
+        if !terms.0.exists() {
+            return Ok(None);
+        }
+        read_text(&terms.get_path(terms.read_latest()?, "outage"))
+    }
+
     /// Returns the messages, oldest first.
     pub fn read_failures(&self) -> Result<Vec<String>> {
         let terms = list_numbers(&self.0, "", ".error")?.into_iter();

@@ -35,8 +35,24 @@ pub(super) fn assess_cluster(
         launch.and_then(check_outcome).or_else(|| check_existence(report, cluster, launch));
     Verdict::new(match ending {
         Some(finding) => vec![finding],
-        None => CHECKS.iter().flat_map(|check| check(report, cluster)).collect(),
+        None => {
+            let findings = CHECKS.iter().flat_map(|check| check(report, cluster));
+            launch.and_then(check_storage).into_iter().chain(findings).collect()
+        }
     })
+}
+
+/// The driver waits without a timeout, and idle actors would show no delay.
+fn check_storage(launch: &LaunchState) -> Option<Finding> {
+    let cause = match &launch.outage {
+        _ if launch.is_run_directory_full => "the run directory's file system is full".to_owned(),
+        Some(error) => {
+            format!("the driver waits after a storage error: {}", summarize_error(error))
+        }
+        None => return None,
+    };
+    let detail = "input, stored outputs, checkpoints and the end of the run wait for it".to_owned();
+    Some(Finding::new(Health::Stalled, cause).with_details([detail].into_iter()))
 }
 
 /// After an outcome the nodes are meant to be gone.
