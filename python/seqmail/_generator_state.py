@@ -39,7 +39,10 @@ _PYTHON_GAUSSIAN = struct.Struct("d")
 _KNOWN_WORDS, _KNOWN_POSITION, _KNOWN_GAUSSIAN = tuple(range(1000, 1624)), 123, 0.123456789
 
 
-def describe_generators(generator: Any, streams: Streams | None) -> tuple[bytes, list[Field]]:
+def describe_generators(
+    generator: Any, streams: Streams | None
+) -> tuple[bytes, list[Field], list[tuple[int, int]]]:
+    """Returns the header, the fields, and the address and the length of each object to prefetch."""
     fields: list[Field] = []
     seeding = stream_seeding = None
     if generator is not None:
@@ -54,7 +57,10 @@ def describe_generators(generator: Any, streams: Streams | None) -> tuple[bytes,
         stream_seeding = streams.seed, streams.owner, sorted(streams), has_table
         for library in sorted(streams):
             fields += _list_stream_fields(library, streams[library])
-    return pickle.dumps((seeding, stream_seeding), 5), fields
+    objects = [generator, streams, *(field[0] for field in fields if isinstance(field, tuple))]
+    objects += [getattr(value, "lock", None) for value in objects]
+    extents = {(id(value), type(value).__basicsize__) for value in objects if value is not None}
+    return pickle.dumps((seeding, stream_seeding), 5), fields, list(extents)
 
 
 def restore_generators(content: bytes) -> tuple[np.random.Generator | None, Streams | None]:

@@ -8,7 +8,7 @@ const LINE_BYTES: usize = 64;
 const MAX_LINE_COUNT: usize = 24;
 
 #[inline(always)]
-pub(crate) fn prefetch<T: ?Sized>(value: &T) {
+pub fn prefetch<T: ?Sized>(value: &T) {
     prefetch_range(std::ptr::from_ref(value).cast(), size_of_val(value));
 }
 
@@ -23,7 +23,7 @@ pub(crate) fn prefetch_all<T>(values: &[T]) {
 
 /// The range need not be valid memory. No branch depends on its alignment.
 #[inline(always)]
-pub(crate) fn prefetch_range(start: *const u8, length: usize) {
+pub fn prefetch_range(start: *const u8, length: usize) {
     let Some(last) = length.min(MAX_LINE_COUNT * LINE_BYTES).checked_sub(1) else { return };
     (0..last).step_by(LINE_BYTES).for_each(|offset| prefetch_line(start.wrapping_add(offset)));
     prefetch_line(start.wrapping_add(last));

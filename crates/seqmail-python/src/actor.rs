@@ -171,6 +171,7 @@ impl PythonActor {
         context: &mut seqmail::Context,
         handle: impl FnOnce(&Turn<'_, '_>) -> Result<(), Failure>,
     ) -> Result<(), String> {
+        self.state.prefetch();
         attach_worker(|py| {
             let (actor_type, step) = (self.loader.get_type(), self.state.get_step_count());
             let actor = ActorId { group: actor_type.info.id, key: self.key };

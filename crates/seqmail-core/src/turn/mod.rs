@@ -30,6 +30,7 @@ use crate::config::MAX_STATE_BYTES;
 use crate::format::message::Message;
 use crate::id::{ActorId, Epoch, ShardId};
 use crate::prefetch::prefetch_line;
+pub use crate::prefetch::{prefetch, prefetch_range};
 
 /// How many messages ahead of the handler their payloads are loaded.
 pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 10;

@@ -3,12 +3,15 @@
 
 use std::cell::Cell;
 use std::ops::Range;
+use std::ptr;
 
 use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
 use pyo3::types::PyBytes;
 use seqmail::TrackedBuffer;
+use seqmail_core::turn::{prefetch, prefetch_range};
+use smallvec::SmallVec;
 
 use crate::array;
 use crate::errors::StateError;
@@ -19,6 +22,8 @@ pub struct GeneratorLayout {
     revision: Revision,
     header: Vec<u8>,
     fields: Vec<Field>,
+    /// The address and the length of each object that a draw reads.
+    objects: SmallVec<[(usize, usize); 6]>,
 }
 
 /// Whether the actor has `Context.random`, and the `revision` of its `Streams`.
@@ -65,6 +70,15 @@ impl GeneratorLayout {
         Ok(())
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch(self.header.as_slice());
+        prefetch(self.fields.as_slice());
+        for (address, length) in &self.objects {
+            prefetch_range(ptr::without_provenance(*address), *length);
+        }
+    }
+
     #[cold]
     fn new(
         py: Python<'_>,
@@ -73,10 +87,10 @@ impl GeneratorLayout {
         streams: Option<&Bound<'_, PyAny>>,
     ) -> PyResult<Self> {
         let describe = import_cached!(py, "seqmail._generator_state", "describe_generators")?;
-        let (header, fields): (PyBackedBytes, Vec<Bound<'_, PyAny>>) =
+        let (header, fields, objects): (PyBackedBytes, Vec<Bound<'_, PyAny>>, Vec<_>) =
             describe.call1((generator, streams))?.extract()?;
         let fields = fields.into_iter().map(Field::new).collect::<PyResult<_>>()?;
-        Ok(Self { revision, header: header.to_vec(), fields })
+        Ok(Self { revision, header: header.to_vec(), fields, objects: objects.into() })
     }
 }
 

@@ -73,6 +73,14 @@ impl ActorState {
         self.snapshot.step_count = (self.get_step_count() + 1).to_le_bytes();
     }
 
+    /// Each actor of a large model has left the cache by its next turn. This overlaps the misses.
+    #[inline]
+    pub fn prefetch(&self) {
+        seqmail_core::turn::prefetch_range(self.object.as_ptr().cast(), 1);
+        self.generator_layout.iter().for_each(GeneratorLayout::prefetch);
+        self.snapshot.prefetch();
+    }
+
     /// Brings the snapshot up to date. After an error, `self` must not be used again.
     pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
         let Contents { types, sets } = self.update_snapshot(py)?;

@@ -3,6 +3,7 @@
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyTuple, PyType};
 use seqmail::{CodecError, State, StateSaver, TrackedBuffer, load_state};
+use seqmail_core::turn::{prefetch, prefetch_range};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -105,6 +106,22 @@ impl Snapshot {
             };
             StateError::new_err(format!("invalid saved state: {reason}"))
         })
+    }
+
+    /// Loads the start of the arrays, which the handler is likely to read, and of what a save compares.
+    #[inline]
+    pub fn prefetch(&self) {
+        const MAX_SEGMENT_COUNT: usize = 8;
+        const MAX_SEGMENT_BYTES: usize = 256;
+        prefetch(self.records.as_slice());
+        prefetch(&*self.pickle);
+        for segment in self.segments.iter().rev().take(MAX_SEGMENT_COUNT) {
+            let length = segment.bytes.len().min(MAX_SEGMENT_BYTES);
+            prefetch_range(segment.bytes.as_ptr(), length);
+            if segment.address != 0 {
+                prefetch_range(std::ptr::without_provenance(segment.address), length);
+            }
+        }
     }
 
     /// Leaves only the segments of the object, and returns the generators' content.
