@@ -37,7 +37,7 @@ subclass that refuses only iteration, which a `sum` or a loop of independent upd
 A second check, by a model that had not written the code, ran 29 new models with and without a killed node and a restart of all. Reading
 the code and that run's logs showed 11 more unwatched globals: an enum member's value and attribute, `threading.local`, a sparse matrix, a parameter's `grad`, a SciPy
 distribution's own generator, a quasi-random sampler, `SeedSequence.spawn`, an array of objects, a name such as `_state_`, and a cached function's
-mutable result. Each is an error now. In the end 9 models give the same result, and 20 stop at step 0.
+mutable result. Each is an error now. In the end 10 models give the same result, and 19 stop at step 0.
 
 ## Global random streams
 
@@ -99,7 +99,7 @@ most of the rest come from 2.5 KB more to compare, copy and replicate. A small g
 
 ## Reducing the cost
 
-CPU time of a whole launch relative to the release, which ran at the same time. The load average was 50 to 160 on 32 cores, with no
+CPU time of a whole launch relative to the release, which ran at the same time. The load average was 50 to 190 on 32 cores, with no
 instruction counter. Each figure is one run, and equal work varied by about 7%. Each row includes those above it.
 
 | Change | `context.random` | `np.random` | Dropout |
