@@ -9,7 +9,7 @@ use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::{DecodeError, encode_value};
 use crate::id::ConnectionId;
-use crate::io::NetworkCommand;
+use crate::io::{Frame, NetworkCommand};
 use crate::time::Instant;
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -45,6 +45,10 @@ struct Link {
     progress_time: Instant,
     /// When the unanswered `GetTable` was sent.
     probe_time: Option<Instant>,
+    /// The bytes that the transport has yet to pass to the kernel.
+    queued_bytes: usize,
+    /// Whether bytes have been passed to the kernel since the last ones arrived.
+    has_unanswered_write: bool,
 }
 
 /// What outlives the connections to one address.
@@ -97,8 +101,7 @@ impl Links {
     }
 
     pub fn send(&mut self, connection: ConnectionId, request: &Request) {
-        let frame = encode_value(request).into();
-        self.commands.push_back(NetworkCommand::Send { connection, frame });
+        self.send_frame(connection, encode_value(request).into());
     }
 
     /// Sends `GetTable` unless one is unanswered. Returns whether it did.
@@ -197,7 +200,7 @@ impl Links {
         frame: &[u8],
     ) -> Result<bool, NodeFailure> {
         let Some(link) = self.links.get_mut(&connection) else { return Ok(false) };
-        link.progress_time = self.now;
+        (link.progress_time, link.has_unanswered_write) = (self.now, false);
         if link.node.is_some() {
             return Ok(true);
         }
@@ -230,6 +233,16 @@ impl Links {
 
     pub fn record_progress(&mut self, connection: ConnectionId) {
         if let Some(link) = self.links.get_mut(&connection) {
+            (link.progress_time, link.has_unanswered_write) = (self.now, false);
+        }
+    }
+
+    /// The kernel takes small writes for a dead peer too. So a write is progress only if it starts
+    /// the wait for an answer, or is part of a backlog, which drains only as the peer reads.
+    pub fn record_drained_bytes(&mut self, connection: ConnectionId, byte_count: usize) {
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        link.queued_bytes = link.queued_bytes.saturating_sub(byte_count);
+        if !std::mem::replace(&mut link.has_unanswered_write, true) || link.queued_bytes > 0 {
             link.progress_time = self.now;
         }
     }
@@ -295,12 +308,20 @@ impl Links {
             code: None,
             progress_time: self.now,
             probe_time: None,
+            queued_bytes: 0,
+            has_unanswered_write: false,
         };
         self.links.insert(connection, link);
         self.commands.push_back(NetworkCommand::Connect { connection, address });
-        let frame = self.hello.encode().into();
-        self.commands.push_back(NetworkCommand::Send { connection, frame });
+        self.send_frame(connection, self.hello.encode().into());
         connection
+    }
+
+    fn send_frame(&mut self, connection: ConnectionId, frame: Frame) {
+        if let Some(link) = self.links.get_mut(&connection) {
+            link.queued_bytes += frame.get_length();
+        }
+        self.commands.push_back(NetworkCommand::Send { connection, frame });
     }
 
     fn get_peer(&mut self, address: &str) -> &mut Peer {

@@ -266,8 +266,9 @@ impl ClientCore {
                     self.handle_failure(connection, failure);
                 }
             }
-            NetworkEvent::Receiving { connection } | NetworkEvent::Drained { connection, .. } => {
-                self.links.record_progress(connection)
+            NetworkEvent::Receiving { connection } => self.links.record_progress(connection),
+            NetworkEvent::Drained { connection, byte_count } => {
+                self.links.record_drained_bytes(connection, byte_count)
             }
             NetworkEvent::Closed { connection, reason } => {
                 let failure = match reason {

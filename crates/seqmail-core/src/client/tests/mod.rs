@@ -211,6 +211,8 @@ impl Script {
                 }
             }
             NetworkCommand::Send { connection, frame } => {
+                let byte_count = frame.get_length();
+                self.client.handle_network_event(NetworkEvent::Drained { connection, byte_count });
                 let Some(&index) = self.connections.get(&connection) else { return };
                 let node = &mut self.nodes[index];
                 if self.greeted.insert(connection) || node.mode != Mode::Running {

@@ -242,3 +242,17 @@ fn creation_never_replaces_a_cluster() {
         assert!(script.take_requests().is_empty());
     }
 }
+
+#[test]
+fn frequent_requests_do_not_keep_a_half_open_connection() {
+    let mut script = Script::with_cluster(None);
+    let request_status = |script: &mut Script| {
+        script.client.request_status("host0:1", Duration::from_secs(1));
+        script.advance(100);
+    };
+    request_status(&mut script);
+    let dial_count = script.nodes[0].dial_count;
+    script.connections.retain(|_, node| *node != 0);
+    (0..25).for_each(|_| request_status(&mut script));
+    assert_eq!(script.nodes[0].dial_count, dial_count + 1);
+}
