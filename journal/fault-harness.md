@@ -131,3 +131,45 @@ another version or seed. No test was found for these:
 - Replies pause behind 4 MiB of unacknowledged messages.
 - `checkpoint` gives up after five lost cuts. The fault harness only tolerates that error.
 - The documented delays as upper bounds, such as 200 ms until a turn is recorded and 16 ms between rounds of timers.
+
+## One disk fault beside long outages
+
+All of the above passed while a timeout still decided safety, because the schedule had copied the caveats of the
+guarantee: old copies were at least 2.5 s old, a flipped last batch had no second fault, and no machine was away for more
+than a few seconds beside a damaged one. Those exclusions are gone, and the `outage-with-` kinds aim at what they hid.
+An old copy is now taken into memory, so that the copy's own pause rarely evicts the machine.
+
+**Sensitivity.** With the core of `1e97fc6`, two of four runs ended in sequence gaps, within 15 faults in all: one after
+an old copy, and one after zeroed batches. The planted bugs `restarted-replica-continues-alone` and
+`response-before-witness` were **not** caught, in 60 and 72 faults. Each removes only one of several safeguards, and the likely
+reason is that a loaded shard's floor reaches some other node anyway. The simulator remains their test.
+
+A wrong guess: two of those runs ended in `Duplicated` and seemed to be catches. A correct core gave the same result
+with a short `--settle-timeout`. If the slow workers' backlog has not drained, their final states are not final, so
+`Duplicated` beside "messages or timers are outstanding" shows nothing.
+
+| Core | Workload | Seeds | Machines | Faults in passed runs | Failed runs |
+|-|-|-|-|-|-|
+| `a61ed03` | Rust | 101-112 | 3, 4, 5, 8 | 180 | 2, by the harness: `isolate` found no running machine to cut off |
+| `a61ed03` | Python | 123, 125 | 3, 5 | 24 | 0 |
+| `3886d72` and the first fix below | Rust | 201-212, 214 | 3, 4, 5, 8 | 196 | 1, by the third finding below |
+| The same | Rust, old copies only, outages up to 8 s | 213 | 5 | 40 | 0 |
+
+These were release builds at `--rate 100`, on a 32-core host with a load average of 50 to 250, with most data directories
+on tmpfs. No history had a violation. The harness declared a machine lost 11 times in the passed runs.
+
+| Finding | Cause | Outcome |
+|-|-|-|
+| After one old copy, every audit failed and every checkpoint was refused | The absent backup knew of a commit beyond a fork on complete evidence. Nobody had seen it, but it counted as lost. | It is a warning now |
+| `wait_until_redundant` returned 55 s after a partition of 58 s, although the actors had resumed | The delays matched TCP's retransmission times. The client counted each write to the kernel as progress, so polling kept a half-open connection. | Only a backlog or the first unanswered write counts. Partitions of 41 and 42 s then took 1.0 and 1.5 s. |
+| A slow worker was suspended for 1.4 s as the cause of four crashes | It is nearly always in a turn when a node is killed, and the cluster never ran for the 20 s that clear it | Open. It is retried, and loses nothing. |
+
+**Restart times.** Eight local nodes ran the vote mesh with 12,000 actors, at a load average of 21 to 87. All were killed at
+once and started again. The figure is `max_stall_ms`, and every run was verified.
+
+| Machines that return | Three runs |
+|-|-|
+| 8 | 2.04, 2.18, 1.91 s |
+| 7 | 3.76, 4.52, 4.68 s |
+
+With 1,200 actors they took 0.80 and 3.27 s at a load average of 120, and 4.90 and 5.65 s at one above 200.
