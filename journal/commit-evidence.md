@@ -65,6 +65,23 @@ confirmed disk was then wiped, an intact copy was left unused. The check at admi
 **The witness first followed the standby.** Each step of a move then cost another table change, and the busiest of
 120 nodes sent 1,053 KiB while a machine returned, above the test's 1,000. It now changes only when it is unfit, or with a new pair.
 
+**A wrong declaration first reused table versions.** With an old disk among the survivors, the declared machine returned
+with a *newer* table of a forgotten history, and forks meant nothing to it. A commit that relies on a lost voter now
+starts a generation (`controller/generation.rs`). The first version kept "has relied" as a flag of the leadership, and evicted
+the returning machine again at each admission, in 5 of 3,000 seeds. It is now a list that the next plan takes.
+
+## Found by the wider schedule
+
+46,400 seeds on the first complete version lost nothing, and failed 12 times:
+
+| Seeds | Cause | Change |
+|-|-|-|
+| 1 | A confirmation raised the floor to the confirmed position, whose last records were on that disk only. When it was then destroyed, the intact peer counted as stale. The model check found the same. | The position is kept apart from the floor |
+| 2 | With two voters, moving a vote within a machine gave that machine two of three, and it was then lost | A joint membership for that case |
+| 4 | A Raft checkpoint with 256 KB of unapplied entries counted as live data, and kept an idle journal too long | Its size is capped at the table's |
+| 4 | The checker knew no cause for the uncommitted records of a replaced disk whose old copy returned | The checker counts it as a cause |
+| 1 | The schedule restored a copy of a disk that it had corrupted, and expected no damage | The flag belongs to the copy |
+
 ## Consequences
 
 - A commit that no third machine has heard of can be undone. Nothing that remains depends on it. In seeds with

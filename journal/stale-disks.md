@@ -1,5 +1,7 @@
 # Telling an old or damaged disk from a current one
 
+This design relied on a timeout, and `commit-evidence.md` has its replacement.
+
 ## Problem
 
 A node returned with an old disk or a flipped bit while the other replica stayed away for over 4 s. If the
