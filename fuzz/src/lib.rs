@@ -19,6 +19,7 @@ use arbitrary::{Arbitrary, Unstructured};
 use bytes::Bytes;
 use seqmail::fuzzing::FrameDecoder;
 use seqmail_core::fuzzing::apply_updates;
+use seqmail_core::turn::Vote;
 
 pub use crate::checkpoint::fuzz_checkpoint_file;
 use crate::cluster::run_cluster;
@@ -57,6 +58,14 @@ pub fn fuzz_journal_entries(input: &[u8]) {
 /// The input is a series of updates, separated by the byte 0xfe.
 pub fn fuzz_updates(input: &[u8]) {
     apply_updates(input.split(|byte| *byte == 0xfe).map(Bytes::copy_from_slice));
+}
+
+/// The value must be what follows the varint header, whose lowest bit says whether there is one.
+pub fn fuzz_vote(input: &[u8]) {
+    let Ok(vote) = Vote::decode(input) else { return };
+    let header_length = input.iter().position(|byte| byte & 0x80 == 0).map_or(0, |index| index + 1);
+    let has_value = input.first().is_some_and(|byte| byte & 1 == 1);
+    assert_eq!(vote.value, has_value.then_some(&input[header_length..]));
 }
 
 /// The first byte is the size of each read. The frames must be exactly those in the stream.
@@ -113,6 +122,7 @@ mod tests {
             fuzz_stored_outputs,
             fuzz_tls_records,
             fuzz_updates,
+            fuzz_vote,
         ];
         for (index, target) in targets.into_iter().enumerate() {
             for seed in 0..100 {
