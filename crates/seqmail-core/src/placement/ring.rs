@@ -122,7 +122,8 @@ impl Ring {
     }
 
     /// Returns one controller member on each eligible machine, up to five. Eligible members of
-    /// `current` stay members, and the others stay only to keep the group at two.
+    /// `current` stay members, and the others stay only to keep the group at two. A draining one also
+    /// stays to keep it at three, which tolerates a loss.
     ///
     /// A member that is down leaves even without a replacement. It would add no vote, and the
     /// remaining members could not restart without it.
@@ -133,8 +134,11 @@ impl Ring {
         let eligible = current.iter().chain(spread).filter(|node_id| self.is_eligible(**node_id));
         let mut fallbacks: Vec<_> = current.iter().collect();
         fallbacks.sort_by_key(|id| (!self.is_up(**id), self.get_index(**id).is_none()));
-        let candidates = (eligible.map(|node_id| (node_id, MAX_CONTROLLER_COUNT)))
-            .chain(fallbacks.into_iter().map(|node_id| (node_id, MIN_CONTROLLER_COUNT)));
+        let candidates = (eligible.map(|node_id| (node_id, MAX_CONTROLLER_COUNT))).chain(
+            fallbacks
+                .into_iter()
+                .map(|node_id| (node_id, MIN_CONTROLLER_COUNT + usize::from(self.is_up(*node_id)))),
+        );
         let mut chosen: Vec<NodeId> = Vec::new();
         for (&candidate, max_count) in candidates {
             // A second member on one machine would let the loss of that machine take the quorum.
@@ -180,6 +184,14 @@ mod tests {
         let mut table = build_table(&["a", "a", "b", "c"]);
         assert_eq!(table.controllers, [1, 3, 4].map(NodeId));
         assert_eq!(update_controllers(&mut table, 1, false), [2, 3, 4]);
+    }
+
+    #[test]
+    fn draining_member_stays_as_one_of_three() {
+        let mut table = build_table(&["a", "b", "c"]);
+        table.members.get_mut(&NodeId(3)).unwrap().is_draining = true;
+        assert_eq!(update_controllers(&mut table, 3, true), [1, 2, 3]);
+        assert_eq!(update_controllers(&mut table, 3, false), [1, 2]);
     }
 
     #[test]
