@@ -82,6 +82,13 @@ the returning machine again at each admission, in 5 of 3,000 seeds. It is now a 
 | 4 | The checker knew no cause for the uncommitted records of a replaced disk whose old copy returned | The checker counts it as a cause |
 | 1 | The schedule restored a copy of a disk that it had corrupted, and expected no damage | The flag belongs to the copy |
 
+102,400 further seeds broke no safety property, and failed the progress check three times:
+
+| Seeds | Cause | Change |
+|-|-|-|
+| 2 | A drain on three machines shrank the controller to two voters, and one of them then stayed away | A draining member that is up stays as the third |
+| 1 | Seed 1060519 was still delivering an output burst through a 440-byte client backlog when the 90 s timeout ended | None. It is slow, not stuck. |
+
 ## Consequences
 
 - A commit that no third machine has heard of can be undone. Nothing that remains depends on it. In seeds with
