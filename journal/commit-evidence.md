@@ -89,6 +89,13 @@ the returning machine again at each admission, in 5 of 3,000 seeds. It is now a 
 | 2 | A drain on three machines shrank the controller to two voters, and one of them then stayed away | A draining member that is up stays as the third |
 | 1 | Seed 1060519 was still delivering an output burst through a 440-byte client backlog when the 90 s timeout ended | None. It is slow, not stuck. |
 
+The next 102,400 seeds failed that check twice:
+
+| Seeds | Cause | Change |
+|-|-|-|
+| 1 | Of two machines, one had a new disk. The other dialed the old disk's address for each poll, which displaced the new disk's link before any tick saw it. | The answer to that dial is evidence too |
+| 1 | The availability check cut off a machine while two evictions from earlier faults were still being committed, and the controller shrank onto that machine | The check first waits one failure timeout. The cluster does stall in that case, until the machine returns or is declared lost. |
+
 ## Consequences
 
 - A commit that no third machine has heard of can be undone. Nothing that remains depends on it. In seeds with

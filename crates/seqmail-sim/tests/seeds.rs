@@ -21,6 +21,12 @@ fn long_keys_and_payloads_keep_every_promise() {
     assert_seeds_pass(60, run_long_form_seed);
 }
 
+/// In this seed, the survivor's dials displace the new disk's link before each of its ticks.
+#[test]
+fn survivor_of_two_learns_of_the_new_disk_from_its_own_dial() {
+    assert_seeds_pass(1, |_| run_seed(2_089_764));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..12 {

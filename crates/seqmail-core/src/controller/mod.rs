@@ -19,11 +19,12 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::eviction::Evictions;
-use self::lost_nodes::LostNodes;
+use self::lost_nodes::{LostNodes, is_replaced_by};
 use crate::consensus::{Consensus, Output, StateMachine};
 use crate::failure_detector::NON_PARTNER_TIMEOUT_FACTOR;
 use crate::format::DecodeError;
 use crate::format::client::Administration;
+use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage};
 use crate::id::NodeId;
 use crate::journal::Lsn;
@@ -178,6 +179,16 @@ impl Controller {
     pub fn handle_peer_exit(&mut self, now: Instant, peer: NodeId) {
         if let Some(consensus) = &mut self.consensus {
             consensus.handle_peer_failure(now, peer);
+        }
+    }
+
+    /// Each dial of `peer` displaces the new disk's own link, so no tick may ever see that link.
+    pub fn handle_peer_replacement(&mut self, table: &Table, peer: NodeId, hello: &NodeHello) {
+        if self.consensus.is_some()
+            && !table.members.contains_key(&hello.node_id)
+            && table.members.get(&peer).is_some_and(|member| is_replaced_by(member, hello))
+        {
+            self.lost_nodes.declare(peer);
         }
     }
 

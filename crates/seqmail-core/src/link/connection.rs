@@ -123,6 +123,7 @@ impl Links {
             Ok(Some(hello)) if dialed_peer.is_some_and(|peer| peer != hello.node_id) => {
                 self.close_connection(connection);
                 self.mark_exited(dialed_peer?);
+                self.events.push_back(LinkEvent::PeerReplaced(dialed_peer?, Box::new(hello)));
             }
             Ok(Some(hello)) if hello.node_id != self.node_id => {
                 *state = State::Peer(hello.node_id);

@@ -39,6 +39,8 @@ pub(crate) enum LinkEvent {
     Reset(NodeId),
     /// Nothing listens at the peer's address, or another run of the node or another node does.
     PeerExited(NodeId),
+    /// Another node has answered a dial of the peer.
+    PeerReplaced(NodeId, Box<NodeHello>),
     ClientClosed(ConnectionId),
 }
 

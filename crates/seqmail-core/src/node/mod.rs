@@ -351,6 +351,11 @@ impl Node {
                     self.controller.handle_peer_exit(self.environment.now, peer);
                     self.is_report_due = true;
                 }
+                LinkEvent::PeerReplaced(peer, hello) => {
+                    if let Some(table) = &self.tables.table {
+                        self.controller.handle_peer_replacement(table, peer, &hello);
+                    }
+                }
                 LinkEvent::ClientClosed(connection) => {
                     self.close_session(connection);
                     self.discard_snapshots(|other, _| other == connection);
