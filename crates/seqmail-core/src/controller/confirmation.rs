@@ -91,3 +91,66 @@ fn is_witness_heard(assignment: &Assignment, table: &Table) -> bool {
     let members = get_member(assignment.witness).zip(get_member(assignment.primary));
     members.is_some_and(|(witness, primary)| witness.is_up && witness.machine != primary.machine)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::format::peer::FloorReport;
+    use crate::id::{Incarnation, ShardId};
+    use crate::placement::build_genesis_table;
+
+    /// Five machines. The one shard's primary has restarted, and its other replica is down.
+    fn build_table() -> Table {
+        let hellos = (1..=5).map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("host{id}:1"),
+            machine: format!("machine{id}"),
+            table_version: 0,
+        });
+        let mut table = build_genesis_table(&Vec::from_iter(hellos)).unwrap();
+        table.assignments.truncate(1);
+        let assignment = &mut table.assignments[0];
+        assignment.witness = assignment.standby;
+        assignment.unconfirmed_position = Some(Position { epoch: assignment.epoch, index: 5 });
+        table.members.get_mut(&assignment.backup.take().unwrap()).unwrap().is_up = false;
+        table
+    }
+
+    /// Returns the shard's next assignment after every node that is up has reported `floor_index`.
+    fn plan_assignment(table: &Table, floor_index: u64) -> Assignment {
+        let floor = Position { epoch: table.assignments[0].epoch, index: floor_index };
+        let build_report = |node_id| ControlReport {
+            node_id,
+            incarnation: Incarnation(0),
+            join: None,
+            suspects: Vec::new(),
+            shards: Vec::new(),
+            floors: Some(FloorReport {
+                query_version: table.recovery.query_version,
+                higher_floors: vec![(ShardId(0), floor)],
+            }),
+        };
+        let reports: Vec<_> = table.members.keys().copied().map(build_report).collect();
+        let mut next = table.clone();
+        confirm_replicas(table, &mut next, &Vec::from_iter(&reports));
+        next.assignments.remove(0)
+    }
+
+    #[test]
+    fn replica_is_confirmed_only_at_or_above_every_reported_floor() {
+        assert_eq!(plan_assignment(&build_table(), 5).forks.len(), 1);
+        let assignment = plan_assignment(&build_table(), 6);
+        assert!(assignment.is_halted && assignment.forks.is_empty());
+        assert_eq!(assignment.floor.index, 6);
+    }
+
+    #[test]
+    fn replica_is_not_confirmed_while_its_witness_is_down() {
+        let mut table = build_table();
+        table.members.get_mut(&table.assignments[0].witness.unwrap()).unwrap().is_up = false;
+        let assignment = plan_assignment(&table, 5);
+        assert!(assignment.is_halted && assignment.forks.is_empty());
+    }
+}
