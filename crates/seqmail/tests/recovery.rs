@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
@@ -11,6 +12,7 @@ use seqmail::{
 };
 use serde::{Deserialize, Serialize};
 
+const MARK_DELAY: Duration = Duration::from_millis(1500);
 const NAME: &str = "test";
 const COUNTER: Address<Counter> = Address::new(1);
 
@@ -108,7 +110,10 @@ fn find_complete_replicas(cluster: &TestCluster) -> [usize; 2] {
 fn old_disk_waits_for_its_peer_and_is_reported() {
     let mut cluster = start_cluster(5);
     let copies: Vec<_> = (0..5).map(|index| copy_disk(&mut cluster, index)).collect();
+    // The report needs a partner that has received a later disk mark and then journaled it.
+    std::thread::sleep(MARK_DELAY);
     assert_eq!(increment_counter(&cluster), 1);
+    std::thread::sleep(MARK_DELAY);
     let [old, peer] = find_complete_replicas(&cluster);
     let peer_id = get_node_id(&cluster, peer);
     // Dropping them stops all nodes before any failover can end.
