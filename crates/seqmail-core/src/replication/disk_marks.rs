@@ -31,9 +31,14 @@ impl DiskMarks {
         Self { recovered_mark, partner_marks, ..Self::default() }
     }
 
-    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &Links) {
-        if let Some(hello) = links.get_link(peer).and_then(|link| link.get_hello()) {
-            self.partner_marks.insert(peer, (mark, hello.incarnation));
+    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &mut Links) {
+        let Some(hello) = links.get_link(peer).and_then(|link| link.get_hello()) else { return };
+        // A new run can announce its mark before a tick has returned that of the previous run.
+        if let Some((previous, incarnation)) =
+            self.partner_marks.insert(peer, (mark, hello.incarnation))
+            && incarnation != hello.incarnation
+        {
+            links.send(peer, PeerMessage::Evidence(EvidenceMessage::Observed(previous)), vec![]);
         }
     }
 

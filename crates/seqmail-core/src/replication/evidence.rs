@@ -96,7 +96,7 @@ impl Evidence {
         }
     }
 
-    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &Links) {
+    pub fn handle_mark(&mut self, peer: NodeId, mark: DiskMark, links: &mut Links) {
         self.disk_marks.handle_mark(peer, mark, links);
     }
 
