@@ -96,6 +96,20 @@ The next 102,400 seeds failed that check twice:
 | 1 | Of two machines, one had a new disk. The other dialed the old disk's address for each poll, which displaced the new disk's link before any tick saw it. | The answer to that dial is evidence too |
 | 1 | The availability check cut off a machine while two evictions from earlier faults were still being committed, and the controller shrank onto that machine | The check first waits one failure timeout. The cluster does stall in that case, until the machine returns or is declared lost. |
 
+After both changes, 3 of another 102,400 seeds failed, again without a loss. They are not diagnosed:
+
+| Seed | Failure |
+|-|-|
+| 3021700 | Three machines, one destroyed and declared lost. The survivors never get the new generation's first table. |
+| 3091949 | An administrative operation is outstanding at the final check, 0.1 s after a declaration |
+| 3017227 | An idle journal has 3.17 MB, against a bound of 2.86 MB |
+
+The planted bugs `confirmation-without-witness` and `floor-reports-ignored` survived 5,000 seeds and every recovery
+scenario, probably because other rules cover most of their cases. Unit tests now catch them.
+
+A real-process test of the old-disk report failed under load. Waiting for the marks to be journaled did not cure it
+(1 of 24 runs). The restarted node's first mark could overwrite the old one before a tick returned it; 60 of 60 pass with that fixed.
+
 ## Consequences
 
 - A commit that no third machine has heard of can be undone. Nothing that remains depends on it. In seeds with
