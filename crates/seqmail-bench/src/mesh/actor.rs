@@ -112,7 +112,7 @@ struct Scratch {
     vote_buffer: Vec<u8>,
     /// The healthy votes of the current batch, as runs of (due time, count).
     due_runs: Vec<(u64, u32)>,
-    witnessed_senders: Vec<u32>,
+    witnessed_votes: Vec<VoteHeader>,
     traced_votes: Vec<VoteHeader>,
     recorder: Recorder,
 }
@@ -122,7 +122,7 @@ thread_local! {
         rng: Rng::with_seed(getrandom::u64().expect("the operating system has a random source")),
         vote_buffer: Vec::new(),
         due_runs: Vec::new(),
-        witnessed_senders: Vec::new(),
+        witnessed_votes: Vec::new(),
         traced_votes: Vec::new(),
         recorder: Recorder::register(),
     });
@@ -137,7 +137,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     ) {
         SCRATCH.with_borrow_mut(|scratch| {
             scratch.due_runs.clear();
-            scratch.witnessed_senders.clear();
+            scratch.witnessed_votes.clear();
             scratch.traced_votes.clear();
             let is_slow = self.0.header.workload.is_slow(self.0.header.key);
             let mut vote_count = 0;
@@ -164,7 +164,7 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                         _ => scratch.due_runs.push((due_time, 1)),
                     }
                     if self.0.is_witness(vote) {
-                        scratch.witnessed_senders.push(vote.sender);
+                        scratch.witnessed_votes.push(vote);
                     }
                     if self.0.header.workload.is_traced(vote.sender) {
                         scratch.traced_votes.push(vote);
@@ -214,8 +214,8 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
                 scratch.recorder.record(SampleKey::LateVote { second, sender, recipient }, 1);
             }
         }
-        for sender in &scratch.witnessed_senders {
-            let gap = self.0.record_arrival(*sender, now);
+        for vote in &scratch.witnessed_votes {
+            let gap = self.0.record_arrival(*vote, now);
             if gap > min_stall {
                 let decisecond = ((now - gap - window.start) / 100_000) as u32;
                 let bucket = Bucket::from_micros(gap);

@@ -2,6 +2,7 @@
 //!
 //! An actor's state has a fixed size, so whatever grows during a run belongs to the runtime.
 
+use bytemuck::{Pod, Zeroable};
 use fastrand::Rng;
 use seqmail::{Actor, ActorId, Address, Context, Payload, Timer};
 use serde::{Deserialize, Serialize};
@@ -21,13 +22,28 @@ pub struct ChurnActor {
     pub sent: VoteSum,
     pub handled: VoteSum,
     pub meter: Meter,
-    /// The sender and the tick of recent votes, indexed by the sender's low bits.
-    recent_votes: [(u32, u32); 16],
+    recent_votes: RecentVotes,
+}
+
+/// The sender and the tick of recent votes, indexed by the sender's low bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(transparent)]
+pub struct RecentVotes([[u32; 2]; 16]);
+
+impl RecentVotes {
+    /// Returns false if `vote` is known to be older than its sender's previous one.
+    #[inline]
+    pub fn record_vote(&mut self, vote: VoteHeader) -> bool {
+        let recent = &mut self.0[vote.sender as usize % self.0.len()];
+        let [sender, tick] = std::mem::replace(recent, [vote.sender, vote.tick]);
+        sender != vote.sender || tick <= vote.tick
+    }
 }
 
 /// An order-independent digest of votes and their recipients. Over all actors, the sums of the sent
 /// and of the handled votes are equal once the mesh has drained.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(C)]
 pub struct VoteSum {
     pub count: u64,
     pub digest: u64,
@@ -50,9 +66,7 @@ impl ChurnActor {
     pub fn receive_vote(&mut self, key: u32, sender: u64, message: &[u8]) -> Option<u32> {
         let tick = VoteHeader::read_vote(message).and_then(|(vote, checksum)| {
             self.handled.add_vote(key, checksum);
-            let recent = &mut self.recent_votes[vote.sender as usize % self.recent_votes.len()];
-            let (recent_sender, recent_tick) = std::mem::replace(recent, (vote.sender, vote.tick));
-            let is_ordered = recent_sender != vote.sender || recent_tick <= vote.tick;
+            let is_ordered = self.recent_votes.record_vote(vote);
             (is_ordered && u64::from(vote.sender) == sender).then_some(vote.tick)
         });
         self.error_count += u32::from(tick.is_none());

@@ -8,6 +8,7 @@ use seqmail::{CodecError, TrackedBuffer};
 use smallvec::{SmallVec, smallvec};
 
 use super::graph::compute_neighbors;
+use super::irregular::RewiredLedger;
 use super::ledger::{PeerMap, Tally};
 use super::model::{Model, compute_model_checksum, create_model};
 use super::vote::VoteHeader;
@@ -16,13 +17,19 @@ use super::workload::Workload;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Voter {
     pub header: Header,
-    /// By recipient. The keys follow from the workload, and are not saved.
+    /// By recipient. Unless edges are rewired, the keys follow from the workload and are not saved.
+    /// A rewired edge keeps its index and its count, and only the other keys stay sorted.
     pub sent: PeerMap<Tally>,
     /// By sender.
     pub received: PeerMap<Tally>,
     /// For each sender that this actor witnesses, when its last vote was handled.
     pub witnessed: PeerMap<u64, 4>,
     pub model: Model,
+    /// `None` unless edges are rewired.
+    pub rewired: Option<Box<RewiredLedger>>,
+    /// The sender, tick and checksum of the votes that overtook the start message, which decides
+    /// the ledger that each belongs in.
+    early_votes: Vec<[u32; 3]>,
 }
 
 /// The fixed-size part of the state. The fields that change on every tick are last, next to the
@@ -78,7 +85,9 @@ impl Voter {
         let key = self.header.key;
         let neighbors = compute_neighbors(&workload, key);
         // The search starts at the actor's own key, which spreads the witnesses over the actors.
-        let healthy_neighbors = neighbors.iter().filter(|neighbor| !workload.is_slow(**neighbor));
+        let healthy_neighbors = neighbors
+            .iter()
+            .filter(|it| !workload.is_slow(**it) && !workload.is_rewired(key, **it));
         let witness = healthy_neighbors.min_by_key(|neighbor| neighbor.wrapping_sub(key));
         self.header.witness_tag = witness.copied().unwrap_or(key);
         self.header.workload = workload;
@@ -88,6 +97,10 @@ impl Voter {
         };
         self.model = Model::new(create_model(workload.state_bytes, rng));
         self.header.model_checksum = compute_model_checksum(&self.model);
+        self.rewired = (!workload.rewire_share.is_zero()).then(Box::default);
+        for [sender, tick, checksum] in std::mem::take(&mut self.early_votes) {
+            self.record_vote(VoteHeader { sender, tick, witness_tag: 0 }, checksum);
+        }
     }
 
     /// Returns `None` after the last tick.
@@ -104,6 +117,9 @@ impl Voter {
         let model_change = self.model.update_words(rng);
         self.header.model_checksum = self.header.model_checksum.wrapping_add(model_change);
         self.header.tick_count += 1;
+        if !workload.rewire_share.is_zero() {
+            workload.rewire_edges(key, tick, &mut self.sent.keys, rng);
+        }
 
         let vote_header = VoteHeader { sender: key, tick, witness_tag: witness_tag as u8 };
         let neighbor_count = self.sent.keys.len();
@@ -139,6 +155,13 @@ impl Voter {
             *healthy_refused_count +=
                 u64::from(!workload.is_slow(*key) && !workload.is_slow(*recipient));
         }
+        if !workload.rewire_share.is_zero()
+            && let Some(ledger) = &mut self.rewired
+        {
+            (recipients.iter())
+                .filter(|it| workload.is_rewired(*key, **it) && !refused.contains(it))
+                .for_each(|recipient| ledger.sent.add_vote(*recipient, checksum));
+        }
         for (recipient, tally) in recipients.iter().zip(&mut self.sent.values[indexes]) {
             if refused.is_empty() || !refused.contains(recipient) {
                 tally.fold(checksum);
@@ -154,8 +177,29 @@ impl Voter {
         if u64::from(vote.sender) != sender {
             return None;
         }
-        self.received.get_or_insert(vote.sender).fold(checksum);
+        self.record_vote(vote, checksum);
         Some(vote)
+    }
+
+    #[inline(always)]
+    fn record_vote(&mut self, vote: VoteHeader, checksum: u32) {
+        let Header { workload, key, .. } = &self.header;
+        if workload.is_started() && !workload.is_rewired(vote.sender, *key) {
+            self.received.get_or_insert(vote.sender).fold(checksum);
+        } else {
+            self.record_early_or_rewired_vote(vote, checksum);
+        }
+    }
+
+    #[cold]
+    fn record_early_or_rewired_vote(&mut self, vote: VoteHeader, checksum: u32) {
+        let Some(ledger) = &mut self.rewired else {
+            return self.early_votes.push([vote.sender, vote.tick, checksum]);
+        };
+        ledger.handled.add_vote(self.header.key, checksum);
+        if !ledger.recent_votes.record_vote(vote) {
+            self.record_corrupt_message();
+        }
     }
 
     pub fn record_corrupt_message(&mut self) {
@@ -165,16 +209,17 @@ impl Voter {
     #[inline]
     pub fn is_witness(&self, vote: VoteHeader) -> bool {
         vote.witness_tag == self.header.key as u8
+            && !self.header.workload.is_rewired(vote.sender, self.header.key)
     }
 
-    /// Notes that a vote of the witnessed `sender` was handled at `now`, and returns the gap.
+    /// Notes that `vote` of a witnessed sender was handled at `now`, and returns the gap.
     ///
     /// A vote arrives only after its sender's commit, so the gap between two covers any time in
-    /// which the sender committed nothing, even if it kept running turns.
-    pub fn record_arrival(&mut self, sender: u32, now: u64) -> u64 {
-        let previous = std::mem::replace(self.witnessed.get_or_insert(sender), now);
+    /// which the sender committed nothing, even if it kept running turns. Skipped ticks are no gap.
+    pub fn record_arrival(&mut self, vote: VoteHeader, now: u64) -> u64 {
+        let previous = std::mem::replace(self.witnessed.get_or_insert(vote.sender), now);
         let gap_start = previous.max(self.header.workload.get_measured_window().start);
-        let gap = now.saturating_sub(gap_start);
+        let gap = now.saturating_sub(gap_start + self.header.workload.get_skipped_time(vote));
         self.header.max_vote_gap = self.header.max_vote_gap.max(gap);
         gap
     }
@@ -203,6 +248,13 @@ impl Voter {
         self.model.tracked_words.write_to(buffer);
         buffer.extend_from_slice(bytemuck::cast_slice(&self.received.keys));
         buffer.extend_from_slice(bytemuck::cast_slice(&self.witnessed.keys));
+        let workload = &self.header.workload;
+        if !workload.is_started() {
+            buffer.extend_from_slice(bytemuck::cast_slice(&self.early_votes));
+        } else if !workload.rewire_share.is_zero() {
+            buffer.extend_from_slice(bytemuck::cast_slice(&self.sent.keys));
+            self.rewired.iter().for_each(|it| buffer.extend_from_slice(bytemuck::bytes_of(&**it)));
+        }
     }
 
     pub fn load(mut bytes: &[u8]) -> Result<Self, CodecError> {
@@ -223,9 +275,16 @@ impl Voter {
         voter.model.tracked_words = TrackedBuffer::read_from(bytes).ok()?;
         voter.received.keys = read_array(bytes, received_count)?;
         voter.witnessed.keys = read_array(bytes, witnessed_count)?;
-        if workload.is_started() {
-            workload.is_valid_for(header.key).then_some(())?;
+        if !workload.is_started() {
+            let count = bytes.len() / size_of::<[u32; 3]>();
+            voter.early_votes = read_array::<_, 1>(bytes, count as u64)?.into_vec();
+        } else if !workload.is_valid_for(header.key) {
+            return None;
+        } else if workload.rewire_share.is_zero() {
             voter.sent.keys = compute_neighbors(workload, header.key).into();
+        } else {
+            voter.sent.keys = read_array(bytes, workload.fan_out.into())?;
+            voter.rewired = Some(Box::new(read_value(bytes)?));
         }
         Some(voter)
     }

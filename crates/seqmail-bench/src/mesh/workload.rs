@@ -7,6 +7,7 @@ use bytemuck::{CheckedBitPattern, NoUninit};
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
+use super::irregular::Share;
 use super::vote::MIN_VOTE_BYTES;
 
 #[derive(
@@ -23,7 +24,7 @@ use super::vote::MIN_VOTE_BYTES;
     Deserialize,
 )]
 #[serde(rename_all = "kebab-case")]
-#[repr(u32)]
+#[repr(u16)]
 pub enum Profile {
     /// A uniformly random graph; one payload for all neighbors
     #[default]
@@ -48,6 +49,9 @@ impl std::fmt::Display for Profile {
 }
 
 /// Part of every actor's state. Times are microseconds; points in time count from the Unix epoch.
+///
+/// The layout keeps the size of a state, and so the cost of a turn, comparable between versions.
+/// Only `Voter`, which does not use `serde`, has irregular traffic.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, NoUninit, CheckedBitPattern, Serialize, Deserialize,
 )]
@@ -58,6 +62,9 @@ pub struct Workload {
     pub start_time: u64,
     pub tick_period: u64,
     pub profile: Profile,
+    /// The ticks for which a rewired edge keeps its recipient.
+    #[serde(skip)]
+    pub rewire_period: u16,
     /// Each run on a cluster takes the keys after those of the previous run.
     pub first_key: u32,
     /// 0 in an actor that has not received its start message.
@@ -79,17 +86,26 @@ pub struct Workload {
     /// The late votes of a sender are reported by pair if its key has none of these bits.
     pub trace_mask: u32,
     /// Nonzero once the client has cancelled the remaining ticks.
-    pub is_cancelled: u32,
+    pub is_cancelled: u16,
+    /// Of the edges.
+    #[serde(skip)]
+    pub rewire_share: Share,
     /// Nonzero if each actor's ticks are offset by its own phase.
-    pub is_unaligned: u32,
+    pub is_unaligned: u16,
+    /// Of each actor's ticks.
+    #[serde(skip)]
+    pub skip_share: Share,
     /// `TYPED_VOTES` and `EXACT_VOTES`.
-    pub vote_flags: u32,
+    pub vote_flags: u16,
+    /// Of the payloads.
+    #[serde(skip)]
+    pub mixed_size_share: Share,
 }
 
 /// A vote is encoded as a `serde` sequence of `f32`.
-pub const TYPED_VOTES: u32 = 1;
+pub const TYPED_VOTES: u16 = 1;
 /// The receiver compares every byte of a vote: see `vote.rs`.
-pub const EXACT_VOTES: u32 = 2;
+pub const EXACT_VOTES: u16 = 2;
 
 /// The largest `skewed` payload, as a multiple of `payload_bytes`.
 pub const MAX_PAYLOAD_FACTOR: u32 = 7;
@@ -117,6 +133,7 @@ impl Workload {
         (1..self.actor_count).contains(&self.fan_out)
             && self.first_key.checked_add(self.actor_count).is_some()
             && self.get_keys().contains(&key)
+            && (self.rewire_share.is_zero() || self.rewire_period > 0)
     }
 
     pub fn get_keys(&self) -> Range<u32> {
@@ -187,6 +204,9 @@ impl Workload {
 
     /// Returns how many votes the actor `key` offers to each neighbor in `tick`.
     pub fn get_votes_per_neighbor(&self, key: u32, tick: u32) -> u32 {
+        if self.is_skipped(key, tick) {
+            return 0;
+        }
         if self.profile != Profile::Skewed {
             return 1;
         }
@@ -204,12 +224,10 @@ impl Workload {
 
     /// Large votes are not included.
     pub fn count_votes_per_neighbor(&self, key: u32) -> u64 {
-        match self.profile {
-            Profile::Skewed => (0..self.tick_count)
-                .map(|tick| u64::from(self.get_votes_per_neighbor(key, tick)))
-                .sum(),
-            _ => u64::from(self.tick_count),
+        if self.profile != Profile::Skewed && self.skip_share.is_zero() {
+            return self.tick_count.into();
         }
+        (0..self.tick_count).map(|tick| u64::from(self.get_votes_per_neighbor(key, tick))).sum()
     }
 
     pub fn count_large_votes(&self, key: u32) -> u64 {
@@ -228,6 +246,9 @@ impl Workload {
     #[inline]
     pub fn choose_payload_bytes(&self, rng: &mut Rng) -> usize {
         let payload_bytes = self.payload_bytes as usize;
+        if !self.mixed_size_share.is_zero() && self.mixed_size_share.contains(rng.u32(..)) {
+            return self.choose_mixed_bytes(rng);
+        }
         if self.profile != Profile::Skewed {
             return payload_bytes;
         }

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 
 use super::faults::{Fault, validate_faults};
+use crate::mesh::irregular::Share;
 use crate::mesh::lock_step::MIN_STEP_VOTE_BYTES;
 use crate::mesh::vote::MIN_VOTE_BYTES;
 use crate::mesh::workload::{
@@ -46,6 +47,19 @@ pub struct BenchOptions {
     /// Spread the actors' ticks over the tick period
     #[arg(long)]
     pub unaligned: bool,
+    /// The fraction of the edges that keep moving to new random recipients
+    #[arg(long, value_name = "FRACTION", conflicts_with_all = ["slow_actors", "large_bytes"])]
+    pub rewire_share: Option<Share>,
+    /// The ticks for which a rewired edge keeps its recipient
+    #[arg(long, value_name = "TICKS", default_value_t = 1, requires = "rewire_share",
+          value_parser = value_parser!(u16).range(1..))]
+    pub rewire_period: u16,
+    /// The fraction of each actor's ticks in which it sends nothing
+    #[arg(long, value_name = "FRACTION")]
+    pub skip_share: Option<Share>,
+    /// The fraction of the payloads that have a random size, whose mean is --payload-bytes
+    #[arg(long, value_name = "FRACTION")]
+    pub mixed_size_share: Option<Share>,
     /// Send each vote as a `serde` sequence of `f32` instead of as raw bytes
     #[arg(long)]
     pub typed: bool,
@@ -198,6 +212,10 @@ impl BenchOptions {
             trace_mask: (actor_count / MAX_TRACED_COUNT).next_power_of_two().max(MIN_TRACE_STRIDE)
                 - 1,
             is_unaligned: self.unaligned.into(),
+            rewire_share: self.rewire_share.unwrap_or_default(),
+            rewire_period: self.rewire_share.map_or(0, |_| self.rewire_period),
+            skip_share: self.skip_share.unwrap_or_default(),
+            mixed_size_share: self.mixed_size_share.unwrap_or_default(),
             vote_flags: (if self.typed { TYPED_VOTES } else { 0 })
                 | (if self.exact || !self.faults.is_empty() { EXACT_VOTES } else { 0 }),
             ..Workload::default()
@@ -226,6 +244,16 @@ impl BenchOptions {
             !matches!(profile, Profile::LockStep | Profile::Churn)
                 || !(self.unaligned || self.typed),
             "--profile {profile} takes neither --unaligned nor --typed"
+        );
+        ensure!(
+            !matches!(profile, Profile::LockStep | Profile::Churn)
+                || self.rewire_share.or(self.skip_share).or(self.mixed_size_share).is_none(),
+            "--profile {profile} takes none of --rewire-share, --skip-share and --mixed-size-share"
+        );
+        ensure!(
+            self.mixed_size_share.is_none() || i64::from(2 * payload_bytes) <= MAX_PAYLOAD_BYTES,
+            "--payload-bytes {payload_bytes} is too large for --mixed-size-share, whose largest \
+             votes are twice that; the limit is {MAX_PAYLOAD_BYTES}"
         );
         ensure!(
             !self.typed

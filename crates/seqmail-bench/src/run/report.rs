@@ -75,6 +75,9 @@ impl Report {
         let (steady_latency, steady_seconds) = merge_steady_latency(samples, &failures);
         let second_p99s =
             samples.latency_by_second.values().filter_map(|each| each.get_quantile_millis(0.99));
+        // Only a fixed edge has a witness.
+        let has_witnesses = workload.profile != Profile::Churn
+            && (workload.rewire_share.is_zero() || totals.max_vote_gap > 0);
         let mut errors: Vec<_> = violations.examples.iter().map(ToString::to_string).collect();
         errors.extend(metrics.cluster.actor_faults.iter().take(MAX_LISTED_FAULTS).cloned());
         Self {
@@ -103,8 +106,7 @@ impl Report {
                 max: totals.max_latency as f64 / 1000.0,
                 sample_count: samples.latency.count_samples(),
             },
-            max_stall_ms: (workload.profile != Profile::Churn)
-                .then_some(totals.max_vote_gap as f64 / 1000.0),
+            max_stall_ms: has_witnesses.then_some(totals.max_vote_gap as f64 / 1000.0),
             redundancy_recovery_ms: (metrics.redundancy.get_longest_outage())
                 .map(|micros| micros as f64 / 1000.0),
             network_bytes_per_vote: compute_ratio(usage.network_bytes, measured_votes),

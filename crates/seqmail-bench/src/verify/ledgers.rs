@@ -1,6 +1,7 @@
 //! Checks every actor, and compares both ends of every pair.
 
 use super::{Violation, Violations};
+use crate::mesh::churn::VoteSum;
 use crate::mesh::ledger::{PeerMap, Tally};
 use crate::mesh::meter::Meter;
 use crate::mesh::model::compute_model_checksum;
@@ -12,6 +13,9 @@ pub struct LedgerAudit {
     workload: Workload,
     /// In key order.
     ledgers: Vec<ActorLedgers>,
+    /// The votes on rewired edges.
+    sent: VoteSum,
+    handled: VoteSum,
     totals: Totals,
     violations: Violations,
 }
@@ -46,13 +50,14 @@ impl Totals {
 impl LedgerAudit {
     pub fn new(workload: Workload) -> Self {
         let ledgers = Vec::with_capacity(workload.actor_count as usize);
-        Self { workload, ledgers, totals: Totals::default(), violations: Violations::default() }
+        let (sent, handled, totals, violations) = Default::default();
+        Self { workload, ledgers, sent, handled, totals, violations }
     }
 
     /// Adds the state that was read for the next key.
     pub fn add_actor(&mut self, voter: Option<Voter>) {
         let actor = self.workload.first_key + self.ledgers.len() as u32;
-        let voter = voter.unwrap_or_else(|| Voter::new(actor));
+        let mut voter = voter.unwrap_or_else(|| Voter::new(actor));
         self.check_actor(actor, &voter);
         self.totals.sent += voter.sent.count_votes();
         self.totals.handled += voter.received.count_votes();
@@ -61,6 +66,14 @@ impl LedgerAudit {
         self.totals.max_latency = self.totals.max_latency.max(voter.header.max_latency);
         self.totals.measured += voter.header.measured_count;
         self.totals.max_vote_gap = self.totals.max_vote_gap.max(voter.header.max_vote_gap);
+        if let Some(ledger) = voter.rewired {
+            self.sent.add_sum(ledger.sent);
+            self.handled.add_sum(ledger.handled);
+            self.totals.handled += ledger.handled.count;
+            let fixed = voter.sent.iter().filter(|it| !self.workload.is_rewired(actor, it.0));
+            let (keys, values) = fixed.unzip();
+            voter.sent = PeerMap { keys, values };
+        }
         self.ledgers.push(ActorLedgers { sent: voter.sent, received: voter.received });
     }
 
@@ -86,6 +99,10 @@ impl LedgerAudit {
                     self.violations.push(Violation::UnexpectedSender { sender, recipient: key });
                 }
             }
+        }
+        if self.sent != self.handled {
+            let (sent, handled) = (self.sent.count, self.handled.count);
+            self.violations.push(Violation::VoteSums { sent, handled });
         }
         (self.totals, self.violations)
     }

@@ -5,6 +5,8 @@ use std::collections::{BTreeSet, VecDeque};
 use clap::{Parser, ValueEnum};
 use fastrand::Rng;
 
+mod irregular;
+
 use super::*;
 use crate::mesh::model::Model;
 use crate::mesh::vote::VoteHeader;
@@ -252,13 +254,13 @@ fn lost_model_change_is_caught() {
 fn vote_gap_excludes_the_warmup_and_survives_recovery() {
     let mut mesh = TestMesh::new(Profile::Random, 256);
     let window_start = mesh.workload.get_measured_window().start;
-    mesh.voters[0].record_arrival(7, window_start - 5000);
-    mesh.voters[0].record_arrival(7, window_start + 100);
+    mesh.voters[0].record_arrival(build_header(7, 0), window_start - 5000);
+    mesh.voters[0].record_arrival(build_header(7, 0), window_start + 100);
     assert_eq!(mesh.audit().0.max_vote_gap, 100);
     mesh.restore(&mesh.save());
     // Another sender's votes do not hide the gap.
-    mesh.voters[0].record_arrival(8, window_start + 500);
-    mesh.voters[0].record_arrival(7, window_start + 1000);
+    mesh.voters[0].record_arrival(build_header(8, 0), window_start + 500);
+    mesh.voters[0].record_arrival(build_header(7, 0), window_start + 1000);
     assert_eq!(mesh.audit().0.max_vote_gap, 900);
 }
 
@@ -318,13 +320,17 @@ fn build_meshes() -> impl Iterator<Item = TestMesh> {
     Profile::value_variants().iter().copied().flat_map(build)
 }
 
+fn build_header(sender: u32, tick: u32) -> VoteHeader {
+    VoteHeader { sender, tick, witness_tag: 0 }
+}
+
 impl TestMesh {
     fn new(profile: Profile, state_bytes: u32) -> Self {
         Self::with_vote_flags(profile, state_bytes, 0)
     }
 
-    fn with_vote_flags(profile: Profile, state_bytes: u32, vote_flags: u32) -> Self {
-        let workload = Workload {
+    fn with_vote_flags(profile: Profile, state_bytes: u32, vote_flags: u16) -> Self {
+        Self::start(Workload {
             vote_flags,
             profile,
             state_bytes,
@@ -337,7 +343,10 @@ impl TestMesh {
             warmup_tick_count: 1,
             tick_count: TICK_COUNT,
             ..Workload::default()
-        };
+        })
+    }
+
+    fn start(workload: Workload) -> Self {
         let mut rng = Rng::with_seed(1);
         let mut voters: Vec<_> = workload.get_keys().map(Voter::new).collect();
         voters.iter_mut().for_each(|voter| voter.start(workload, &mut rng));

@@ -47,6 +47,13 @@ fn skewed_is_verified() {
 }
 
 #[test]
+fn irregular_traffic_is_verified_through_a_kill() {
+    let shares = "--rewire-share 0.2 --skip-share 0.2 --mixed-size-share 0.2";
+    let report = run_bench(&format!("--duration 2 --typed {shares} --fault kill@1"));
+    assert!((37_500..42_500).contains(&report["sent"].as_u64().unwrap()), "{report}");
+}
+
+#[test]
 fn large_state_survives_a_kill() {
     let report = run_bench("--duration 2 --state-bytes 65536 --fault kill@1");
     assert_eq!(report["faults"][0]["kind"], "kill");
