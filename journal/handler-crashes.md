@@ -51,6 +51,22 @@ The crashed node stores its crashes, and each node that knows of one repeats it 
 placement table would have been durable, but it needs a quorum just when nodes are falling, and the shard's log needs a
 primary that lives. A new primary starts a delay from the beginning, so a failed retry takes down one node and not each replica.
 
+That was not enough, and CI failed on it. After a restart of all nodes, a primary that had not crashed itself ran the handler
+before the two crashed nodes had repeated their reports. The loss of one of those two would have ended the suspension too. And a
+cleared crash was only remembered in memory, so a restart could bring it back from a marker, and count it against an innocent actor.
+
+| Option | Why not, or why |
+|-|-|
+| A suspension in the shard's image | It covers the verdict, and not the first crash or the cleared ones. Markers would still undo a `resume`. |
+| Wait for reports before the first turn | Either a timeout on every failover, or a wait for nodes that may be gone |
+| Each node journals its ledger, and replicas exchange a shard's entries with each probe | Chosen. The entries precede the probe's reply and the first update on their links, and the update in the journal. Without crashes it costs nothing. |
+
+A cleared signal is kept for good, since a node that was down during `resume` still reports it. The simulator's `CrashingActor`
+reproduces these cases.
+
+An actor that blocks in one turn while its nodes are killed three times from outside is still delayed. Nothing on the node tells that
+from a handler that computes and then calls `_exit`.
+
 ## Results
 
 One `launch` each, with three local machines and the default `suspension_timeout`. All ended with status 1 and a checkpoint.

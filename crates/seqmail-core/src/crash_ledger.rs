@@ -24,7 +24,7 @@ const MAX_DOUBLING_COUNT: u32 = 16;
 const MIN_GROUP_CRASH_COUNT: usize = 4;
 const MIN_GROUP_ACTOR_COUNT: usize = 3;
 const MAX_GROUP_DOUBLING_COUNT: u32 = 5;
-/// For how long a crash counts against a group, and a cleared one is remembered.
+/// For how long a crash counts against a group, and a cleared one without a signal is kept.
 const RETENTION: Duration = Duration::from_secs(600);
 const MAX_CRASH_COUNT: usize = 1 << 14;
 
@@ -34,7 +34,7 @@ pub(crate) struct CrashLedger {
     crashes: BTreeMap<ActorId, Vec<(Crash, Instant)>>,
     crash_count: usize,
     /// By actor and incarnation.
-    cleared: BTreeMap<(ActorId, u64), Instant>,
+    cleared: BTreeMap<(ActorId, u64), (Crash, Instant)>,
     group_verdicts: BTreeMap<GroupId, Verdict>,
 }
 
@@ -68,6 +68,10 @@ impl CrashLedger {
         self.crashes.values().flatten().map(|(crash, _)| crash)
     }
 
+    pub fn iter_cleared(&self) -> impl Iterator<Item = &Crash> {
+        self.cleared.values().map(|(crash, _)| crash)
+    }
+
     pub fn is_cleared(&self, crash: &Crash) -> bool {
         self.cleared.contains_key(&get_key(crash))
     }
@@ -86,20 +90,24 @@ impl CrashLedger {
         is_new
     }
 
-    /// Returns whether it has counted until now.
-    pub fn clear_crash(&mut self, now: Instant, crash: &Crash) -> bool {
-        if self.cleared.len() < MAX_CRASH_COUNT {
-            self.cleared.insert(get_key(crash), now);
+    /// Returns whether it had not been cleared before.
+    pub fn clear_crash(&mut self, now: Instant, crash: Crash) -> bool {
+        if self.is_cleared(&crash) {
+            return false;
         }
-        let Some(entries) = self.crashes.get_mut(&crash.actor) else { return false };
-        let old_length = entries.len();
-        entries.retain(|(other, _)| other.incarnation != crash.incarnation);
-        let is_removed = entries.len() < old_length;
-        if entries.is_empty() {
-            self.crashes.remove(&crash.actor);
+        if let Some(entries) = self.crashes.get_mut(&crash.actor) {
+            let is_match = |(other, _): &mut (Crash, _)| other.incarnation == crash.incarnation;
+            self.crash_count -= entries.extract_if(.., is_match).count();
+            if entries.is_empty() {
+                self.crashes.remove(&crash.actor);
+            }
         }
-        self.crash_count -= usize::from(is_removed);
-        is_removed
+        if self.cleared.len() == MAX_CRASH_COUNT {
+            let oldest = self.cleared.iter().min_by_key(|(_, (_, cleared_at))| *cleared_at);
+            self.cleared.remove(&oldest.map(|(key, _)| *key).expect("the map is full"));
+        }
+        self.cleared.insert(get_key(&crash), (crash, now));
+        true
     }
 
     pub fn iter_actor_crashes(&self, actor: ActorId) -> impl Iterator<Item = &Crash> {
@@ -108,7 +116,10 @@ impl CrashLedger {
 
     /// Call it after changes, and from time to time.
     pub fn update_groups(&mut self, now: Instant) {
-        self.cleared.retain(|_, cleared_at| now - *cleared_at < RETENTION);
+        // A node that was down for long can still report a signal, which would need another `resume`.
+        self.cleared.retain(|_, (crash, cleared_at)| {
+            crash.signal.is_some() || now - *cleared_at < RETENTION
+        });
         // By node, because a power loss ends one turn on each of many nodes.
         let mut by_node = BTreeMap::<(GroupId, NodeId), Vec<&Crash>>::new();
         let entries = self.crashes.values().flatten();
@@ -240,7 +251,7 @@ mod tests {
             assert_eq!(get_max_delay(&mut ledger, 7), expected.map(Duration::from_secs));
         }
         assert_eq!(ledger.get_verdict(crashes[0].actor, NonZeroU64::new(2)), None);
-        assert!(crashes.iter().all(|crash| ledger.clear_crash(NOW, crash)));
+        assert!(crashes.iter().all(|crash| ledger.clear_crash(NOW, crash.clone())));
         assert!(!crashes.into_iter().any(|crash| ledger.add_crash(NOW, crash)));
         assert!(ledger.is_empty());
     }

@@ -3,7 +3,8 @@
 use std::sync::atomic::AtomicBool;
 
 use seqmail_core::config::{NodeConfig, Timeouts};
-use seqmail_core::id::Incarnation;
+use seqmail_core::format::crash::Crash;
+use seqmail_core::id::{ActorId, Incarnation};
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
 use seqmail_core::turn::Turn;
@@ -37,12 +38,17 @@ pub(crate) struct NodeProcess {
     pub poll_count: u64,
     /// Replaces the world's timeouts at the next start.
     pub timeouts: Option<Timeouts>,
+    pub crashing_actor: Option<ActorId>,
+    pub handler_crash_count: usize,
+    /// What the real driver keeps in its turn markers.
+    stored_crashes: Vec<Crash>,
     run: Option<Run>,
 }
 
 /// The memory of a running process.
 struct Run {
     node: Node,
+    incarnation: Incarnation,
     /// The simulated time at which the node's monotonic clock was 0.
     origin: Instant,
     max_wall: WallTime,
@@ -79,6 +85,9 @@ impl NodeProcess {
             has_failed: false,
             poll_count: 0,
             timeouts: None,
+            crashing_actor: None,
+            handler_crash_count: 0,
+            stored_crashes: Vec::new(),
             run: None,
         }
     }
@@ -124,8 +133,24 @@ impl NodeProcess {
             event_count += 1;
         }
         run.check_table(environment)?;
-        event_count += run.start_turns(self.index, wall, environment)?;
+        event_count += run.start_turns(self.index, self.crashing_actor, wall, environment)?;
+        let mut turns = run.turns.iter().map(|running| &running.turn);
+        if let Some(turn) = turns.find(|turn| Some(turn.get_actor()) == self.crashing_actor) {
+            self.stored_crashes.push(Crash {
+                actor: turn.get_actor(),
+                source: turn.get_source(),
+                node_id: self.disk.image.node_id,
+                incarnation: run.incarnation,
+                machine: format!("machine{}", self.machine_index),
+                signal: Some("SIGSEGV".into()),
+            });
+            self.handler_crash_count += 1;
+            self.set_state(HostState::Stopped, environment)?;
+            return self.set_state(HostState::Running, environment);
+        }
         run.node.flush();
+        let cleared_crashes = run.node.take_cleared_crashes();
+        self.stored_crashes.retain(|crash| !cleared_crashes.contains(crash));
         run.check_table(environment)?;
         let Environment { network, scheduler, rng, .. } = environment;
         while let Some(output) = run.node.poll_output() {
@@ -170,7 +195,8 @@ impl NodeProcess {
         let now = Now { monotonic: Instant(time.0 - origin.0), wall: self.get_wall_time(time) };
         let is_corrupted = std::mem::take(&mut self.disk.image.is_corrupted);
         let application = environment.application.clone();
-        let node = match Node::recover(config, application, self.disk.read_segments(), now) {
+        let incarnation = config.incarnation;
+        let mut node = match Node::recover(config, application, self.disk.read_segments(), now) {
             Ok(node) => node,
             Err(error)
                 if (error.is_damage() && is_corrupted)
@@ -182,8 +208,11 @@ impl NodeProcess {
             }
             Err(error) => return Err(violation!(Recovery, "node {}: {error}", self.index)),
         };
+        self.stored_crashes.retain(|crash| crash.node_id == self.disk.image.node_id);
+        node.add_own_crashes(self.stored_crashes.clone());
         self.run = Some(Run {
             node,
+            incarnation,
             origin,
             max_wall: now.wall,
             turns: Vec::new(),
@@ -235,6 +264,7 @@ impl Run {
     fn start_turns(
         &mut self,
         node_index: usize,
+        crashing_actor: Option<ActorId>,
         wall: WallTime,
         environment: &mut Environment,
     ) -> Result<usize, Violation> {
@@ -248,6 +278,10 @@ impl Run {
                 break;
             }
             count += 1;
+            if Some(turn.get_actor()) == crashing_actor {
+                self.turns.push(RunningTurn { turn, end: Instant::NEVER, is_slow: false });
+                break;
+            }
             let Environment { workload, application, config, rng, .. } = environment;
             workload.lock().turn =
                 TurnEnvironment { node_index, time, wall, max_wall, ..Default::default() };

@@ -19,6 +19,7 @@ pub struct Crash {
     pub signal: Option<String>,
 }
 
+/// Also the stored form of a node's ledger.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CrashMessage {
     /// The crashes of other code say nothing about the recipient's.

@@ -1,7 +1,8 @@
 //! Suspends the actors whose handlers crash nodes, and tells their shards' replicas of each crash.
 //!
-//! Only the crashed node stores a crash. Every node that knows of one repeats it to the actor's
-//! current replicas until the primary clears it, so it follows the shard.
+//! Every node that knows of a crash journals it, and repeats it to the actor's current replicas until
+//! the primary clears it. Replicas also exchange their entries with each probe, so a new primary has
+//! them before its first turn, and a new replica before its first record.
 
 use std::collections::BTreeMap;
 use std::mem;
@@ -12,7 +13,10 @@ use super::Node;
 use crate::crash_ledger::{CrashLedger, Verdict};
 use crate::format::crash::{Crash, CrashMessage};
 use crate::format::peer::PeerMessage;
-use crate::id::{ActorId, Epoch, NodeId};
+use crate::id::{ActorId, Epoch, NodeId, ShardId};
+use crate::link::Links;
+use crate::placement::Table;
+use crate::storage::Storage;
 use crate::time::Instant;
 use crate::turn::{Turn, TurnOwner};
 
@@ -25,15 +29,13 @@ const MIN_ISOLATING_CRASH_COUNT: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Crashes {
-    pub code_id: String,
+    code_id: String,
     ledger: CrashLedger,
     holds: BTreeMap<ActorId, Hold>,
     /// The suspects that have handled a source that they crashed on, with the record to commit.
     successes: BTreeMap<(ActorId, Option<NonZeroU64>), (TurnOwner, u64)>,
     /// The primary and the start of each.
     probations: BTreeMap<ActorId, (Epoch, Instant)>,
-    /// Cleared here, and not yet announced.
-    unsent_cleared: Vec<Crash>,
     /// This node's own, which the driver has yet to delete.
     own_cleared: Vec<Crash>,
     next_send_at: Instant,
@@ -51,6 +53,53 @@ struct Hold {
 }
 
 impl Crashes {
+    pub fn recover(now: Instant, stored: CrashMessage) -> Self {
+        let mut ledger = CrashLedger::default();
+        for crash in stored.cleared {
+            ledger.clear_crash(now, crash);
+        }
+        for crash in stored.crashes {
+            ledger.add_crash(now, crash);
+        }
+        ledger.update_groups(now);
+        Self { code_id: stored.code_id, ledger, ..Self::default() }
+    }
+
+    /// Discards the crashes of other code.
+    pub fn set_code_id(&mut self, code_id: &str, storage: &mut Storage) {
+        if self.code_id != code_id {
+            let old = mem::replace(self, Self { code_id: code_id.to_owned(), ..Self::default() });
+            if old.has_suspects() {
+                self.store_ledger(storage);
+            }
+        }
+    }
+
+    pub fn store_ledger(&self, storage: &mut Storage) {
+        storage.append_crashes(&self.build_message(|_| true));
+    }
+
+    pub fn send_shard_entries(
+        &self,
+        peer: NodeId,
+        shard: ShardId,
+        table: &Table,
+        links: &mut Links,
+    ) {
+        let message = self.build_message(|crash| table.shard_map.get_shard(crash.actor) == shard);
+        if !message.crashes.is_empty() || !message.cleared.is_empty() {
+            links.send(peer, PeerMessage::Crashes(message), vec![]);
+        }
+    }
+
+    fn build_message(&self, is_included: impl Fn(&&Crash) -> bool) -> CrashMessage {
+        CrashMessage {
+            code_id: self.code_id.clone(),
+            crashes: self.ledger.iter_crashes().filter(&is_included).cloned().collect(),
+            cleared: self.ledger.iter_cleared().filter(&is_included).cloned().collect(),
+        }
+    }
+
     #[inline]
     pub fn has_suspects(&self) -> bool {
         !self.ledger.is_empty()
@@ -85,15 +134,16 @@ impl Node {
         if code_id != self.crashes.code_id {
             return;
         }
-        cleared.into_iter().for_each(|crash| self.clear_crash(crash));
+        let mut has_news = false;
+        cleared.into_iter().for_each(|crash| has_news |= self.clear_crash(crash));
         let (now, ledger) = (self.environment.now, &mut self.crashes.ledger);
         let (cleared, crashes): (Vec<_>, _) =
             crashes.into_iter().partition(|crash| ledger.is_cleared(crash));
-        let mut has_news = false;
         crashes.into_iter().for_each(|crash| has_news |= ledger.add_crash(now, crash));
         if has_news {
             ledger.update_groups(now);
             self.crashes.next_send_at = now;
+            self.crashes.store_ledger(&mut self.environment.storage);
         }
         if !cleared.is_empty() {
             let reply = CrashMessage { code_id, crashes: Vec::new(), cleared };
@@ -234,6 +284,14 @@ impl Node {
         }
         crashes.next_send_at = now + REPEAT_INTERVAL;
         crashes.ledger.update_groups(now);
+        let (code_id, crashes) = (crashes.code_id.clone(), crashes.ledger.iter_crashes().cloned());
+        let message = CrashMessage { code_id, crashes: crashes.collect(), cleared: Vec::new() };
+        self.send_to_replicas(message);
+    }
+
+    /// Sends each entry of `message` to its actor's replicas, and a cleared one also to its node.
+    fn send_to_replicas(&mut self, message: CrashMessage) {
+        let Some(table) = &self.tables.table else { return };
         let list_recipients = |crash: &Crash, extra: Option<NodeId>| {
             let assignment = table.get_assignment(table.shard_map.get_shard(crash.actor));
             let replicas = assignment.into_iter().flat_map(|entry| entry.iter_replicas());
@@ -244,37 +302,38 @@ impl Node {
             peers
         };
         let mut messages = BTreeMap::<NodeId, CrashMessage>::new();
-        for crash in crashes.ledger.iter_crashes() {
-            for peer in list_recipients(crash, None) {
+        let CrashMessage { code_id, crashes, cleared } = message;
+        for crash in crashes {
+            for peer in list_recipients(&crash, None) {
                 messages.entry(peer).or_default().crashes.push(crash.clone());
             }
         }
-        for crash in mem::take(&mut crashes.unsent_cleared) {
+        for crash in cleared {
             for peer in list_recipients(&crash, Some(crash.node_id)) {
                 messages.entry(peer).or_default().cleared.push(crash.clone());
             }
         }
         for (peer, message) in messages {
-            let message = CrashMessage { code_id: crashes.code_id.clone(), ..message };
+            let message = CrashMessage { code_id: code_id.clone(), ..message };
             self.environment.links.send(peer, PeerMessage::Crashes(message), vec![]);
         }
     }
 
+    /// Journals and sends the change at once, so that it precedes the actor's next record everywhere.
     fn clear_crashes(&mut self, actor: ActorId, is_cleared: impl Fn(&Crash) -> bool) {
         let crashes =
             self.crashes.ledger.iter_actor_crashes(actor).filter(|crash| is_cleared(crash));
-        for crash in crashes.cloned().collect::<Vec<_>>() {
-            self.crashes.unsent_cleared.push(crash.clone());
-            self.clear_crash(crash);
-        }
+        let (code_id, cleared) = (self.crashes.code_id.clone(), crashes.cloned().collect());
+        let message = CrashMessage { code_id, crashes: Vec::new(), cleared };
+        self.handle_crash_message(self.environment.config.node_id, message.clone());
+        self.send_to_replicas(message);
     }
 
-    fn clear_crash(&mut self, crash: Crash) {
-        if self.crashes.ledger.clear_crash(self.environment.now, &crash) {
-            self.crashes.next_send_at = self.environment.now;
-            if crash.node_id == self.environment.config.node_id {
-                self.crashes.own_cleared.push(crash);
-            }
+    /// Returns whether the ledger has changed.
+    fn clear_crash(&mut self, crash: Crash) -> bool {
+        if crash.node_id == self.environment.config.node_id {
+            self.crashes.own_cleared.push(crash.clone());
         }
+        self.crashes.ledger.clear_crash(self.environment.now, crash)
     }
 }

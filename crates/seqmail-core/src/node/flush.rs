@@ -247,6 +247,7 @@ impl Node {
             Some(Owner::Evidence) => {
                 environment.evidence.write_checkpoint(&mut environment.storage)
             }
+            Some(Owner::Crashes) => self.crashes.store_ledger(&mut environment.storage),
             None => {}
         }
     }

@@ -188,7 +188,7 @@ impl Node {
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),
             load: LoadMeter::default(),
-            crashes: Crashes::default(),
+            crashes: Crashes::recover(now.monotonic, recovered.crashes),
             is_report_due: true,
             sessions: BTreeMap::new(),
             client_context: TurnContext::default(),
@@ -208,7 +208,7 @@ impl Node {
 
     /// Makes the node reject nodes with other code. Call it before the first input.
     pub fn set_code(&mut self, code: NodeCode) {
-        self.crashes.code_id.clone_from(&code.version.id);
+        self.crashes.set_code_id(&code.version.id, &mut self.environment.storage);
         self.environment.links.set_code(code);
     }
 

@@ -111,6 +111,11 @@ impl Node {
                 self.outbox.handle_message(environment.now, peer, message)
             }
             PeerMessage::Replication { shard, epoch, message } => {
+                if let ReplicationMessage::ProbeReply { .. } = message
+                    && let Some(table) = &self.tables.table
+                {
+                    self.crashes.send_shard_entries(peer, shard, table, &mut environment.links);
+                }
                 if let ReplicationMessage::Probe { nonce } = message {
                     let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
                     *probe = (epoch, peer, nonce).max(*probe);
@@ -171,6 +176,12 @@ impl Node {
             let Some(assignment) = table.get_assignment(shard) else { return false };
             match self.shards.get_mut(shard) {
                 Some(local) if assignment.epoch == epoch => {
+                    self.crashes.send_shard_entries(
+                        peer,
+                        shard,
+                        table,
+                        &mut self.environment.links,
+                    );
                     local.replica.answer_probe(peer, nonce, &mut self.environment);
                     false
                 }

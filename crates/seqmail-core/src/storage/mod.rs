@@ -1,7 +1,7 @@
 //! What a node keeps in its journal, and which part of the journal is still needed.
 //!
-//! Each owner (a replica, the table, the Raft member, the evidence) pins the journal from its last
-//! checkpoint. Truncation asks the owner of the oldest pin for a new checkpoint.
+//! Each owner (a replica, the table, the Raft member, the evidence, the crash ledger) pins the
+//! journal from its last checkpoint. Truncation asks the owner of the oldest pin for a new one.
 
 mod checkpoint;
 mod replay;
@@ -19,6 +19,7 @@ pub use replay::RecoveryError;
 
 use self::checkpoint::{Checkpoint, PreparedCheckpoint};
 use crate::config::Limits;
+use crate::format::crash::CrashMessage;
 use crate::format::encode_value;
 use crate::format::peer::FragmentHeader;
 use crate::id::{Position, ShardId};
@@ -61,6 +62,8 @@ enum EntryHeader {
     Evidence {
         is_checkpoint: bool,
     },
+    /// The whole crash ledger.
+    Crashes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,6 +72,7 @@ pub(crate) enum Owner {
     Table,
     Consensus,
     Evidence,
+    Crashes,
 }
 
 /// What waits for an entry, and so how long its write may wait for other entries.
@@ -224,6 +228,11 @@ impl Storage {
         self.append_entry(Owner::Evidence, is_checkpoint, &header, body)
     }
 
+    pub fn append_crashes(&mut self, ledger: &CrashMessage) {
+        let body = vec![encode_value(ledger).into()];
+        self.append_entry(Owner::Crashes, true, &EntryHeader::Crashes, body);
+    }
+
     /// Raises the priority of the entries that no write holds yet.
     pub fn hasten_write(&mut self, priority: Priority) {
         if self.journal.has_unwritten_entry() {
@@ -300,7 +309,7 @@ impl Storage {
     ) -> Lsn {
         self.raise_priority(match owner {
             Owner::Shard(_) | Owner::Evidence => Priority::Background,
-            Owner::Table | Owner::Consensus => Priority::Immediate,
+            Owner::Table | Owner::Consensus | Owner::Crashes => Priority::Immediate,
         });
         let checkpoint_bytes = body.iter().map(Bytes::len).sum();
         self.recent_bytes += checkpoint_bytes;

@@ -8,6 +8,7 @@ use super::{EntryHeader, Owner, Pin, Storage, is_self_contained};
 use crate::config::NodeConfig;
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
+use crate::format::crash::CrashMessage;
 use crate::id::{Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage};
 use crate::journal::{Journal, JournalError, Lsn};
@@ -41,6 +42,7 @@ pub(crate) struct Recovered {
     pub version_1_evidence: Option<Bytes>,
     /// From the last checkpoint onward.
     pub evidence_entries: Vec<Bytes>,
+    pub crashes: CrashMessage,
 }
 
 struct StoredUpdate {
@@ -113,6 +115,10 @@ impl Storage {
                         storage.pins.insert(Owner::Evidence, pin);
                     }
                     recovered.evidence_entries.push(body);
+                }
+                EntryHeader::Crashes => {
+                    recovered.crashes = reader.read_value()?;
+                    storage.pins.insert(Owner::Crashes, pin);
                 }
                 EntryHeader::TableDelta => {
                     if let Some(table) = &mut recovered.table {

@@ -44,6 +44,9 @@ pub enum Fault {
     SlowActor(ActorId, Duration),
     /// Each turn of the actor panics. The administrator resumes it when the fault ends.
     FailingActor(ActorId),
+    /// Each turn of the actor ends its node with a signal, and the node restarts at once. The
+    /// administrator resumes it when the fault ends.
+    CrashingActor(ActorId),
 }
 
 impl World {
@@ -164,7 +167,7 @@ impl World {
         let time = environment.scheduler.get_time();
         for node in &mut self.nodes {
             node.is_paused = faults.contains(&Fault::Pause(node.index));
-            (node.clock_offset, node.disk.condition) = (0, None);
+            (node.clock_offset, node.disk.condition, node.crashing_actor) = (0, None, None);
             for fault in faults.iter() {
                 match *fault {
                     Fault::ClockStep(machine, offset) if machine == node.machine_index => {
@@ -173,6 +176,7 @@ impl World {
                     Fault::Disk(index, condition) if index == node.index => {
                         node.disk.condition = Some(condition);
                     }
+                    Fault::CrashingActor(actor) => node.crashing_actor = Some(actor),
                     _ => {}
                 }
             }

@@ -448,6 +448,7 @@ impl World {
     fn resume_actor(&mut self, actor: ActorId) {
         let previous = self.resume_operations.get(&actor);
         if !self.faults.contains(&Fault::FailingActor(actor))
+            && !self.faults.contains(&Fault::CrashingActor(actor))
             && previous.is_none_or(|operation| !self.administrator.is_outstanding(*operation))
         {
             let operation = self

@@ -56,6 +56,11 @@ impl World {
         self.get_status(node_index)?.shards.into_iter().find(|status| status.shard == shard)
     }
 
+    /// Returns how many processes `Fault::CrashingActor` has ended.
+    pub fn get_handler_crash_count(&self) -> usize {
+        self.nodes.iter().map(|node| node.handler_crash_count).sum()
+    }
+
     /// Returns how many writes the node has started.
     pub fn get_write_count(&self, node_index: usize) -> u64 {
         self.nodes[node_index].disk.write_count
