@@ -13,6 +13,8 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_TURN_SEND_BYTES: usize = 64 << 20;
 /// The largest saved state of one actor.
 pub const MAX_STATE_BYTES: usize = 128 << 20;
+/// Fewer deliveries are compiled, or read from a frame, as fast as a route is found in memory.
+pub const DEFAULT_MIN_ROUTE_LENGTH: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -29,6 +31,8 @@ pub struct NodeConfig {
     pub limits: Limits,
     pub timeouts: Timeouts,
     pub controller_timeouts: consensus::Timeouts,
+    /// The fewest deliveries of a route that is kept for reuse, at its sender or at a receiver.
+    pub min_route_length: usize,
 }
 
 /// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.

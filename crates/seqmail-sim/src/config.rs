@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::config::{Limits, Timeouts};
+use seqmail_core::config::{DEFAULT_MIN_ROUTE_LENGTH, Limits, Timeouts};
 use seqmail_core::consensus;
 use seqmail_core::journal::BLOCK_BYTES;
 
@@ -19,6 +19,8 @@ pub struct WorldConfig {
     pub client_count: usize,
     pub limits: Limits,
     pub timeouts: Timeouts,
+    /// Simulated shards have few actors, so most routes are shorter than the default.
+    pub min_route_length: usize,
     pub network: NetworkConfig,
     pub process: ProcessConfig,
     pub workload: WorkloadConfig,
@@ -62,6 +64,9 @@ pub struct WorkloadConfig {
     pub amplification_probability: f64,
     /// The share of the clients' random sends that make an actor emit a burst of outputs.
     pub burst_probability: f64,
+    /// The share of the clients' random sends that start a `Reaction::Tick`, whose sends form routes.
+    /// Above 0, ticks also skip, repeat and replace recipients at times.
+    pub tick_probability: f64,
     /// Clients acknowledge only once this many bytes are unacknowledged, or at the end of their
     /// stream. With `None`, they acknowledge a random prefix at random times.
     pub acknowledgement_batch_bytes: Option<usize>,
@@ -83,6 +88,7 @@ impl WorldConfig {
                 ..Limits::default()
             },
             timeouts: Timeouts::default(),
+            min_route_length: 1,
             network: NetworkConfig {
                 min_delay: micros(100),
                 max_delay: micros(500),
@@ -106,6 +112,7 @@ impl WorldConfig {
                 slow_turn_probability: 0.0,
                 amplification_probability: 0.0,
                 burst_probability: 0.0,
+                tick_probability: 0.0,
                 acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::default(),
             },
@@ -126,6 +133,7 @@ impl WorldConfig {
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),
+            min_route_length: [1, 1, 2, DEFAULT_MIN_ROUTE_LENGTH][rng.usize(..4)],
             network: NetworkConfig {
                 min_delay,
                 max_delay: rng.draw_duration(min_delay, millis(15)),
@@ -154,6 +162,7 @@ impl WorldConfig {
                 slow_turn_probability: [0.0, 0.001, 0.01][rng.usize(..3)],
                 amplification_probability: [0.0, 0.0, 0.05][rng.usize(..3)],
                 burst_probability: 0.0,
+                tick_probability: [0.0, 0.03, 0.1][rng.usize(..3)],
                 acknowledgement_batch_bytes: None,
                 step_graph: StepGraph::draw(rng),
             },

@@ -6,7 +6,7 @@
 use super::DecodeError;
 use super::codec::{Reader, Writer};
 use super::message::Message;
-use super::tag::{DeliveryTag, TagCodec};
+use super::tag::{DeliveryTag, TagCodec, skip_equal_short_tags};
 
 const TRAILER_BYTES: usize = 4;
 /// The most directory capacity that a writer keeps for its next chunk.
@@ -61,6 +61,22 @@ impl<'a> ChunkView<'a> {
         DirectoryReader { reader, tags, next_start: 0 }
     }
 
+    pub fn get_directory(self) -> &'a [u8] {
+        self.directory
+    }
+
+    /// If both valid directories have the same deliveries, apart from message lengths and one shift
+    /// of all sequence numbers, returns that shift and appends each message's end to `message_ends`.
+    pub fn find_sequence_shift(self, directory: &[u8], message_ends: &mut Vec<u32>) -> Option<u64> {
+        let old_length = message_ends.len();
+        let old = ChunkView { messages: &[], directory }.read_directory();
+        let shift = self.read_directory().compare_deliveries(old, message_ends);
+        if shift.is_none() {
+            message_ends.truncate(old_length);
+        }
+        shift
+    }
+
     pub fn validate(self) -> Result<(), DecodeError> {
         self.try_visit_deliveries(|_, _, _| {})
     }
@@ -106,6 +122,32 @@ impl DirectoryReader<'_> {
     #[inline(always)]
     pub fn read_tag(&mut self) -> Result<DeliveryTag, DecodeError> {
         self.tags.read_tag(&mut self.reader)
+    }
+
+    fn compare_deliveries(mut self, mut old: Self, message_ends: &mut Vec<u32>) -> Option<u64> {
+        let mut shift = None;
+        while let Some(entry) = self.read_entry().ok()? {
+            let mut remaining_count = old.read_entry().ok()??.delivery_count as usize;
+            if remaining_count != entry.delivery_count as usize {
+                return None;
+            }
+            message_ends.push(entry.start + entry.length);
+            loop {
+                // Such a tag has the sequence number of its predecessor, which has been compared.
+                if shift.is_some() {
+                    let readers = [&mut self.reader, &mut old.reader];
+                    remaining_count -= skip_equal_short_tags(readers, remaining_count);
+                }
+                let Some(count) = remaining_count.checked_sub(1) else { break };
+                remaining_count = count;
+                let (tag, old_tag) = (self.read_tag().ok()?, old.read_tag().ok()?);
+                let distance = tag.get_sequence().checked_sub(old_tag.get_sequence())?;
+                if tag != old_tag.shift_sequence(*shift.get_or_insert(distance)) {
+                    return None;
+                }
+            }
+        }
+        shift.filter(|_| old.reader.is_empty())
     }
 }
 

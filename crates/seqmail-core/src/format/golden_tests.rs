@@ -12,6 +12,7 @@ use serde::de::{DeserializeOwned, value};
 use super::client::*;
 use super::code::{CodeVersion, NodeCode};
 use super::crash::{Crash, CrashMessage};
+use super::data::RunForm;
 use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
@@ -100,13 +101,23 @@ impl Listing {
         let mut body = Vec::new();
         data::start_sections(&mut body);
         let start = data::start_section(&mut body, SHARD, 1);
-        let mut tags = TagCodec::default();
-        for (key, offset) in [(5, 0), (6, 10)] {
-            let tag = DeliveryTag::new(ActorId { key, ..PEER }, 1 << 30, DeliveryKind::First);
-            data::write_delivery(&mut body, &mut tags, tag, offset);
+        let name = data::RouteName { key: 3, id: 4 };
+        for form in [
+            RunForm::Listed(2),
+            RunForm::Installed(2, name),
+            RunForm::Repeated(name),
+            RunForm::Remainder,
+        ] {
+            data::RunHeader { form, first_message: 0, shift: 7 }.write(&mut body);
+            let mut tags = TagCodec::default();
+            for index in (0..2).filter(|_| form != RunForm::Repeated(name)) {
+                let recipient = ActorId { key: 5 + u64::from(index), ..PEER };
+                let tag = DeliveryTag::new(recipient, 1 << 30, DeliveryKind::First);
+                data::write_delivery(&mut body, &mut tags, tag, index);
+            }
         }
-        data::finish_section(&mut body, start, 2, 92);
-        data::finish_sections(&mut body);
+        data::finish_section(&mut body, start, 8, 92);
+        data::finish_sections(&mut body, &[0, 10]);
         for key in [ACTOR.key, 1 << 40] {
             Message { actor: ActorId { key, ..ACTOR }, payload: &BODY }.write(&mut body);
         }

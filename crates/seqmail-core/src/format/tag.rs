@@ -16,8 +16,9 @@ pub(crate) struct DeliveryTag {
     fields: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DeliveryKind {
+    #[default]
     Next = 0,
     /// The first message of a pair. Its number is above every number of the pair's earlier lives.
     First = 1,
@@ -51,11 +52,24 @@ impl DeliveryTag {
     }
 
     #[inline(always)]
+    pub fn shift_sequence(self, shift: u64) -> Self {
+        Self { fields: self.fields.wrapping_add(shift << SEQUENCE_SHIFT), ..self }
+    }
+
+    #[inline(always)]
     pub fn get_kind(self) -> DeliveryKind {
-        match self.fields & 3 {
-            0 => DeliveryKind::Next,
-            1 => DeliveryKind::First,
-            _ => DeliveryKind::Close,
+        DeliveryKind::from_bits(self.fields)
+    }
+}
+
+impl DeliveryKind {
+    /// Reads the two low bits.
+    #[inline(always)]
+    pub(crate) fn from_bits(bits: u64) -> Self {
+        match bits & 3 {
+            0 => Self::Next,
+            1 => Self::First,
+            _ => Self::Close,
         }
     }
 }
@@ -84,4 +98,16 @@ impl TagCodec {
         };
         Ok(DeliveryTag { key, fields: self.previous_fields })
     }
+}
+
+/// Skips up to `max_count` one-word tags that both readers start with, and returns their number.
+#[inline(always)]
+pub(super) fn skip_equal_short_tags(readers: [&mut Reader<'_>; 2], max_count: usize) -> usize {
+    let [left, right] = readers.each_ref().map(|reader| reader.get_remainder().as_chunks::<4>().0);
+    let pairs = left.iter().zip(right).take(max_count);
+    let count = pairs.take_while(|(left, right)| left == right && left[0] & 1 == 1).count();
+    for reader in readers {
+        reader.read_exact(4 * count).expect("the words were compared");
+    }
+    count
 }

@@ -121,11 +121,8 @@ impl Node {
             return;
         }
         self.transmit_pending_since = None;
-        let frame_count = self.outbox.transmit(
-            &mut self.environment.links,
-            self.environment.config.node_id,
-            self.tables.get_version(),
-        );
+        let frame_count =
+            self.outbox.transmit(&mut self.environment.links, self.environment.config.node_id);
         self.environment.frame_budget.charge(now, frame_count);
         if self.outbox.can_transmit(&self.environment.links) {
             self.deadline = now;

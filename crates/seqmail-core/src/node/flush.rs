@@ -114,7 +114,7 @@ impl Node {
                 host.park_stalled_mailboxes(now, &environment.config, log);
             }
         }
-        self.outbox.compact_chunks(now, environment.config.timeouts.park_delay);
+        self.outbox.compact_chunks(now, &environment.config.timeouts);
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();

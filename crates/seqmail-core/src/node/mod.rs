@@ -179,7 +179,7 @@ impl Node {
             shards: Shards::new(replicas),
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
-            outbox: Outbox::new(environment.config.limits.clone()),
+            outbox: Outbox::new(&environment.config),
             batching: Batching::default(),
             round: Round::default(),
             timer_throttle: TimerThrottle::new(&environment.config.limits),

@@ -4,7 +4,7 @@ use bytes::Bytes;
 
 use super::Node;
 use crate::format::DecodeError;
-use crate::format::data::read_sections;
+use crate::format::data::visit_sections;
 use crate::format::peer::{
     EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
 };
@@ -199,15 +199,14 @@ impl Node {
     ) -> Result<(), DecodeError> {
         let now = self.environment.now;
         self.batching.handle_data(now, peer);
-        for section in read_sections(data)? {
+        visit_sections(data, |section| {
             if let Some((host, _)) = self.shards.get_host(section.shard)
                 && host.is_lane_open(peer, section.lane_id)
             {
                 self.received_count += u64::from(section.delivery_count);
-                host.receive_section(now, peer, table_version, section);
+                host.receive_section(now, peer, table_version, section, data);
             }
-        }
-        Ok(())
+        })
     }
 }
 

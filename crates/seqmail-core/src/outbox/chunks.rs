@@ -2,23 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::hint::select_unpredictable;
-use std::num::NonZeroU32;
 use std::time::Duration;
 
 use bytes::Bytes;
 use slab::Slab;
 
 use super::ChunkChange;
-use crate::format::chunk::{ChunkWriter, DirectoryEntry};
+use super::route::{MessageRun, Route};
+use super::route_cache::{RouteCache, RouteKey};
+use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::format::tag::DeliveryTag;
 use crate::id::{ActorId, ShardId};
 use crate::image::ChunkId;
+use crate::placement::ShardMap;
 use crate::time::Instant;
 
 pub(super) type ChunkKey = u32;
 
-/// One message for one recipient.
+/// One message for one recipient, in expanded form.
 #[derive(Clone, Copy)]
 pub(super) struct Delivery {
     pub tag: DeliveryTag,
@@ -27,24 +29,14 @@ pub(super) struct Delivery {
     pub start: u32,
     /// Its length, and `SHARED_FLAG`.
     length: u32,
-    /// Numbers the chunk's messages that have several recipients.
-    pub multicast_number: Option<NonZeroU32>,
+    /// Its number among the messages that the chunk had when it committed.
+    pub message: u32,
 }
 
 impl Delivery {
     /// The previous delivery of the lane has the same message, and is charged for its bytes. A
     /// section carries its own copy of each message, so its first delivery never has this flag.
     const SHARED_FLAG: u32 = 1 << 31;
-
-    /// Returns a delivery without a tag. `multicast_count` counts the chunk's multicasts so far.
-    #[inline(always)]
-    pub fn new(chunk: ChunkKey, entry: DirectoryEntry, multicast_count: &mut u32) -> Self {
-        let is_multicast = entry.delivery_count > 1;
-        *multicast_count += u32::from(is_multicast);
-        let multicast_number = NonZeroU32::new(*multicast_count).filter(|_| is_multicast);
-        let DirectoryEntry { start, length, .. } = entry;
-        Self { tag: DeliveryTag::default(), chunk, start, length, multicast_number }
-    }
 
     #[inline(always)]
     pub fn with_shared_flag(self, is_shared: bool) -> Self {
@@ -77,6 +69,7 @@ impl Delivery {
 #[derive(Default)]
 pub(super) struct ChunkSet {
     chunks: Slab<Chunk>,
+    pub routes: RouteCache,
     pub changes: Vec<ChunkChange>,
 }
 
@@ -84,16 +77,61 @@ struct Chunk {
     source: ShardId,
     id: ChunkId,
     bytes: Bytes,
-    /// For each multicast, where its message ended when it was last put into a data message.
-    multicast_positions: Vec<u64>,
+    route: RouteKey,
+    /// What to add to the route's sequence numbers.
+    shift: u64,
+    /// The offset of each message and of the last one's end, until the chunk is compacted.
+    message_offsets: Vec<u32>,
+    /// For each message, `DataMessageWriter`'s count when it last took it from an expanded delivery.
+    message_positions: Vec<u64>,
     delivery_count: usize,
     unacked_count: usize,
     written_at: Instant,
 }
 
 impl ChunkSet {
-    pub fn get_source(&self, delivery: &Delivery) -> ShardId {
-        self.chunks[delivery.chunk as usize].source
+    pub fn new(min_route_length: usize) -> Self {
+        Self { routes: RouteCache::new(min_route_length), ..Self::default() }
+    }
+
+    pub fn get_source(&self, key: ChunkKey) -> ShardId {
+        self.chunks[key as usize].source
+    }
+
+    #[inline]
+    pub fn get_route(&self, key: ChunkKey) -> &Route {
+        self.routes.get_route(self.chunks[key as usize].route)
+    }
+
+    #[inline]
+    pub fn get_route_mut(&mut self, key: ChunkKey) -> &mut Route {
+        self.routes.get_route_mut(self.chunks[key as usize].route)
+    }
+
+    #[inline]
+    pub fn get_shift(&self, key: ChunkKey) -> u64 {
+        self.chunks[key as usize].shift
+    }
+
+    #[inline]
+    pub fn get_message_offsets(&self, key: ChunkKey) -> &[u32] {
+        &self.chunks[key as usize].message_offsets
+    }
+
+    #[inline]
+    pub fn count_message_bytes(&self, key: ChunkKey, runs: &[MessageRun]) -> usize {
+        let offsets = self.get_message_offsets(key);
+        let get_length = |run: &MessageRun| offsets[run.end as usize] - offsets[run.start as usize];
+        runs.iter().map(get_length).sum::<u32>() as usize
+    }
+
+    /// Expands one segment of the route of a chunk that has not been compacted.
+    pub fn iter_deliveries(&self, chunk: ChunkKey, segment: u32) -> impl Iterator<Item = Delivery> {
+        let (offsets, shift) = (self.get_message_offsets(chunk), self.get_shift(chunk));
+        self.get_route(chunk).iter_deliveries(segment).map(move |(tag, message)| {
+            let (start, end) = (offsets[message as usize], offsets[message as usize + 1]);
+            Delivery { tag: tag.shift_sequence(shift), chunk, start, length: end - start, message }
+        })
     }
 
     pub fn get_sender(&self, delivery: &Delivery) -> ActorId {
@@ -106,8 +144,12 @@ impl ChunkSet {
     }
 
     #[inline]
-    pub fn get_multicast_positions(&mut self, key: ChunkKey) -> &mut [u64] {
-        &mut self.chunks[key as usize].multicast_positions
+    pub fn get_message_positions(&mut self, key: ChunkKey) -> &mut [u64] {
+        let Chunk { message_offsets, message_positions, .. } = &mut self.chunks[key as usize];
+        if message_positions.is_empty() {
+            message_positions.resize(message_offsets.len(), 0);
+        }
+        message_positions
     }
 
     /// Returns the chunk's source, its length and the number of its unacknowledged deliveries.
@@ -125,46 +167,63 @@ impl ChunkSet {
         totals.into_values().max().unwrap_or(0)
     }
 
-    pub fn get_written_at(&self, delivery: &Delivery) -> Instant {
-        self.chunks[delivery.chunk as usize].written_at
+    pub fn get_written_at(&self, key: ChunkKey) -> Instant {
+        self.chunks[key as usize].written_at
     }
 
-    /// `set_counts` must follow.
-    pub fn insert(&mut self, now: Instant, source: ShardId, id: ChunkId, bytes: Bytes) -> ChunkKey {
-        let chunk = Chunk {
+    pub fn get_max_age(&self, now: Instant) -> Duration {
+        self.chunks.iter().map(|(_, chunk)| now - chunk.written_at).max().unwrap_or_default()
+    }
+
+    pub fn insert(
+        &mut self,
+        now: Instant,
+        (source, id): (ShardId, ChunkId),
+        bytes: Bytes,
+        shard_map: &ShardMap,
+    ) -> ChunkKey {
+        let (view, mut message_offsets) = (ChunkView::parse_valid(&bytes), vec![0]);
+        let (route, shift) =
+            self.routes.acquire_route(now, source, view, shard_map, &mut message_offsets);
+        let delivery_count = self.routes.get_route(route).delivery_count;
+        self.chunks.insert(Chunk {
             source,
             id,
             bytes,
-            multicast_positions: Vec::new(),
-            delivery_count: 0,
-            unacked_count: 0,
+            route,
+            shift,
+            message_offsets,
+            message_positions: Vec::new(),
+            delivery_count,
+            unacked_count: delivery_count,
             written_at: now,
-        };
-        self.chunks.insert(chunk) as ChunkKey
+        }) as ChunkKey
     }
 
-    pub fn set_counts(&mut self, key: ChunkKey, delivery_count: usize, multicast_count: u32) {
-        let chunk = &mut self.chunks[key as usize];
-        (chunk.delivery_count, chunk.unacked_count) = (delivery_count, delivery_count);
-        chunk.multicast_positions = vec![0; multicast_count as usize];
-    }
-
+    #[inline]
     pub fn release(&mut self, key: ChunkKey, delivery_count: usize) {
         let chunk = &mut self.chunks[key as usize];
         chunk.unacked_count -= delivery_count;
         if chunk.unacked_count == 0 {
             let chunk = self.chunks.remove(key as usize);
+            self.routes.release_route(chunk.route);
             self.changes.push(ChunkChange { shard: chunk.source, id: chunk.id, bytes: None });
         }
     }
 
     pub fn remove_source(&mut self, source: ShardId) {
-        self.chunks.retain(|_, chunk| chunk.source != source);
+        self.chunks.retain(|_, chunk| {
+            if chunk.source == source {
+                self.routes.release_route(chunk.route);
+            }
+            chunk.source != source
+        });
+        self.routes.remove_source(source);
         self.changes.retain(|change| change.shard != source);
     }
 
     /// Rewrites each old chunk of which at least three quarters are acknowledged, which bounds the
-    /// rewritten deliveries by a third of the chunk's.
+    /// rewritten deliveries by a third of the chunk's. The old chunks must be expanded.
     pub fn compact<'a>(
         &mut self,
         now: Instant,
@@ -188,6 +247,7 @@ impl ChunkSet {
         }
         for (key, mut deliveries) in remaining {
             let chunk = &mut self.chunks[key as usize];
+            assert_eq!(deliveries.len(), chunk.unacked_count, "an old chunk is not expanded");
             // The sort is stable and a pair is in one queue, so each pair stays in order.
             deliveries.sort_by_key(|delivery| delivery.start);
             let mut writer = ChunkWriter::default();

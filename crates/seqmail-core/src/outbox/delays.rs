@@ -23,7 +23,7 @@ impl Outbox {
             .filter(|((_, hold), _)| hold.sender.is_none() && hold.recipient.group != CLIENT_GROUP)
             .filter_map(|(_, queue)| Some((queue.first()?, Duration::ZERO)));
         for (delivery, idle_time) in queued.chain(held) {
-            let age = now - self.chunks.get_written_at(delivery);
+            let age = now - self.chunks.get_written_at(delivery.chunk);
             if age > park_delay + park_delay / 2 {
                 let cause = DelayCause::Outbox { recipient: delivery.tag.get_recipient() };
                 visit(cause, age, idle_time.min(age));

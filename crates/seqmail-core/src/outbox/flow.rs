@@ -41,13 +41,14 @@ impl Outbox {
         self.iter_used_lanes()
             .filter(|lane| now - lane.acked_at < STALLED_LANE_AGE)
             .map(Lane::get_unsent_bytes)
+            .chain(self.peer_queues.iter().map(|queue| queue.queued_bytes))
             .sum()
     }
 
     /// Iterates over the lanes in recent use: how long the oldest delivery of each has waited.
     pub fn iter_lane_waits(&self, now: Instant) -> impl Iterator<Item = Duration> {
-        self.iter_used_lanes().filter_map(move |lane| match lane.queue.front() {
-            Some(delivery) => Some(now - self.chunks.get_written_at(delivery)),
+        self.iter_used_lanes().filter_map(move |lane| match lane.get_oldest_chunk() {
+            Some(chunk) => Some(now - self.chunks.get_written_at(chunk)),
             None => (now - lane.acked_at < STALLED_LANE_AGE).then_some(Duration::ZERO),
         })
     }
@@ -114,7 +115,7 @@ impl Outbox {
 
     /// Admits sends again at three quarters of the limit, so that the snapshot changes rarely.
     pub(super) fn update_backlog(&mut self, shard: ShardId) {
-        if self.lanes[shard.to_index()].queued_bytes <= self.limits.lane_queue_bytes / 4 * 3 {
+        if self.lanes[shard.to_index()].get_queued_bytes() <= self.limits.lane_queue_bytes / 4 * 3 {
             self.is_admission_changed |= self.backlogged_shards.remove(&shard);
         }
     }
@@ -124,6 +125,7 @@ impl Outbox {
         if holds.is_empty() {
             return;
         }
+        self.expand_parts(self.lanes[shard.to_index()].peer_index);
         for hold in holds {
             self.holds.queues.entry((shard, *hold)).or_default();
         }
@@ -145,7 +147,7 @@ impl Outbox {
         let Some(queue) = self.holds.queues.remove(&(shard, hold)) else { return };
         self.holds.revoke_exemption(&queue, &self.chunks);
         for delivery in queue {
-            self.lanes[shard.to_index()].push_released(delivery);
+            self.lanes[shard.to_index()].push(delivery);
         }
         self.is_admission_changed = true;
         self.schedule_lane(shard);

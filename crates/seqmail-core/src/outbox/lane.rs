@@ -4,44 +4,58 @@
 //! retransmission timer: a lane that reopens starts again from its first unacknowledged delivery.
 
 use std::collections::VecDeque;
-use std::{mem, ptr};
+use std::mem;
 
 use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use super::data_message::DataMessageWriter;
-use crate::format::peer::LaneId;
+use super::route::PeerIndex;
+use crate::format::data::RunHeader;
+use crate::format::peer::{LaneId, LaneMessage};
 use crate::id::{Epoch, NodeId, ShardId};
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::prefetch;
 use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct Lane {
     /// The shard's primary and the epoch in which it started.
     pub target: Option<(NodeId, Epoch)>,
+    pub peer_index: PeerIndex,
     /// `None` while the lane is closed.
     pub id: Option<LaneId>,
     pub is_ready: bool,
     pub is_used: bool,
     /// The receiver takes no data until this node has that table.
     pub awaited_table_version: Option<u64>,
-    /// Every unacknowledged delivery. The first `sent_count` are in `sections`.
+    /// The unacknowledged deliveries that are expanded. The first `sent_count` are in `sections`.
     pub queue: VecDeque<Delivery>,
-    pub queued_bytes: usize,
     pub acked_at: Instant,
-    /// The number of the last message that was routed here, among all that the outbox has routed.
-    pub last_message_number: u64,
     sent_count: usize,
     sections: VecDeque<Section>,
-    /// The chunks of the sent deliveries, as runs, so that an ack does not read the queue.
-    chunk_runs: VecDeque<(ChunkKey, u32)>,
+    /// The sent deliveries by chunk, so that an ack does not read them.
+    runs: VecDeque<Run>,
+    /// The segments at the end of `runs` that are not written yet.
+    open_section: Section,
     acked_section_count: u64,
     in_flight_bytes: usize,
+    unsent_bytes: usize,
     window_bytes: usize,
 }
 
+/// Its runs are all compiled or all expanded.
+#[derive(Clone, Copy, Default)]
 struct Section {
-    run_count: usize,
-    delivery_count: usize,
+    run_count: u32,
+    expanded_count: u32,
     cost: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Run {
+    chunk: ChunkKey,
+    delivery_count: u32,
+    /// Only in a compiled section: the segment of the chunk's route, and its `RunHeader`'s field.
+    segment: u32,
+    first_message: u32,
 }
 
 impl Lane {
@@ -55,7 +69,16 @@ impl Lane {
     }
 
     pub fn get_unsent_bytes(&self) -> usize {
-        self.queued_bytes - self.in_flight_bytes
+        self.unsent_bytes
+    }
+
+    pub fn get_queued_bytes(&self) -> usize {
+        self.in_flight_bytes + self.unsent_bytes
+    }
+
+    pub fn get_oldest_chunk(&self) -> Option<ChunkKey> {
+        let first_run = self.runs.front().map(|run| run.chunk);
+        first_run.or_else(|| Some(self.queue.front()?.chunk))
     }
 
     pub fn can_send(&self) -> bool {
@@ -65,43 +88,120 @@ impl Lane {
             && (self.id.is_none() || self.in_flight_bytes < self.window_bytes)
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn push(&mut self, delivery: Delivery) {
+        let delivery = delivery.with_predecessor(self.queue.back());
         self.queue.push_back(delivery);
-        // There are more lanes than the hardware prefetcher tracks streams.
-        prefetch_line(self.queue.back().map_or(ptr::null(), ptr::from_ref).wrapping_add(8).cast());
-        self.queued_bytes += delivery.get_cost();
+        self.unsent_bytes += delivery.get_cost();
     }
 
-    /// Like `push`, for a delivery that was queued elsewhere.
-    pub fn push_released(&mut self, delivery: Delivery) {
-        self.push(delivery.with_predecessor(self.queue.back()));
-    }
-
-    pub fn open(&mut self, id: LaneId, window_bytes: usize) {
-        self.id = Some(id);
-        self.acked_section_count = 0;
+    /// Returns the message that must precede the lane's next section, if it was closed.
+    #[inline]
+    pub fn open_if_closed(
+        &mut self,
+        shard: ShardId,
+        last_lane_id: &mut LaneId,
+        window_bytes: usize,
+    ) -> Option<LaneMessage> {
+        let (_, primary_epoch) = self.target.filter(|_| self.id.is_none())?;
+        *last_lane_id += 1;
+        (self.id, self.acked_section_count) = (Some(*last_lane_id), 0);
         self.window_bytes = window_bytes;
+        Some(LaneMessage::Open { shard, primary_epoch, lane_id: *last_lane_id })
     }
 
     /// Returns the number of deliveries that will be sent again.
-    pub fn close(&mut self) -> usize {
+    pub fn close(&mut self, chunks: &ChunkSet) -> usize {
+        self.expand_sections(chunks);
         self.id = None;
         self.sections.clear();
-        self.chunk_runs.clear();
+        self.runs.clear();
         self.in_flight_bytes = 0;
-        mem::take(&mut self.sent_count)
+        let sent_count = mem::take(&mut self.sent_count);
+        self.unsent_bytes += self.queue.range(..sent_count).map(Delivery::get_cost).sum::<usize>();
+        sent_count
     }
 
     /// The lane must be closed.
     pub fn retain_deliveries(&mut self, keep: impl FnMut(&Delivery) -> bool) {
         self.queue.retain(keep);
-        let mut previous = None;
-        for delivery in &mut self.queue {
-            *delivery = delivery.with_predecessor(previous.as_ref());
-            previous = Some(*delivery);
+        self.update_costs();
+    }
+
+    /// Whether a segment may be the lane's next deliveries. A closed lane has `initial_window_bytes`.
+    #[inline]
+    pub fn has_room_for_segment(&self, cost: usize, initial_window_bytes: usize) -> bool {
+        let window_bytes = if self.id.is_some() { self.window_bytes } else { initial_window_bytes };
+        self.awaited_table_version.is_none()
+            && self.sent_count == self.queue.len()
+            && self.in_flight_bytes + cost <= window_bytes.min(i32::MAX as usize)
+    }
+
+    /// Returns true for the first segment of a section. `write_compiled_section` must then follow.
+    #[inline]
+    pub fn push_segment(
+        &mut self,
+        chunk: ChunkKey,
+        segment: u32,
+        delivery_count: u32,
+        first_message: u32,
+        cost: usize,
+    ) -> bool {
+        self.runs.push_back(Run { chunk, delivery_count, segment, first_message });
+        self.in_flight_bytes += cost;
+        self.open_section.cost += cost;
+        self.open_section.run_count += 1;
+        self.open_section.run_count == 1
+    }
+
+    pub fn write_compiled_section(
+        &mut self,
+        shard: ShardId,
+        writer: &mut DataMessageWriter,
+        chunks: &mut ChunkSet,
+    ) {
+        let (id, section) = (self.id.expect("the lane is open"), mem::take(&mut self.open_section));
+        let runs = self.runs.range(self.runs.len() - section.run_count as usize..);
+        writer.write_compiled_section((shard, id), section.cost, |data| {
+            let write_run = |&Run { chunk, delivery_count, segment, first_message }| {
+                let shift = chunks.get_shift(chunk);
+                let (form, deliveries) = chunks.get_route_mut(chunk).encode_segment(segment, id);
+                RunHeader { form, first_message, shift }.write(data);
+                data.extend_from_slice(deliveries);
+                delivery_count as usize
+            };
+            runs.map(write_run).sum()
+        });
+        self.sections.push_back(section);
+    }
+
+    /// Iterates over the chunks of the sent deliveries that are not expanded.
+    pub fn iter_compiled_chunks(&self) -> impl Iterator<Item = ChunkKey> {
+        let sections = self.sections.iter().flat_map(|section| {
+            std::iter::repeat_n(section.expanded_count == 0, section.run_count as usize)
+        });
+        sections.zip(&self.runs).filter(|(is_compiled, _)| *is_compiled).map(|(_, run)| run.chunk)
+    }
+
+    /// Puts every sent delivery into `queue`.
+    pub fn expand_sections(&mut self, chunks: &ChunkSet) {
+        if self.sections.iter().all(|section| section.expanded_count > 0) {
+            return;
         }
-        self.queued_bytes = self.queue.iter().map(Delivery::get_cost).sum();
+        let (mut old_queue, mut runs) = (mem::take(&mut self.queue).into_iter(), self.runs.iter());
+        for section in &mut self.sections {
+            let old_length = self.queue.len();
+            self.queue.extend(old_queue.by_ref().take(section.expanded_count as usize));
+            for run in runs.by_ref().take(section.run_count as usize) {
+                if section.expanded_count == 0 {
+                    self.queue.extend(chunks.iter_deliveries(run.chunk, run.segment));
+                }
+            }
+            section.expanded_count = (self.queue.len() - old_length) as u32;
+        }
+        self.sent_count = self.queue.len();
+        self.queue.extend(old_queue);
+        self.update_costs();
     }
 
     /// Adds a section with as many unsent deliveries as the window and `max_bytes` allow.
@@ -116,11 +216,11 @@ impl Lane {
         let first = &mut self.queue[self.sent_count];
         if first.is_shared() {
             *first = first.with_shared_flag(false);
-            self.queued_bytes += first.get_length() as usize;
+            self.unsent_bytes += first.get_length() as usize;
         }
         let max_cost = (self.window_bytes - self.in_flight_bytes).min(i32::MAX as usize);
         let mut section = writer.start_section(shard, id, max_cost, max_bytes);
-        let previous_run_count = self.chunk_runs.len();
+        let previous_run_count = self.runs.len();
         let (front, back) = self.queue.as_slices();
         let unsent = [
             front.get(self.sent_count..).unwrap_or_default(),
@@ -130,16 +230,17 @@ impl Lane {
         for mut deliveries in unsent {
             while let Some(first) = deliveries.first().filter(|_| !section.is_full()) {
                 let count = section.write_run(deliveries, chunks);
-                self.chunk_runs.push_back((first.chunk, count as u32));
+                let (chunk, delivery_count) = (first.chunk, count as u32);
+                self.runs.push_back(Run { chunk, delivery_count, segment: 0, first_message: 0 });
                 deliveries = &deliveries[count..];
             }
         }
         let (delivery_count, cost) = section.finish();
-        let run_count = self.chunk_runs.len() - previous_run_count;
-        let section = Section { run_count, delivery_count, cost };
-        self.sent_count += section.delivery_count;
-        self.in_flight_bytes += section.cost;
-        self.sections.push_back(section);
+        let run_count = (self.runs.len() - previous_run_count) as u32;
+        self.sent_count += delivery_count;
+        self.in_flight_bytes += cost;
+        self.unsent_bytes -= cost;
+        self.sections.push_back(Section { run_count, expanded_count: delivery_count as u32, cost });
     }
 
     pub fn handle_ack(&mut self, section_count: u64, window_bytes: usize, chunks: &mut ChunkSet) {
@@ -148,89 +249,25 @@ impl Lane {
             && let Some(section) = self.sections.pop_front()
         {
             self.acked_section_count += 1;
-            self.sent_count -= section.delivery_count;
+            self.sent_count -= section.expanded_count as usize;
             self.in_flight_bytes -= section.cost;
-            self.queued_bytes -= section.cost;
-            self.queue.drain(..section.delivery_count);
-            for (chunk, count) in self.chunk_runs.drain(..section.run_count) {
-                chunks.release(chunk, count as usize);
+            self.queue.drain(..section.expanded_count as usize);
+            for run in self.runs.drain(..section.run_count as usize) {
+                chunks.release(run.chunk, run.delivery_count as usize);
             }
         }
-        if self.queue.capacity() > 1024.max(8 * self.queue.len()) && !self.queue.is_empty() {
+        if self.queue.capacity() > 1024.max(8 * self.queue.len()) {
             self.queue.shrink_to(4 * self.queue.len());
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-
-    use super::*;
-    use crate::format::chunk::DirectoryEntry;
-    use crate::format::message::DELIVERY_OVERHEAD_BYTES;
-    use crate::frame::FramePart;
-    use crate::image::ChunkId;
-
-    const PART_BYTES: usize = 4096;
-    const RECIPIENT_COUNT: usize = 1000;
-
-    /// Returns the first delivery of a multicast with a message of `length` bytes.
-    fn insert_multicast(chunks: &mut ChunkSet, length: usize) -> Delivery {
-        let id = ChunkId { index: 1, ordinal: 0 };
-        let chunk = chunks.insert(Instant(0), ShardId(0), id, Bytes::from(vec![0; length]));
-        chunks.set_counts(chunk, RECIPIENT_COUNT, 1);
-        let delivery_count = RECIPIENT_COUNT as u32;
-        Delivery::new(
-            chunk,
-            DirectoryEntry { start: 0, length: length as u32, delivery_count },
-            &mut 0,
-        )
-    }
-
-    /// Transmits and acknowledges the whole queue, and returns the message bytes that were sent.
-    fn drain_lane(lane: &mut Lane, window_bytes: usize, chunks: &mut ChunkSet) -> usize {
-        let (mut writer, mut total_bytes) = (DataMessageWriter::default(), 0);
-        lane.target = Some((NodeId(1), Epoch(1)));
-        lane.open(1, window_bytes);
-        while lane.can_send() {
-            writer.start_message();
-            lane.write_section(ShardId(0), &mut writer, PART_BYTES, chunks);
-            let message_bytes =
-                writer.finish_message().unwrap().last().map_or(0, FramePart::get_length);
-            assert!(message_bytes <= lane.in_flight_bytes, "the window is charged for each copy");
-            total_bytes += message_bytes;
-            lane.handle_ack(lane.acked_section_count + 1, window_bytes, chunks);
+    /// Charges each message once for each of its runs in the queue.
+    fn update_costs(&mut self) {
+        let mut previous = None;
+        for delivery in &mut self.queue {
+            *delivery = delivery.with_predecessor(previous.as_ref());
+            previous = Some(*delivery);
         }
-        assert_eq!((lane.queue.len(), lane.queued_bytes), (0, 0));
-        total_bytes
-    }
-
-    #[test]
-    fn multicast_bytes_are_linear_in_message_length_plus_recipient_count() {
-        for length in [100, PART_BYTES - 10, PART_BYTES + 1, 100 * PART_BYTES] {
-            for window_bytes in [1, PART_BYTES, 1 << 20] {
-                let (mut lane, mut chunks) = (Lane::default(), ChunkSet::default());
-                let delivery = insert_multicast(&mut chunks, length);
-                (0..RECIPIENT_COUNT)
-                    .for_each(|index| lane.push(delivery.with_shared_flag(index > 0)));
-                let total_bytes = drain_lane(&mut lane, window_bytes, &mut chunks);
-                let max_bytes = length + RECIPIENT_COUNT * DELIVERY_OVERHEAD_BYTES;
-                assert!(total_bytes <= max_bytes, "{length}, {window_bytes}: {total_bytes}");
-            }
-        }
-    }
-
-    #[test]
-    fn message_is_charged_when_its_first_delivery_is_held_or_released() {
-        let (mut lane, mut chunks) = (Lane::default(), ChunkSet::default());
-        let [first, second] = [1000, 2000].map(|length| insert_multicast(&mut chunks, length));
-        lane.push(first);
-        lane.push(first.with_shared_flag(true));
-        lane.retain_deliveries(Delivery::is_shared);
-        assert_eq!(lane.queued_bytes, 1000 + DELIVERY_OVERHEAD_BYTES);
-        lane.push_released(second.with_shared_flag(true));
-        lane.push_released(second);
-        assert_eq!(lane.queued_bytes, 3000 + 3 * DELIVERY_OVERHEAD_BYTES);
+        self.unsent_bytes = self.queue.range(self.sent_count..).map(Delivery::get_cost).sum();
     }
 }

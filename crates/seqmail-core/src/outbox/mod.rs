@@ -9,11 +9,14 @@ mod delays;
 mod flow;
 mod holds;
 mod lane;
+mod route;
+mod route_cache;
 mod routing;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeSet;
 use std::mem;
-use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,9 +25,11 @@ use self::chunks::ChunkSet;
 use self::data_message::DataMessageWriter;
 use self::holds::Holds;
 use self::lane::Lane;
-use crate::config::Limits;
-use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
-use crate::id::{ActorId, NodeId, ShardId};
+use self::route::PeerIndex;
+use self::routing::PeerQueue;
+use crate::config::{Limits, NodeConfig, Timeouts};
+use crate::format::peer::{LaneId, PeerMessage};
+use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::link::Links;
 use crate::placement::Table;
@@ -44,9 +49,14 @@ pub(crate) struct Outbox {
     lanes: Vec<Lane>,
     /// Lanes that have ever had a delivery. In a large cluster with locality they are very few.
     used: Vec<ShardId>,
-    /// Lanes that may have something to transmit.
-    ready: Vec<ShardId>,
-    next_lane_id: LaneId,
+    /// Indexed by `PeerIndex`.
+    peer_queues: Vec<PeerQueue>,
+    peer_indexes: FxHashMap<NodeId, PeerIndex>,
+    /// Peers that may have something to transmit.
+    ready_peers: Vec<PeerIndex>,
+    /// Scratch space for the lanes of one data message.
+    section_shards: Vec<ShardId>,
+    last_lane_id: LaneId,
     table_version: u64,
     writer: DataMessageWriter,
     next_compaction_at: Instant,
@@ -62,17 +72,20 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn new(limits: Limits) -> Self {
+    pub fn new(config: &NodeConfig) -> Self {
         Self {
-            chunks: ChunkSet::default(),
+            chunks: ChunkSet::new(config.min_route_length),
             lanes: Vec::new(),
             used: Vec::new(),
-            ready: Vec::new(),
-            next_lane_id: 0,
+            peer_queues: vec![PeerQueue::new(None)],
+            peer_indexes: FxHashMap::default(),
+            ready_peers: Vec::new(),
+            section_shards: Vec::new(),
+            last_lane_id: 0,
             table_version: 0,
             writer: DataMessageWriter::default(),
             next_compaction_at: Instant(0),
-            limits,
+            limits: config.limits.clone(),
             backlogged_shards: FxHashSet::default(),
             paused_pairs: FxHashMap::default(),
             holds: Holds::default(),
@@ -99,7 +112,10 @@ impl Outbox {
 
     /// Points each lane at its shard's current primary.
     pub fn handle_table(&mut self, table: &Table) {
-        self.lanes.resize_with(table.assignments.len(), Lane::default);
+        for index in self.lanes.len()..table.assignments.len() {
+            self.lanes.push(Lane::default());
+            self.chunks.routes.set_peer(ShardId(index as u16), 0);
+        }
         self.table_version = table.version;
         for (shard, assignment) in table.iter_assignments() {
             let awaited = &mut self.lanes[shard.to_index()].awaited_table_version;
@@ -109,8 +125,7 @@ impl Outbox {
             let target =
                 assignment.get_serving_primary().map(|peer| (peer, assignment.primary_epoch));
             if self.lanes[shard.to_index()].target != target {
-                self.lanes[shard.to_index()].target = target;
-                self.reset_lane(shard);
+                self.retarget_lane(shard, target);
             }
         }
     }
@@ -125,19 +140,16 @@ impl Outbox {
 
     /// Forgets the sends of a shard that this node no longer runs. Its successor resends them.
     pub fn remove_source(&mut self, source: ShardId) {
+        self.expand_chunks(|chunks, chunk| chunks.get_source(chunk) == source);
         for held in self.holds.queues.values_mut() {
-            held.retain(|delivery| self.chunks.get_source(delivery) != source);
+            held.retain(|delivery| self.chunks.get_source(delivery.chunk) != source);
         }
-        for index in 0..self.lanes.len() {
-            if self.lanes[index]
-                .queue
-                .iter()
-                .any(|delivery| self.chunks.get_source(delivery) == source)
-            {
-                let shard = ShardId(index as u16);
+        for shard in self.used.clone() {
+            let mut queue = self.lanes[shard.to_index()].queue.iter();
+            if queue.any(|delivery| self.chunks.get_source(delivery.chunk) == source) {
                 self.close_lane(shard);
-                self.lanes[index]
-                    .retain_deliveries(|delivery| self.chunks.get_source(delivery) != source);
+                self.lanes[shard.to_index()]
+                    .retain_deliveries(|delivery| self.chunks.get_source(delivery.chunk) != source);
                 self.update_backlog(shard);
             }
         }
@@ -145,47 +157,47 @@ impl Outbox {
         self.is_admission_changed |= self.holds.exempt_bytes.remove(&source).is_some();
     }
 
-    /// Rewrites chunks older than `min_age` that a few stuck deliveries keep alive.
-    pub fn compact_chunks(&mut self, now: Instant, min_age: Duration) {
+    /// Forgets unused routes, and rewrites old chunks that a few stuck deliveries keep alive.
+    pub fn compact_chunks(&mut self, now: Instant, timeouts: &Timeouts) {
+        // A receiver keeps an unused route for at least `idle_pair`.
+        self.chunks.routes.remove_unused(now, timeouts.idle_pair / 2);
         // Each pass reads every queue, so passes are rare.
         if now < self.next_compaction_at {
             return;
         }
+        let min_age = timeouts.park_delay;
         self.next_compaction_at = now + min_age / 2;
+        if self.chunks.get_max_age(now) < min_age {
+            return;
+        }
+        self.expand_chunks(|chunks, chunk| now - chunks.get_written_at(chunk) >= min_age);
         let queued = self.lanes.iter_mut().flat_map(|lane| &mut lane.queue);
         self.chunks.compact(now, min_age, queued.chain(self.holds.queues.values_mut().flatten()));
     }
 
-    /// Puts what the windows and links have room for into one data message per peer.
+    /// Puts what the windows and links have room for into the peers' next frames.
     /// Returns the number of other nodes written to.
-    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId, table_version: u64) -> usize {
-        let mut ready = mem::take(&mut self.ready);
-        ready.sort_by_key(|shard| self.lanes[shard.to_index()].get_peer());
-        let peers: Vec<_> =
-            ready.iter().map(|shard| self.lanes[shard.to_index()].get_peer()).collect();
-        let (mut start, mut remote_count) = (0, 0);
-        for group in peers.chunk_by(PartialEq::eq) {
-            let shards = &ready[start..start + group.len()];
-            start += group.len();
-            if let Some(peer) = group[0]
-                && self.transmit_to_peer(peer, shards, table_version, links)
-            {
-                remote_count += usize::from(peer != node_id);
+    pub fn transmit(&mut self, links: &mut Links, node_id: NodeId) -> usize {
+        let (mut ready_peers, mut remote_count) = (self.ready_peers.clone(), 0);
+        ready_peers.retain(|&index| {
+            let peer = self.peer_queues[index as usize].peer;
+            if let Some(peer) = peer.filter(|peer| self.has_link_room(*peer, links)) {
+                let has_sent = self.transmit_parts(index, peer, links)
+                    | self.transmit_deliveries(index, peer, links);
+                remote_count += usize::from(has_sent && peer != node_id);
             }
-        }
-        for shard in ready {
-            self.lanes[shard.to_index()].is_ready = false;
-            self.schedule_lane(shard);
-        }
+            let queue = &mut self.peer_queues[index as usize];
+            queue.is_ready = queue.has_work();
+            queue.is_ready
+        });
+        self.ready_peers = ready_peers;
         remote_count
     }
 
     /// Whether `transmit` would send anything.
     pub fn can_transmit(&self, links: &Links) -> bool {
-        self.ready.iter().any(|shard| {
-            self.lanes[shard.to_index()]
-                .get_peer()
-                .is_none_or(|peer| self.has_link_room(peer, links))
+        self.ready_peers.iter().map(|index| &self.peer_queues[*index as usize]).any(|queue| {
+            queue.has_work() && queue.peer.is_some_and(|peer| self.has_link_room(peer, links))
         })
     }
 
@@ -197,47 +209,55 @@ impl Outbox {
         links.get_backlog(peer) < 2 * self.limits.part_bytes
     }
 
-    fn transmit_to_peer(
-        &mut self,
-        peer: NodeId,
-        shards: &[ShardId],
-        table_version: u64,
-        links: &mut Links,
-    ) -> bool {
-        if !self.has_link_room(peer, links) {
-            return false;
-        }
+    /// Sends the expanded deliveries of the peer's lanes in one data message, if there are any.
+    fn transmit_deliveries(&mut self, index: PeerIndex, peer: NodeId, links: &mut Links) -> bool {
         self.writer.start_message();
-        for &shard in shards {
+        for shard in mem::take(&mut self.peer_queues[index as usize].ready_lanes) {
             let lane = &mut self.lanes[shard.to_index()];
-            let Some((_, primary_epoch)) = lane.target.filter(|_| !lane.queue.is_empty()) else {
+            lane.is_ready = false;
+            if !lane.can_send() {
                 continue;
-            };
-            if lane.id.is_none() {
-                self.next_lane_id += 1;
-                lane.open(self.next_lane_id, self.limits.get_min_window_bytes());
-                let open = LaneMessage::Open { shard, primary_epoch, lane_id: self.next_lane_id };
+            }
+            let window_bytes = self.limits.get_min_window_bytes();
+            if let Some(open) = lane.open_if_closed(shard, &mut self.last_lane_id, window_bytes) {
                 links.send(peer, PeerMessage::Lane(open), vec![]);
             }
             lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
+            self.schedule_lane(shard);
         }
-        let Some(data) = self.writer.finish_message() else {
-            return false;
-        };
-        links.send(peer, PeerMessage::Lane(LaneMessage::Data { table_version }), data);
-        true
+        self.send_message(peer, links)
+    }
+
+    fn retarget_lane(&mut self, shard: ShardId, target: Option<(NodeId, Epoch)>) {
+        let old_index = self.lanes[shard.to_index()].peer_index;
+        self.expand_parts(old_index);
+        self.peer_queues[old_index as usize].ready_lanes.retain(|other| *other != shard);
+        let peer_index = target.map_or(0, |(peer, _)| {
+            *self.peer_indexes.entry(peer).or_insert_with(|| {
+                self.peer_queues.push(PeerQueue::new(Some(peer)));
+                self.peer_queues.len() as PeerIndex - 1
+            })
+        });
+        let lane = &mut self.lanes[shard.to_index()];
+        (lane.target, lane.peer_index, lane.is_ready) = (target, peer_index, false);
+        self.chunks.routes.set_peer(shard, peer_index);
+        self.reset_lane(shard);
     }
 
     fn close_lane(&mut self, shard: ShardId) {
         let lane = &mut self.lanes[shard.to_index()];
-        self.retransmitted_count += lane.close() as u64;
+        self.retransmitted_count += lane.close(&self.chunks) as u64;
         self.schedule_lane(shard);
     }
 
     fn schedule_lane(&mut self, shard: ShardId) {
         let lane = &mut self.lanes[shard.to_index()];
         if lane.can_send() && !mem::replace(&mut lane.is_ready, true) {
-            self.ready.push(shard);
+            let queue = &mut self.peer_queues[lane.peer_index as usize];
+            queue.ready_lanes.push(shard);
+            if !mem::replace(&mut queue.is_ready, true) {
+                self.ready_peers.push(lane.peer_index);
+            }
         }
     }
 }

@@ -39,6 +39,7 @@ fn build_environment(node: NodeHello) -> Environment {
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),
         controller_timeouts: Default::default(),
+        min_route_length: crate::config::DEFAULT_MIN_ROUTE_LENGTH,
     };
     let hello =
         Hello { cluster_id: 1, application: None, node: Some(node), code: None, is_control: false };

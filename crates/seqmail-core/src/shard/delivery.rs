@@ -10,11 +10,14 @@ use bytes::Bytes;
 use super::inbox::{LaneSection, Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
+use super::routes::{InstalledRoutes, NO_PAIR_HINT, Target};
 use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
-use crate::format::data::{DataSection, read_delivery};
+use crate::format::data::{
+    DataSection, MessageOffsets, RunForm, RunHeader, SectionLayout, read_delivery,
+};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use crate::id::{ActorId, CLIENT_GROUP, NodeId};
@@ -42,19 +45,42 @@ struct ArrivedSection {
     key: SectionKey,
     lane: LaneSection,
     table_version: u64,
-    deliveries: Bytes,
+    body: Bytes,
+    layout: SectionLayout,
     delivery_count: u32,
+}
+
+/// The next deliveries of one section.
+struct Block<'a> {
+    deliveries: [DecodedDelivery; BLOCK_LENGTH],
+    length: usize,
+    section: SectionKey,
+    body: &'a [u8],
+    offsets: MessageOffsets<'a>,
+    is_preloaded: bool,
 }
 
 #[derive(Clone, Copy, Default)]
 struct DecodedDelivery {
-    tag: DeliveryTag,
     sender: ActorId,
+    sequence: u64,
     offset: u32,
-    /// `Slot::MAX` if the recipient did not exist yet.
     slot: Slot,
     /// The likely index of the sender's pair.
     pair_hint: u32,
+    kind: DeliveryKind,
+}
+
+enum SectionError {
+    Malformed(DecodeError),
+    /// The section names a route that this shard has forgotten.
+    UnknownRoute,
+}
+
+impl From<DecodeError> for SectionError {
+    fn from(error: DecodeError) -> Self {
+        Self::Malformed(error)
+    }
 }
 
 enum Outcome {
@@ -77,19 +103,15 @@ impl ShardHost {
         peer: NodeId,
         table_version: u64,
         section: DataSection,
+        body: &Bytes,
     ) {
-        let DataSection { deliveries, delivery_count, messages: bytes, cost, .. } = section;
+        let DataSection { delivery_count, cost, layout, .. } = section;
         let lane = self.inbox.extend_lane(peer, cost as usize);
-        let section =
-            Section { bytes, reference_count: 1, origin: Origin::Lane(lane), received_at: now };
-        let key = self.inbox.sections.insert(section) as SectionKey;
-        self.arrivals.sections.push(ArrivedSection {
-            key,
-            lane,
-            table_version,
-            deliveries,
-            delivery_count,
-        });
+        let (bytes, origin) = (body.clone(), Origin::Lane(lane));
+        let section = Section { bytes, reference_count: 1, origin, received_at: now };
+        let (key, body) = (self.inbox.sections.insert(section) as SectionKey, body.clone());
+        let section = ArrivedSection { key, lane, table_version, body, layout, delivery_count };
+        self.arrivals.sections.push(section);
     }
 
     pub fn release_arrivals(&mut self) {
@@ -103,8 +125,10 @@ impl ShardHost {
     #[inline]
     pub fn deliver_arrivals(&mut self, log: &mut ShardLog) {
         if self.arrivals.is_released {
-            let sections = mem::take(&mut self.arrivals).sections;
+            let mut sections = mem::take(&mut self.arrivals).sections;
             self.deliver_sections(&sections, log);
+            sections.clear();
+            self.arrivals.sections = sections;
         }
     }
 
@@ -117,20 +141,40 @@ impl ShardHost {
         if is_preloaded {
             self.preload_actors(log);
         }
+        let Some(first) = sections.first() else { return };
+        let mut block = Block {
+            deliveries: [DecodedDelivery::default(); BLOCK_LENGTH],
+            length: 0,
+            section: first.key,
+            body: &first.body,
+            offsets: first.layout.get_offsets(&first.body),
+            is_preloaded,
+        };
+        let mut routes = mem::take(&mut self.routes);
         for (index, section) in sections.iter().enumerate() {
-            sections.get(index + 1).into_iter().for_each(|next| prefetch(&next.deliveries[..]));
+            if let Some(next) = sections.get(index + 1) {
+                prefetch(next.layout.get_runs(&next.body));
+                prefetch(next.layout.get_offsets(&next.body).as_slice());
+            }
             let peer = section.lane.peer;
             // A lane that has closed sends its sections again, and may have lost an earlier one.
             if self.inbox.is_awaiting_ack(section.lane) {
                 if section.table_version < self.reclamation.min_table_version {
                     self.rewind_lane(peer, Vec::new());
-                } else if let Err(error) = self.deliver_section(section, is_preloaded, log) {
-                    self.close_lane(peer);
-                    self.flow.reject_peer(peer, error);
+                } else {
+                    match self.deliver_section(section, &mut block, &mut routes, log) {
+                        Ok(()) => {}
+                        Err(SectionError::UnknownRoute) => self.rewind_lane(peer, Vec::new()),
+                        Err(SectionError::Malformed(error)) => {
+                            self.close_lane(peer);
+                            self.flow.reject_peer(peer, error);
+                        }
+                    }
                 }
             }
             self.inbox.release_section(section.key);
         }
+        self.routes = routes;
         self.renumber_parked_messages(log);
         self.retire_sections(log);
         self.scheduler.sort_ready_actors(queued_count);
@@ -138,7 +182,6 @@ impl ShardHost {
 
     /// When nearly every actor gets a delivery, loading them in order is faster than on demand.
     fn preload_actors(&self, log: &ShardLog) {
-        self.slots.values().for_each(prefetch);
         prefetch_all(&self.cells);
         log.image.actors.iter().for_each(|actor| prefetch(&actor.inbound));
         for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
@@ -146,66 +189,96 @@ impl ShardHost {
         }
     }
 
-    fn deliver_section(
+    fn deliver_section<'a>(
         &mut self,
-        section: &ArrivedSection,
-        is_preloaded: bool,
+        section: &'a ArrivedSection,
+        block: &mut Block<'a>,
+        routes: &mut InstalledRoutes,
         log: &mut ShardLog,
-    ) -> Result<(), DecodeError> {
-        let buffer = self.inbox.sections[section.key as usize].bytes.clone();
-        let messages = &buffer[..];
-        let mut input = (Reader::new(&section.deliveries), TagCodec::default());
-        let mut block = [DecodedDelivery::default(); BLOCK_LENGTH];
-        while !input.0.is_empty() {
-            let length = self.decode_block(&mut input, messages, &mut block)?;
-            let mut deliveries = &mut block[..length];
-            if !is_preloaded {
-                self.prefetch_recipients(deliveries, log);
-            }
-            read_senders(deliveries, messages, &log.image.actors)?;
-            loop {
-                let accepted_count =
-                    self.accept_deliveries(deliveries, (section.key, messages), log);
-                self.inbox.sections[section.key as usize].reference_count += accepted_count as u32;
-                let Some((delivery, others)) = deliveries[accepted_count..].split_first_mut()
-                else {
-                    break;
-                };
-                let DecodedDelivery { tag, offset, .. } = *delivery;
-                let slot = self.find_or_create_actor(tag.get_recipient(), log);
-                let message = Message::read_validated(messages, offset);
-                match self.deliver(slot, tag, message, (section.key, offset), log) {
-                    Outcome::Referenced => {
-                        self.inbox.sections[section.key as usize].reference_count += 1
+    ) -> Result<(), SectionError> {
+        let ArrivedSection { key, lane, body, layout, .. } = section;
+        (block.length, block.section) = (0, *key);
+        (block.body, block.offsets) = (body, layout.get_offsets(body));
+        let mut reader = Reader::new(layout.get_runs(body));
+        while !reader.is_empty() {
+            let header = RunHeader::read(&mut reader)?;
+            let mut tags = TagCodec::default();
+            let name = match header.form {
+                RunForm::Remainder | RunForm::Listed(_) => {
+                    let mut count =
+                        if let RunForm::Listed(count) = header.form { count } else { !0 };
+                    while count > 0 && !reader.is_empty() {
+                        count -= 1;
+                        let target = self.read_target(&mut reader, &mut tags, log)?;
+                        if block.push(target, header) {
+                            self.deliver_block(block, log)?;
+                        }
                     }
-                    Outcome::Done => {}
+                    continue;
                 }
-                deliveries = others;
+                RunForm::Installed(count, name) => {
+                    let targets = (0..count).map(|_| self.read_target(&mut reader, &mut tags, log));
+                    routes.install_route(lane.peer, name, targets.collect::<Result<_, _>>()?);
+                    name
+                }
+                RunForm::Repeated(name) => name,
+            };
+            let find_pair = |target: Target| {
+                let offset = block.get_offset(target, header) as usize;
+                let sender = Message::read(&mut Reader::with_offset(body, offset)).ok()?.actor;
+                log.image.actors[target.slot as usize].inbound.find_index(sender)
+            };
+            let targets = routes.use_route(lane.peer, name, find_pair);
+            let targets = targets.ok_or(SectionError::UnknownRoute)?;
+            prefetch(targets);
+            for target in targets {
+                if block.push(*target, header) {
+                    self.deliver_block(block, log)?;
+                }
             }
         }
-        Ok(())
+        Ok(self.deliver_block(block, log)?)
     }
 
-    /// Fills `block`, apart from the senders, and returns its length.
+    #[inline(always)]
+    fn read_target(
+        &mut self,
+        reader: &mut Reader<'_>,
+        tags: &mut TagCodec,
+        log: &mut ShardLog,
+    ) -> Result<Target, DecodeError> {
+        let (tag, message_index) = read_delivery(reader, tags)?;
+        Ok(Target::new(self.find_or_create_actor(tag.get_recipient(), log), message_index, tag))
+    }
+
+    /// Empties the block.
     #[inline(never)]
-    fn decode_block(
-        &self,
-        input: &mut (Reader<'_>, TagCodec),
-        messages: &[u8],
-        block: &mut [DecodedDelivery],
-    ) -> Result<usize, DecodeError> {
-        // A copy stays in registers.
-        let ((mut reader, mut tags), mut length) = (input.clone(), 0);
-        while length < block.len() && !reader.is_empty() {
-            let delivery = &mut block[length];
-            let (tag, offset) = read_delivery(&mut reader, &mut tags)?;
-            (delivery.tag, delivery.offset) = (tag, offset);
-            prefetch_line(messages.as_ptr().wrapping_add(delivery.offset as usize));
-            delivery.slot = self.slots.get(&tag.get_recipient()).copied().unwrap_or(Slot::MAX);
-            length += 1;
+    fn deliver_block(
+        &mut self,
+        block: &mut Block<'_>,
+        log: &mut ShardLog,
+    ) -> Result<(), DecodeError> {
+        let (section, body) = (block.section, block.body);
+        let mut deliveries = &mut block.deliveries[..mem::take(&mut block.length)];
+        if !block.is_preloaded {
+            self.prefetch_recipients(deliveries, log);
         }
-        *input = (reader, tags);
-        Ok(length)
+        read_senders(deliveries, body, &log.image.actors)?;
+        loop {
+            let accepted_count = self.accept_deliveries(deliveries, (section, body), log);
+            self.inbox.sections[section as usize].reference_count += accepted_count as u32;
+            let Some((delivery, others)) = deliveries[accepted_count..].split_first_mut() else {
+                return Ok(());
+            };
+            let DecodedDelivery { sequence, offset, slot, kind, .. } = *delivery;
+            let tag = DeliveryTag::new(self.cells[slot as usize].schedule.id, sequence, kind);
+            let message = Message::read_validated(body, offset);
+            match self.deliver(slot, tag, message, (section, offset), log) {
+                Outcome::Referenced => self.inbox.sections[section as usize].reference_count += 1,
+                Outcome::Done => {}
+            }
+            deliveries = others;
+        }
     }
 
     #[inline(never)]
@@ -233,24 +306,18 @@ impl ShardHost {
         log: &mut ShardLog,
     ) -> usize {
         let (cells, actors) = (&mut self.cells[..], &mut log.image.actors[..]);
-        let mut accept =
-            |&DecodedDelivery { tag, sender, offset, slot, pair_hint }: &DecodedDelivery| {
-                let (cell, actor) = (cells.get_mut(slot as usize)?, actors.get_mut(slot as usize)?);
-                if tag.get_kind() != DeliveryKind::Next || tag.get_recipient().group == CLIENT_GROUP
-                {
-                    return None;
-                }
-                let pair_index =
-                    actor.inbound.accept_if_next(pair_hint, sender, tag.get_sequence())?;
-                if cell.push_envelope(
-                    Envelope { section, offset, pair_index },
-                    Some(messages),
-                    actor,
-                ) {
-                    self.scheduler.wake_actor(slot, &mut cell.schedule);
-                }
-                Some(())
-            };
+        let mut accept = |delivery: &DecodedDelivery| {
+            let DecodedDelivery { sender, sequence, offset, slot, pair_hint, kind } = *delivery;
+            let (cell, actor) = (&mut cells[slot as usize], &mut actors[slot as usize]);
+            if kind != DeliveryKind::Next || cell.schedule.id.group == CLIENT_GROUP {
+                return None;
+            }
+            let pair_index = actor.inbound.accept_if_next(pair_hint, sender, sequence)?;
+            if cell.push_envelope(Envelope { section, offset, pair_index }, Some(messages), actor) {
+                self.scheduler.wake_actor(slot, &mut cell.schedule);
+            }
+            Some(())
+        };
         deliveries
             .iter()
             .position(|delivery| accept(delivery).is_none())
@@ -354,6 +421,26 @@ impl ShardHost {
     }
 }
 
+impl Block<'_> {
+    #[inline(always)]
+    fn get_offset(&self, target: Target, header: RunHeader) -> u32 {
+        self.offsets.get_offset(header.first_message.wrapping_add(target.message_index))
+    }
+
+    /// Returns whether the block is full.
+    #[inline(always)]
+    fn push(&mut self, target: Target, header: RunHeader) -> bool {
+        let offset = self.get_offset(target, header);
+        prefetch_line(self.body.as_ptr().wrapping_add(offset as usize));
+        let delivery = &mut self.deliveries[self.length % BLOCK_LENGTH];
+        (delivery.sequence, delivery.kind) = target.get_sequence(header.shift);
+        (delivery.offset, delivery.slot) = (offset, target.slot);
+        delivery.pair_hint = target.get_pair_hint();
+        self.length += 1;
+        self.length == BLOCK_LENGTH
+    }
+}
+
 impl Cell {
     #[inline(always)]
     fn prefetch_for_delivery(&self, actor: &ActorImage) {
@@ -392,8 +479,9 @@ fn read_senders(
     for delivery in deliveries {
         let mut reader = Reader::with_offset(messages, delivery.offset as usize);
         delivery.sender = Message::read(&mut reader)?.actor;
-        if let Some(actor) = actors.get(delivery.slot as usize) {
-            delivery.pair_hint = actor.inbound.predict_index(delivery.sender);
+        if delivery.pair_hint == NO_PAIR_HINT {
+            let inbound = &actors[delivery.slot as usize].inbound;
+            delivery.pair_hint = inbound.predict_index(delivery.sender);
         }
     }
     Ok(())

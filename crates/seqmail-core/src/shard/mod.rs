@@ -16,6 +16,7 @@ mod pacing;
 mod parking;
 mod reclamation;
 mod requests;
+mod routes;
 mod scheduler;
 mod stale_votes;
 mod steps;
@@ -42,6 +43,7 @@ use self::mailbox::Mailbox;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::Session;
+use self::routes::InstalledRoutes;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::steps::StepState;
 use self::turns::Failures;
@@ -67,6 +69,7 @@ pub(crate) struct ShardHost {
     scheduler: Scheduler,
     inbox: Inbox,
     arrivals: Arrivals,
+    routes: InstalledRoutes,
     /// Each with the record index that it waits for, in order.
     acks: VecDeque<(u64, LaneSection)>,
     responses: VecDeque<(u64, ConnectionId, Response)>,
@@ -136,6 +139,7 @@ impl ShardHost {
             scheduler: Scheduler::default(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
+            routes: InstalledRoutes::default(),
             acks: VecDeque::new(),
             responses: VecDeque::new(),
             next_routed_index: 0,

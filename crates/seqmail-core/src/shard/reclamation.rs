@@ -254,6 +254,7 @@ impl ShardHost {
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
+        self.routes.remove_unused();
         log.visit_outbox(|actors, sender, recipient| {
             let Some(&slot) = self.slots.get(&sender) else { return };
             let outbound = &mut actors[slot as usize].outbound;

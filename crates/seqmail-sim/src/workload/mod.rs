@@ -236,6 +236,12 @@ impl Workload {
             let client = self.clients[self.rng.usize(..self.clients.len())];
             return Reaction::Multicast(vec![vec![client]; self.rng.usize(1..=MAX_BURST_LENGTH)]);
         }
+        if self.config.tick_probability > 0.0 && self.rng.draw_bool(self.config.tick_probability) {
+            let recipient_count = self.rng.usize(1..=MAX_MULTICAST_RECIPIENTS);
+            let recipients = (0..recipient_count).map(|_| self.draw_recipient()).collect();
+            let period = self.rng.draw_duration(millis(30), millis(300));
+            return Reaction::Tick { recipients, period, tick_count: self.rng.u32(3..30) };
+        }
         let hop_count = self.rng.u8(..=MAX_HOP_COUNT);
         if !self.rng.draw_bool(self.config.amplification_probability) {
             return Reaction::Random { hop_count };

@@ -7,7 +7,7 @@ use seqmail_core::time::WallTime;
 use seqmail_core::turn::{Pacing, SendError, Timer, TimerId};
 
 use super::steps::VOTE_TIMER;
-use super::{Handler, Reaction};
+use super::{Handler, MAX_MULTICAST_RECIPIENTS, Reaction};
 use crate::checker::{Violation, ensure, violation};
 use crate::random::Draw;
 
@@ -134,12 +134,32 @@ impl Handler<'_> {
     }
 
     fn handle_tick(&mut self, due: WallTime) {
-        let ticker = self.workload.tickers[&self.context.get_actor()].clone();
-        for recipient in ticker.recipients {
-            self.send(vec![recipient], Reaction::Forward(vec![]));
+        let actor = self.context.get_actor();
+        let mut ticker = self.workload.tickers[&actor].clone();
+        if self.workload.config.tick_probability > 0.0 {
+            self.send_irregular_round(&mut ticker.recipients);
+            self.workload.tickers.insert(actor, ticker.clone());
+        } else {
+            for recipient in ticker.recipients {
+                self.send(vec![recipient], Reaction::Forward(vec![]));
+            }
         }
         if due < ticker.last_due {
             self.set_timer(TICK_TIMER, due + ticker.period_micros, Pacing::None);
+        }
+    }
+
+    /// Mostly makes the same two multicasts as the last round, so that routes form and then change.
+    fn send_irregular_round(&mut self, recipients: &mut [ActorId]) {
+        let mut round = recipients.to_vec();
+        match (self.workload.rng.u8(..30), recipients.first_mut()) {
+            (0, Some(first)) => *first = self.workload.draw_recipient(),
+            (1, Some(first)) => round.push(*first),
+            (2, _) => drop(round.pop()),
+            _ => {}
+        }
+        for recipients in round.chunks(MAX_MULTICAST_RECIPIENTS / 2) {
+            self.send(recipients.to_vec(), Reaction::Forward(vec![]));
         }
     }
 

@@ -1,0 +1,222 @@
+use bytes::Bytes;
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::RngSeed;
+
+use super::chunks::{ChunkKey, ChunkSet, Delivery};
+use super::data_message::DataMessageWriter;
+use super::lane::Lane;
+use crate::format::chunk::{ChunkView, ChunkWriter};
+use crate::format::data::RunForm;
+use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
+use crate::format::tag::{DeliveryKind, DeliveryTag};
+use crate::frame::{Frame, FramePart};
+use crate::id::{ActorId, Epoch, NodeId, ShardId};
+use crate::image::ChunkId;
+use crate::placement::ShardMap;
+use crate::time::Instant;
+
+const PART_BYTES: usize = 4096;
+const HEADER_BYTES: usize = 8;
+
+/// A payload length, and each recipient's key and sequence number.
+type Send = (usize, Vec<(u64, u64)>);
+
+struct Fixture {
+    chunks: ChunkSet,
+    shard_map: ShardMap,
+}
+
+impl Fixture {
+    /// Every two shards share a peer.
+    fn new(shard_count: u16) -> Self {
+        let mut chunks = ChunkSet::new(8);
+        for shard in 0..shard_count {
+            chunks.routes.set_peer(ShardId(shard), u32::from(shard / 2 + 1));
+        }
+        Self { chunks, shard_map: ShardMap { shard_count, graphs: Default::default() } }
+    }
+
+    fn insert_chunk(&mut self, sends: &[Send]) -> ChunkKey {
+        let mut writer = ChunkWriter::default();
+        for (number, (length, recipients)) in sends.iter().enumerate() {
+            let tags = recipients.iter().map(|&(key, sequence)| {
+                DeliveryTag::new(ActorId { group: 1, key }, sequence, DeliveryKind::Next)
+            });
+            let payload = &vec![number as u8; *length];
+            writer.write_message(Message { actor: ActorId::default(), payload }, tags);
+        }
+        let origin = (ShardId(0), ChunkId { index: 1, ordinal: 0 });
+        self.chunks.insert(Instant(0), origin, writer.finish().into(), &self.shard_map)
+    }
+
+    /// Returns the deliveries of a multicast whose encoded message has `length` bytes.
+    fn expand_multicast(&mut self, length: usize, recipient_count: u64) -> Vec<Delivery> {
+        let header_bytes = if length < 1 << 15 { HEADER_BYTES } else { 2 * HEADER_BYTES };
+        let recipients = (0..recipient_count).map(|key| (key, 1)).collect();
+        let chunk = self.insert_chunk(&[(length - header_bytes, recipients)]);
+        self.chunks.iter_deliveries(chunk, 0).collect()
+    }
+
+    /// Checks that each segment expands to its shard's deliveries, in the order of the chunk.
+    fn check_route(&self, chunk: ChunkKey) {
+        let mut expected = Vec::new();
+        let view = ChunkView::parse_valid(self.chunks.get_bytes(chunk));
+        view.visit_deliveries(|_, start, tag| {
+            expected.push((self.shard_map.get_shard(tag.get_recipient()), tag, start))
+        });
+        let mut actual = Vec::new();
+        for (index, segment) in (0..).zip(&self.chunks.get_route(chunk).segments) {
+            let deliveries = self.chunks.iter_deliveries(chunk, index);
+            actual.extend(deliveries.map(|delivery| (segment.shard, delivery.tag, delivery.start)));
+        }
+        [&mut expected, &mut actual].into_iter().for_each(|list| list.sort_by_key(|item| item.0));
+        assert_eq!(actual, expected);
+    }
+}
+
+fn open_lane(window_bytes: usize) -> Lane {
+    let mut lane = Lane::default();
+    lane.target = Some((NodeId(1), Epoch(1)));
+    lane.open_if_closed(ShardId(0), &mut 0, window_bytes).unwrap();
+    lane
+}
+
+fn generate_sends() -> impl Strategy<Value = Vec<Send>> {
+    let key = prop_oneof![9 => 0..40_u64, 1 => Just(u64::MAX)];
+    let sequence = prop_oneof![9 => Just(5_u64), 1 => 1..9_u64];
+    vec((0..300_usize, vec((key, sequence), 1..12)), 8..20)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Default::default() })]
+
+    #[test]
+    fn route_is_reused_exactly_when_all_sequence_numbers_shift_together(
+        mut sends in generate_sends(),
+        shift in 0..1000_u64,
+        change in prop::option::of((any::<prop::sample::Index>(), 0..4_u8)),
+    ) {
+        let mut fixture = Fixture::new(6);
+        let first = fixture.insert_chunk(&sends);
+        for (length, recipients) in &mut sends {
+            *length += shift as usize % 3;
+            recipients.iter_mut().for_each(|(_, sequence)| *sequence += shift);
+        }
+        if let Some((index, kind)) = change {
+            let index = index.index(sends.len());
+            let recipients = &mut sends[index].1;
+            match (kind, recipients.last_mut().unwrap()) {
+                (0, (key, _)) => *key ^= 1,
+                (1, (_, sequence)) => *sequence += 1,
+                (2, &mut last) => recipients.push(last),
+                _ => drop(sends.remove(index)),
+            }
+        }
+        let second = fixture.insert_chunk(&sends);
+        prop_assert_eq!(fixture.chunks.get_route(second).name.is_some(), change.is_none());
+        [first, second].into_iter().for_each(|chunk| fixture.check_route(chunk));
+    }
+}
+
+#[test]
+fn repeated_segment_is_installed_once_for_each_opening_of_its_lane() {
+    let mut fixture = Fixture::new(1);
+    let mut encode_round = |sequence, lane_id| {
+        let chunk = fixture.insert_chunk(&[(10, (0..20).map(|key| (key, sequence)).collect())]);
+        let (form, deliveries) = fixture.chunks.get_route_mut(chunk).encode_segment(0, lane_id);
+        (form, deliveries.is_empty())
+    };
+    assert!(matches!(encode_round(1, 1), (RunForm::Listed(20), false)));
+    assert!(matches!(encode_round(2, 1), (RunForm::Installed(20, _), false)));
+    assert!(matches!(encode_round(3, 1), (RunForm::Repeated(_), true)));
+    assert!(matches!(encode_round(4, 2), (RunForm::Installed(20, _), false)));
+}
+
+#[test]
+fn closed_lane_queues_compiled_and_expanded_sections_in_their_order() {
+    let (mut fixture, mut lane) = (Fixture::new(1), open_lane(1 << 20));
+    let mut writer = DataMessageWriter::default();
+    for sequence in 1..=5 {
+        let chunk = fixture.insert_chunk(&[(10, vec![(7, sequence), (8, sequence)])]);
+        writer.start_message();
+        if sequence % 2 == 0 {
+            lane.push_segment(chunk, 0, 2, 0, 100);
+            lane.write_compiled_section(ShardId(0), &mut writer, &mut fixture.chunks);
+        } else {
+            fixture.chunks.iter_deliveries(chunk, 0).for_each(|delivery| lane.push(delivery));
+            if sequence < 5 {
+                lane.write_section(ShardId(0), &mut writer, PART_BYTES, &mut fixture.chunks);
+            }
+        }
+    }
+    lane.handle_ack(1, 1 << 20, &mut fixture.chunks);
+    assert_eq!(lane.close(&fixture.chunks), 6);
+    let sequences: Vec<_> = lane.queue.iter().map(|delivery| delivery.tag.get_sequence()).collect();
+    assert_eq!(sequences, [2, 2, 3, 3, 4, 4, 5, 5]);
+    assert_eq!(lane.get_queued_bytes(), 4 * (HEADER_BYTES + 10 + 2 * DELIVERY_OVERHEAD_BYTES));
+}
+
+/// An unreachable recipient pins many chunks, which must not slow the other lanes.
+#[test]
+fn message_has_only_the_chunks_that_it_refers_to() {
+    let (mut fixture, mut writer) = (Fixture::new(1), DataMessageWriter::default());
+    let deliveries: Vec<_> =
+        (0..1000).flat_map(|index| fixture.expand_multicast(HEADER_BYTES + index, 1)).collect();
+    for indexes in [[999, 7, 999], [7, 500, 500]] {
+        writer.start_message();
+        let mut section = writer.start_section(ShardId(0), 1, 10_000, 10_000);
+        for index in indexes {
+            section.write_run(&deliveries[index..][..1], &mut fixture.chunks);
+        }
+        section.finish();
+        let messages = Frame { parts: writer.finish_message().unwrap().split_off(1) };
+        let get_message = |index: usize| -> Bytes {
+            fixture.chunks.get_bytes(deliveries[index].chunk).slice(..HEADER_BYTES + index)
+        };
+        assert_eq!(
+            messages.into_bytes(),
+            [get_message(indexes[0]), get_message(indexes[1])].concat()
+        );
+    }
+}
+
+#[test]
+fn multicast_bytes_are_linear_in_message_length_plus_recipient_count() {
+    const RECIPIENT_COUNT: usize = 1000;
+    for length in [100, PART_BYTES - 10, PART_BYTES + 1, 100 * PART_BYTES] {
+        for window_bytes in [1, PART_BYTES, 1 << 20] {
+            let (mut fixture, mut lane) = (Fixture::new(1), open_lane(window_bytes));
+            let deliveries = fixture.expand_multicast(length, RECIPIENT_COUNT as u64);
+            deliveries.into_iter().for_each(|delivery| lane.push(delivery));
+            let (mut writer, mut total_bytes, mut section_count) =
+                (DataMessageWriter::default(), 0, 0);
+            while lane.can_send() {
+                writer.start_message();
+                lane.write_section(ShardId(0), &mut writer, PART_BYTES, &mut fixture.chunks);
+                let message_bytes =
+                    writer.finish_message().unwrap().last().map_or(0, FramePart::get_length);
+                let in_flight_bytes = lane.get_queued_bytes() - lane.get_unsent_bytes();
+                assert!(message_bytes <= in_flight_bytes, "the window is charged for each copy");
+                total_bytes += message_bytes;
+                section_count += 1;
+                lane.handle_ack(section_count, window_bytes, &mut fixture.chunks);
+            }
+            assert_eq!((lane.queue.len(), lane.get_queued_bytes()), (0, 0));
+            let max_bytes = length + RECIPIENT_COUNT * DELIVERY_OVERHEAD_BYTES;
+            assert!(total_bytes <= max_bytes, "{length}, {window_bytes}: {total_bytes}");
+        }
+    }
+}
+
+#[test]
+fn message_is_charged_when_its_first_delivery_is_held_or_released() {
+    let (mut fixture, mut lane) = (Fixture::new(1), Lane::default());
+    let [first, second] = [1000, 2000].map(|length| fixture.expand_multicast(length, 2));
+    first.into_iter().for_each(|delivery| lane.push(delivery));
+    lane.retain_deliveries(Delivery::is_shared);
+    assert_eq!(lane.get_queued_bytes(), 1000 + DELIVERY_OVERHEAD_BYTES);
+    lane.push(second[1].with_shared_flag(true));
+    lane.push(second[0]);
+    assert_eq!(lane.get_queued_bytes(), 3000 + 3 * DELIVERY_OVERHEAD_BYTES);
+}
