@@ -49,7 +49,7 @@ class GlobalScan:
         self._max_object_count = max_object_count
         self.cache_names: set[str] = set()
         self.on_found: Callable[[Global, Description], None] | None = None
-        self.lock = threading.RLock()
+        self.lock: threading.RLock = threading.RLock()
         self._globals: dict[int, Global] = {}
         self._parents: defaultdict[int, list[int]] = defaultdict(list)
         # Those that lead to an opaque object, which an actor could change unnoticed.
@@ -157,7 +157,7 @@ class GlobalScan:
                     self._mark_opaque(id(value))
 
 
-scan = GlobalScan(max_object_count=100_000)
+scan: GlobalScan = GlobalScan(max_object_count=100_000)
 
 
 @functools.cache

@@ -63,7 +63,8 @@ class Description(NamedTuple):
     is_container: bool = False
     # Returns a value that changes with the content.
     read_content: Callable[[], Any] | None = None
-    byte_count: int = 0
+    # Returns the arrays and other objects that hold the content, if comparing those is quicker.
+    list_parts: Callable[[], list[Any]] | None = None
     # Whether it could change unnoticed.
     is_opaque: bool = False
 
@@ -116,31 +117,69 @@ def _get_mapping(proxy: MappingProxyType[str, Any]) -> Any:
 
 def _describe_memory(value: Any) -> Description | None:
     read: Callable[[Any], Any]
+    list_parts: Callable[[Any], list[Any]] | None = None
     children: Iterator[Child] = iter(())
     if is_generator(value):
-        read, byte_count = read_generator_state, 10_000
+        read = read_generator_state
     elif issubclass(type(value), np.ndarray):
         if not value.flags.writeable or isinstance(value, np.memmap):
             return Description(is_opaque=value.flags.writeable)
-        read, byte_count = _hash_array, value.nbytes
+        read, list_parts = _hash_array, lambda array: [array]
         if value.dtype == object:
             items = iterate_items(np.asarray(value).ravel().tolist())
             children = ((f".flat{label}", item) for label, item in items)
     elif type(value) is np.random.SeedSequence:
-        read, byte_count = operator.attrgetter("n_children_spawned"), 0
+        read = operator.attrgetter("n_children_spawned")
     elif type(value) is threading.local:
-        read, byte_count = _list_thread_values, 5000
+        read = _list_thread_values
     elif is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
-        read, byte_count = _hash_sparse_matrix, 200_000 + 40 * value.nnz
+        # The other two formats keep their entries in lists and dictionaries.
+        has_arrays = value.format not in ("dok", "lil")
+        read, list_parts = _hash_sparse_matrix, _list_attribute_values if has_arrays else None
     elif issubclass(type(value), (bytearray, array.array)):
-        read, byte_count = zlib.crc32, memoryview(value).nbytes
+        read, list_parts = zlib.crc32, _list_buffer_parts
     elif is_instance_of_library(value, "torch", "Tensor"):
-        read, byte_count = _hash_tensor, 5000 + value.numel() * value.element_size()
+        read, list_parts = _hash_tensor, _list_tensor_parts
     elif is_instance_of_library(value, "pandas", "DataFrame", "Series"):
-        read, byte_count = _hash_table, 1_000_000 + 8 * value.size
+        read, list_parts = _hash_table, _list_table_parts
     else:
         return None
-    return Description(children, None, False, functools.partial(read, value), byte_count + 500)
+    bound_parts = list_parts and functools.partial(list_parts, value)
+    return Description(children, None, False, functools.partial(read, value), bound_parts)
+
+
+def view_memory(addresses: range) -> Any:
+    """Unlike an export of its owner's memory, the result does not prevent a resize."""
+    memory: Any = (ctypes.c_char * len(addresses)).from_address(addresses.start or 1)
+    return np.frombuffer(memory, np.uint8)
+
+
+def _list_attribute_values(value: Any) -> list[Any]:
+    values = (get_namespace(value) or {}).values()
+    return [item for entry in values for item in (entry if type(entry) is tuple else [entry])]
+
+
+def _list_buffer_parts(buffer: Any) -> list[Any]:
+    memory = np.frombuffer(buffer, np.uint8)
+    return [range(memory.ctypes.data, memory.ctypes.data + len(memory))]
+
+
+def _list_tensor_parts(tensor: Any) -> list[Any]:
+    """A `range` stands for the memory at those addresses."""
+    if not tensor.is_cpu or tensor.layout is not sys.modules["torch"].strided:
+        return [tensor._version]
+    storage, gradient = tensor.untyped_storage(), tensor.grad if tensor.is_leaf else None
+    parts = [tuple(tensor.shape), range(storage.data_ptr(), storage.data_ptr() + storage.nbytes())]
+    return parts if gradient is None else parts + _list_tensor_parts(gradient)
+
+
+def _list_table_parts(table: Any) -> list[Any]:
+    """The public accessors create views. An extension array wraps NumPy or Arrow arrays."""
+    parts = list(table.axes)
+    for block in table._mgr.blocks:
+        values = block.values
+        parts += values, getattr(values, "_ndarray", None), *_list_attribute_values(values)
+    return parts
 
 
 def _hash_array(value: Any) -> Any:
@@ -151,13 +190,8 @@ def _hash_array(value: Any) -> Any:
 
 
 def _hash_tensor(tensor: Any) -> Any:
-    if not tensor.is_cpu or tensor.layout is not sys.modules["torch"].strided:
-        return tensor._version
-    # `numpy()` would make the storage's size fixed.
-    storage = tensor.untyped_storage()
-    memory = (ctypes.c_char * storage.nbytes()).from_address(storage.data_ptr() or 1)
-    gradient = tensor.grad if tensor.is_leaf else None
-    return tensor.shape, zlib.crc32(memory), None if gradient is None else _hash_tensor(gradient)
+    parts = _list_tensor_parts(tensor)
+    return [zlib.crc32(view_memory(part)) if type(part) is range else part for part in parts]
 
 
 def _hash_sparse_matrix(matrix: Any) -> Any:
@@ -195,7 +229,7 @@ def _describe_iterator(value: Any) -> Description | None:
     # A generator also refers to its module's globals.
     sources = [source for source in gc.get_referents(value) if hasattr(type(source), "__next__")]
     children = ((UNORDERED_LABEL, source) for source in sources)
-    return Description(children, None, True, functools.partial(read, value), 500)
+    return Description(children, None, True, functools.partial(read, value))
 
 
 def _describe_instance(value: Any) -> Description:

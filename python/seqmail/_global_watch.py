@@ -1,30 +1,36 @@
 """Stops an actor whose turn has changed a global, which no failover or rollback would restore.
 
-`crates/seqmail-python/src/globals.rs` decides when a check runs.
+No turn commits before every global has been compared. `crates/seqmail-python/src/globals.rs`
+decides when a check runs.
 """
 
 import functools
 import gc
 import itertools
-import operator
-import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Iterator
+import threading
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
+
+import numpy as np
 
 from seqmail._errors import StateError
 from seqmail._global_scan import Global, Path, scan
-from seqmail._global_values import Description, is_generator, is_instance_of_library
-from seqmail._native import Address, watch_references
+from seqmail._global_values import Description, is_generator, is_instance_of_library, view_memory
+from seqmail._native import (
+    MIN_PROTECTED_BYTES,
+    ChangeDetector,
+    fail_unchecked_turns,
+    watch_every_turn,
+)
 from seqmail._object_graph import DEFINITION_TYPES, format_item_label, is_constant
 from seqmail._user_code import is_user_module
 
-# About 100 microseconds of checking. A reference costs as much as this many bytes of an array.
-_GROUP_BYTES = 200_000
-_SLOW_GROUP_BYTES = 10 * _GROUP_BYTES
-_REFERENCE_BYTES = 40
-# About 2 microseconds in native code
-_TURN_GROUP_BYTES = 600 * _REFERENCE_BYTES
+# A cost of 1 is that of comparing one reference, about 3 nanoseconds.
+_TURN_GROUP_COST = 600
+_GROUP_COST = 5000
+_ARRAY_COST = 20
+_BYTES_PER_COST = 40
 _ABSENT = object()
 # Its element separates the references of two containers.
 _SEPARATOR = (_ABSENT,)
@@ -37,15 +43,14 @@ class _ContainerWatch:
         self.container = container
         self._owner = owner
         self._content = self._copy_content()
-        self.byte_count = (len(self._content) + 2) * _REFERENCE_BYTES
+        self.cost = len(self._content) + 2
 
     def find_change(self) -> Path | None:
         """Accepts the present content, and watches what is new in it."""
         old, new = self._content, self._copy_content()
         self._content, path = new, self._owner.path
         if not isinstance(new, dict):
-            is_same = len(old) == len(new) and all(map(_is_equivalent, old, new))
-            return None if is_same else path
+            return None if _are_equivalent(old, new) else path
         changed_path = None
         is_namespace = self.container is not self._owner.value
         for index, key in enumerate(old | new):
@@ -82,110 +87,109 @@ class _ContainerWatch:
 
 
 class _ContentWatch:
-    def __init__(self, owner: Global, read_content: Callable[[], Any]) -> None:
-        self._path, self._read_content, self._content = owner.path, read_content, read_content()
+    """Watches the content of an array, a table, a generator or an iterator."""
+
+    def __init__(self, owner: Global, description: Description) -> None:
+        assert description.read_content is not None
+        self._path, self._list_parts = owner.path, description.list_parts
+        self._read_content, self._content = description.read_content, description.read_content()
+        self._parts: list[Any] = []
+        self._detector: ChangeDetector | None = None
 
     def find_change(self) -> Path | None:
+        """Accepts the present content."""
+        if self._list_parts:
+            old_parts, self._parts = self._parts, self._list_parts()
+            # The detector may read the memory of the old parts only while they are the same.
+            is_same = _are_equivalent(old_parts, self._parts)
+            if is_same and self._detector and not self._detector.has_changed():
+                return None
+            parts = (view_memory(part) if type(part) is range else part for part in self._parts)
+            arrays = [part for part in parts if issubclass(type(part), np.ndarray)]
+            self._detector = ChangeDetector([], arrays)
         old, self._content = self._content, self._read_content()
         return None if old == self._content else self._path
 
 
 class _Group:
-    """Watches that are checked together."""
+    """Watches of containers and arrays, which one native detector covers."""
 
     def __init__(self) -> None:
-        self.byte_count = 0
-        self.content_watches: list[_ContentWatch] = []
-        self._container_watches: list[_ContainerWatch] = []
+        self.cost = 0
+        self.detector: ChangeDetector | None = None
+        self._watches: list[_ContainerWatch | _ContentWatch] = []
         self._containers: list[Any] = []
-        self._references: list[Any] = []
+        self._arrays: list[Any] = []
 
-    def add_container_watch(self, watch: _ContainerWatch) -> None:
-        self._container_watches.append(watch)
-        self._containers += watch.container, _SEPARATOR
-        self._references += gc.get_referents(watch.container, _SEPARATOR)
-
-    def find_container_changes(self) -> list[Path]:
-        # These two calls compare every container without running bytecode.
-        old, new = self._references, gc.get_referents(*self._containers)
-        if len(old) == len(new) and all(map(operator.is_, old, new)):
-            return []
-        self._references = new
-        return [path for watch in list(self._container_watches) if (path := watch.find_change())]
-
-    def watch_every_turn(self) -> None:
-        watch_references(self._containers, tuple(self._references))
+    def add_watch(self, watch: _ContainerWatch | _ContentWatch, value: Any, cost: int) -> None:
+        self.cost, self.detector = self.cost + cost, None
+        self._watches.append(watch)
+        if isinstance(watch, _ContainerWatch):
+            self._containers += value, _SEPARATOR
+        else:
+            self._arrays.append(value)
 
     def find_changes(self) -> list[Path]:
-        paths = self.find_container_changes()
-        return paths + [path for watch in self.content_watches if (path := watch.find_change())]
+        if self.detector and not self.detector.has_changed():
+            return []
+        self.detector = ChangeDetector(self._containers, self._arrays)
+        return _find_changes(self._watches)
 
 
-# The turn group has the small containers nearest to their modules, and the first group the other
-# small globals. The other groups take turns, and the slowest ones apart from the rest.
-_turn_group, _first_group = _Group(), _Group()
-_other_groups: deque[_Group] = deque()
-_slow_groups: deque[_Group] = deque()
-_tiers = deque([_turn_group]), deque([_first_group]), _other_groups, _slow_groups
+# The first group has the small globals nearest to their modules, and is compared after every turn.
+_groups = [_turn_group := _Group()]
+# No native detector covers these.
+_polled_watches: list[_ContentWatch] = []
 _unreported_paths: list[Path] = []
-_errors: dict[Address, str] = {}
 _running_imports: list[str] = []
+_import_ended = threading.Condition(scan.lock)
 
 
 def watch_globals() -> None:
     scan.on_found = _add_watches
     scan.add_new_modules()
-    _turn_group.watch_every_turn()
 
 
 def watch_value(found: Global) -> None:
     with scan.lock:
         scan.add_globals([found])
-        _turn_group.watch_every_turn()
+        _report_changes()
 
 
-def check_globals(actor: Address, tier: int) -> None:
-    """Checks the next group of `tier`."""
+def check_turn_group() -> None:
     with scan.lock:
-        groups = _tiers[tier]
-        if not groups or _is_importing_user_module():
-            return
-        groups.rotate(-1)
-        group = groups[-1]
-        paths = _unreported_paths + group.find_changes()
-        _unreported_paths.clear()
-        if group is _turn_group:
-            group.watch_every_turn()
-    if paths:
-        _errors[actor] = _describe_change(paths[0], "this turn, or by an earlier one on its node")
-        raise StateError(_errors[actor])
+        if not _is_importing_user_module():
+            _unreported_paths.extend(_turn_group.find_changes())
+            _report_changes()
+
+
+def check_all_groups() -> None:
+    with scan.lock:
+        _import_ended.wait_for(lambda: not _is_importing_user_module())
+        _unreported_paths.extend(_find_all_changes())
+        _report_changes()
 
 
 def check_all_globals() -> None:
     """Runs before a checkpoint. It keeps failing until a turn has reported the change."""
-    while True:
-        with scan.lock:
-            if not _is_importing_user_module():
-                for group in _list_groups():
-                    _unreported_paths.extend(group.find_changes())
-                if _unreported_paths:
-                    raise StateError(_describe_change(_unreported_paths[0], "a handler"))
-                return
-        time.sleep(0.01)
-
-
-def raise_earlier_error(actor: Address) -> None:
-    if actor in _errors:
-        raise StateError(_errors[actor])
+    with scan.lock:
+        _import_ended.wait_for(lambda: not _is_importing_user_module())
+        _unreported_paths.extend(_find_all_changes())
+        paths = _unreported_paths.copy()
+        _report_changes()
+        if paths:
+            raise StateError(_describe_change(paths[0], "a handler"))
 
 
 def accept_changes_of_import(name: str, import_module: Callable[[], Any]) -> Any:
     """Every process runs a module's code, so what that changes, such as a registry, is no error."""
     with scan.lock:
-        if not _running_imports:
-            for group in (_turn_group, _first_group):
-                _unreported_paths.extend(group.find_container_changes())
+        if is_user_module(name) and not _is_importing_user_module():
+            _unreported_paths.extend(_find_all_changes())
+        elif not _running_imports:
+            _unreported_paths.extend(_turn_group.find_changes())
         _running_imports.append(name)
+        _report_changes()
     try:
         return import_module()
     finally:
@@ -193,13 +197,27 @@ def accept_changes_of_import(name: str, import_module: Callable[[], Any]) -> Any
             _running_imports.remove(name)
             if is_user_module(name) and not _is_importing_user_module():
                 scan.add_new_modules()
-                for group in _list_groups():
-                    group.find_container_changes()
-                _turn_group.watch_every_turn()
+                _find_all_changes()
+                _report_changes()
+                _import_ended.notify_all()
 
 
-def _list_groups() -> list[_Group]:
-    return list(itertools.chain(*_tiers))
+def _find_all_changes() -> list[Path]:
+    paths = [path for group in _groups for path in group.find_changes()]
+    return paths + _find_changes(_polled_watches)
+
+
+def _find_changes(watches: Sequence[_ContainerWatch | _ContentWatch]) -> list[Path]:
+    return [path for watch in list(watches) if (path := watch.find_change())]
+
+
+def _report_changes() -> None:
+    """Fails the unchecked turns, and only then lets later ones pass with the accepted content."""
+    cause = "this turn, or by a concurrent one on its node"
+    if _unreported_paths and fail_unchecked_turns(_describe_change(_unreported_paths[0], cause)):
+        _unreported_paths.clear()
+    detector = None if _unreported_paths else _turn_group.detector
+    watch_every_turn(detector, len(_groups) == 1 and not _polled_watches)
 
 
 def _is_importing_user_module() -> bool:
@@ -209,14 +227,15 @@ def _is_importing_user_module() -> bool:
 def _add_watches(owner: Global, description: Description) -> None:
     for container in _iterate_containers(owner, description):
         watch = _ContainerWatch(owner, container)
-        if _turn_group.byte_count + watch.byte_count <= _TURN_GROUP_BYTES:
-            _turn_group.byte_count += watch.byte_count
-            _turn_group.add_container_watch(watch)
-        else:
-            _reserve_group(watch.byte_count).add_container_watch(watch)
-    if description.read_content:
-        group = _reserve_group(description.byte_count)
-        group.content_watches.append(_ContentWatch(owner, description.read_content))
+        _choose_group(watch.cost).add_watch(watch, container, watch.cost)
+    if description.read_content is None:
+        return
+    content_watch = _ContentWatch(owner, description)
+    if issubclass(type(owner.value), np.ndarray):
+        cost = _ARRAY_COST + min(owner.value.nbytes, MIN_PROTECTED_BYTES) // _BYTES_PER_COST
+        _choose_group(cost).add_watch(content_watch, owner.value, cost)
+    else:
+        _polled_watches.append(content_watch)
 
 
 def _iterate_containers(owner: Global, description: Description) -> Iterator[Any]:
@@ -226,17 +245,16 @@ def _iterate_containers(owner: Global, description: Description) -> Iterator[Any
         yield owner.value
 
 
-def _reserve_group(byte_count: int) -> _Group:
-    if byte_count < _GROUP_BYTES // 8 and _first_group.byte_count + byte_count <= _GROUP_BYTES:
-        group = _first_group
-    elif byte_count > _SLOW_GROUP_BYTES:
-        _slow_groups.append(group := _Group())
-    else:
-        if not _other_groups or _other_groups[-1].byte_count + byte_count > _GROUP_BYTES:
-            _other_groups.append(_Group())
-        group = _other_groups[-1]
-    group.byte_count += byte_count
-    return group
+def _choose_group(cost: int) -> _Group:
+    if _turn_group.cost + cost <= _TURN_GROUP_COST:
+        return _turn_group
+    if len(_groups) == 1 or _groups[-1].cost + cost > _GROUP_COST:
+        _groups.append(_Group())
+    return _groups[-1]
+
+
+def _are_equivalent(old: list[Any], new: list[Any]) -> bool:
+    return len(old) == len(new) and all(map(_is_equivalent, old, new))
 
 
 def _is_equivalent(before: Any, after: Any) -> bool:

@@ -2,6 +2,7 @@
 
 import functools
 import importlib
+import os
 import sys
 from collections.abc import Callable
 from typing import Any
@@ -41,10 +42,15 @@ def _find_cached_functions() -> list[Any]:
 
 
 def _wrap_loading(load_unlocked: Callable[[Any], Any]) -> Callable[[Any], Any]:
+    node_process_id = os.getpid()
+
     def load_module(spec: Any) -> Any:
         if spec.name == "torch":
             _add_torch_streams(spec.loader)
         load = functools.partial(load_unlocked, spec)
+        # A forked child may have inherited the watch's locks from another thread.
+        if os.getpid() != node_process_id:
+            return load()
         # Only the first actor of a process runs a module's code, so that must not use its streams.
         return call_with_streams(None, lambda: accept_changes_of_import(spec.name, load))
 

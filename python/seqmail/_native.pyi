@@ -12,10 +12,12 @@ from seqmail._app import ActorType, App, Hooks
 from seqmail._streams import Streams
 
 __all__ = [
+    "MIN_PROTECTED_BYTES",
     "VERSION",
     "Address",
     "Application",
     "Batch",
+    "ChangeDetector",
     "Client",
     "Context",
     "LocalCluster",
@@ -36,9 +38,10 @@ __all__ = [
     "encode_set_layout",
     "encode_state",
     "expand_path",
+    "fail_unchecked_turns",
     "get_streams",
     "run_vote_mesh",
-    "watch_references",
+    "watch_every_turn",
 ]
 
 _T = TypeVar("_T")
@@ -48,6 +51,7 @@ _Keys: TypeAlias = Iterable[SupportsIndex]
 _Edges: TypeAlias = ArrayLike | Iterable[tuple[int, int]]
 _Command: TypeAlias = tuple[str, Sequence[str]]
 
+MIN_PROTECTED_BYTES: int
 VERSION: str
 
 @final
@@ -277,7 +281,13 @@ def encode_state(
     actor: object, generator: np.random.Generator | None, streams: Streams | None
 ) -> bytes: ...
 def decode_state(actor_class: type, saved_state: bytes) -> tuple[Any, Any, Any]: ...
-def watch_references(containers: Sequence[Any], references: tuple[Any, ...]) -> None: ...
+def watch_every_turn(detector: ChangeDetector | None, is_complete: bool) -> None: ...
+def fail_unchecked_turns(message: str) -> bool: ...
+
+@final
+class ChangeDetector:
+    def __new__(cls, containers: Sequence[Any], arrays: Sequence[Any]) -> Self: ...
+    def has_changed(self) -> bool: ...
 
 @disjoint_base
 class StreamMethod:

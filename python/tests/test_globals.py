@@ -7,6 +7,7 @@ import functools
 import importlib
 import itertools
 import logging
+import multiprocessing  # noqa: F401
 import queue
 import random
 import re
@@ -90,6 +91,10 @@ def change_weights_later(marker: Path) -> None:
     marker.unlink()
 
 
+def fill_dataset() -> None:
+    DATASET.fill(1)
+
+
 def import_plugin() -> Any:
     return importlib.import_module("lazy_plugin")
 
@@ -125,6 +130,9 @@ SPARSE = scipy.sparse.csr_array(([1.0, 2.0, 3.0], [1, 0, 1], [0, 3, 3]))
 DISTRIBUTION, SAMPLER = scipy.stats.norm(), scipy.stats.qmc.Halton(1)
 DISTRIBUTION.random_state = np.random.default_rng(0)
 _total_ = 0
+DATASET, NEIGHBORS = np.zeros((2000, 2000)), {key: list(range(25)) for key in range(4000)}
+LARGE_TABLE = pd.DataFrame({"score": np.zeros(50_000), "count": pd.array([0] * 50_000, "Int64")})
+LARGE_SPARSE, LARGE_BUFFER = scipy.sparse.eye_array(50_000, format="csr"), bytearray(100_000)
 seqmail.declare_cache("CACHE", "MODEL", "Shape.memo")
 
 # Each statement, and the global that its error must name
@@ -164,6 +172,18 @@ CHANGES = {
     "get_history().append(1)": "get_history{...}",
     "REGISTRY['early'] = 1; import_plugin()": "REGISTRY['early']",
 }
+LARGE_CHANGES = {
+    "DATASET[1000, 0] = 1": "DATASET",
+    "DATASET[0, 0] = 1": "DATASET",
+    "DATASET[-1, -1] = 1": "DATASET",
+    "get_pool().submit(DATASET[1500].fill, 2).result()": "DATASET",
+    "NEIGHBORS[3999][7] = -1": "NEIGHBORS[3999]",
+    "LARGE_TABLE.loc[25_000, 'score'] = 1": "LARGE_TABLE",
+    "LARGE_TABLE.loc[25_000, 'count'] = None": "LARGE_TABLE",
+    "LARGE_TABLE['name'] = 'text'": "LARGE_TABLE",
+    "LARGE_SPARSE.data[25_000] = 2": "LARGE_SPARSE",
+    "LARGE_BUFFER[50_000] = 1": "LARGE_BUFFER",
+}
 ORDINARY_USES = [
     "LOGGER.debug('text'); LOGGER.setLevel(logging.INFO)",
     "global fractions; import fractions",
@@ -177,6 +197,8 @@ ORDINARY_USES = [
     "global LIMIT; LIMIT = float('1000')",
     "CACHE[1] = 1; Shape.memo[1] = 1",
     "SPARSE.max(); DISTRIBUTION.pdf(0); vars(THREAD_VALUES); get_history(); ~Access.READ",
+    "DATASET[700] = 0; LARGE_TABLE['score'].sum(); LARGE_SPARSE @ np.ones(50_000)",
+    "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(fill_dataset)",
     "global MODEL; MODEL = np.ones(3)",
     "random.random(); np.random.seed(3)",
 ]
@@ -185,11 +207,13 @@ ORDINARY_USES = [
 @app.actor(1)
 class Interpreter:
     def __init__(self, key: int) -> None:
+        self.last_statement = ""
         if key == 1000:
             OPTIONS.key = key
 
     def handle_request(self, context: Context, reply_to: ReplyTo, statement: str) -> None:
         exec(statement, globals(), {"context": context})
+        self.last_statement = statement
         context.reply(reply_to, True)
 
 
@@ -200,15 +224,13 @@ def cluster() -> Iterator[LocalCluster]:
 
 
 def get_error(cluster: LocalCluster, key: int, statement: str) -> str:
-    """A check that has used up its time comes after a later turn, so this keeps calling."""
+    """Also asserts that the turn of `statement` has not committed."""
     client, address = cluster.connect(), Address(Interpreter, key)
     client.start_request(address, statement)
-
-    def poll_error() -> str | None:
-        client.start_request(address, "pass")
-        return client.get_failures().get(address)
-
-    return cluster.wait_until(poll_error, allow_failures=True).splitlines()[-1]
+    error = cluster.wait_until(lambda: client.get_failures().get(address), allow_failures=True)
+    actor = client.read(address)
+    assert actor is None or actor.last_statement != statement
+    return error.splitlines()[-1]
 
 
 @pytest.mark.parametrize(("key", "statement"), list(enumerate(CHANGES)))
@@ -219,6 +241,12 @@ def test_changed_global_suspends_the_actor_and_is_named(
     assert f"the global test_globals.{CHANGES[statement]} was changed" in error
     assert "attribute of the actor" in error
     assert re.search(r"seqmail\.declare_cache\('test_globals\.[\w.]+'\)", error)
+
+
+def test_change_of_a_large_global_is_named() -> None:
+    with LocalCluster(app) as cluster:
+        for key, (statement, name) in enumerate(LARGE_CHANGES.items()):
+            assert f"test_globals.{name} was changed" in get_error(cluster, key, statement)
 
 
 def test_global_that_init_changes_is_reported(cluster: LocalCluster) -> None:
@@ -244,16 +272,39 @@ def test_ordinary_uses_of_globals_and_declared_caches_pass() -> None:
         assert "SEEN was changed" in get_error(cluster, 0, "SEEN.add(1)")
 
 
-def test_small_container_is_checked_after_every_turn_of_a_busy_node() -> None:
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "global COUNT; COUNT += 1",
+        "DATASET[1000, 0] += 1",
+        "NEIGHBORS[3999].append(1)",
+        "GENERATOR.random()",
+    ],
+)
+def test_no_changing_turn_of_a_busy_node_commits(statement: str) -> None:
     with LocalCluster(app, 2) as cluster:
-        client = cluster.connect()
-        addresses = [Address(Interpreter, key) for key in range(2000, 5000)]
+        client, keys = cluster.connect(), range(2000, 5000)
         # These turns use up the time of the budgeted checks.
-        for request in [client.start_request(address, "pass") for address in addresses]:
+        for request in [client.start_request(Address(Interpreter, key), "pass") for key in keys]:
             request.wait()
-        for address in addresses[:20]:
-            client.start_request(address, "global COUNT; COUNT += 1")
+        for key in keys[:20]:
+            client.start_request(Address(Interpreter, key), statement)
         cluster.wait_until(lambda: len(client.get_failures()) == 20, allow_failures=True)
+        actors = client.read_many(Interpreter, keys)
+        assert {actor and actor.last_statement for actor in actors} == {"pass"}
+
+
+def test_sleeping_handler_does_not_delay_unchecked_turns(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, marker = cluster.connect(), tmp_path / "marker"
+        statement = f"while not Path('{marker}').exists(): time.sleep(0.01)"
+        requests = [
+            client.start_request(Address(Interpreter, key), "pass" if key % 10 else statement)
+            for key in range(100)
+        ]
+        assert all(request.wait() for key, request in enumerate(requests) if key % 10)
+        marker.touch()
+        assert all(request.wait() for request in requests[::10])
 
 
 def test_checkpoint_needs_a_complete_check_of_the_globals(tmp_path: Path) -> None:
@@ -261,7 +312,7 @@ def test_checkpoint_needs_a_complete_check_of_the_globals(tmp_path: Path) -> Non
         client, address = cluster.connect(), Address(Interpreter, 0)
         client.request(address, "pass")
         path = client.write_checkpoint(tmp_path)
-        # No check after a turn sees this change, because no turn follows it.
+        # No check of a turn sees this change, because no turn follows it.
         marker = tmp_path / "marker"
         client.request(address, f"get_pool().submit(change_weights_later, Path('{marker}'))")
         marker.touch()

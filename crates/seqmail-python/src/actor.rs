@@ -13,7 +13,7 @@ use crate::application::{ActorType, Registry};
 use crate::batch::BatchBuilder;
 use crate::context::{Context, Timer};
 use crate::format::Format;
-use crate::globals::{check_globals, raise_earlier_error};
+use crate::globals::{begin_turn, check_globals};
 use crate::interpreter::{attach_worker, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::state::ActorState;
@@ -60,7 +60,7 @@ impl ActorLoader for Loader {
         attach_worker(|py| {
             let actor_type = self.get_type();
             let actor = ActorId { group: actor_type.info.id, key };
-            let (activity, result) = match (raise_earlier_error(py, actor), saved) {
+            let (activity, result) = match (begin_turn(actor), saved) {
                 (Err(error), _) => (CHECKING_GLOBALS, Err(error)),
                 (_, Some(bytes)) => ("loading the state", ActorState::load(py, actor_type, bytes)),
                 (_, None) => {
@@ -178,6 +178,7 @@ impl PythonActor {
             let (object, generator) = (self.state.object.bind(py), &mut self.state.generator);
             let registry = &self.loader.registry;
             let result = lend_streams(registry.seed, actor, &mut self.state.streams, || {
+                begin_turn(actor)?;
                 Context::lend(py, (registry, actor, step), context, generator, |context| {
                     handle(&Turn { actor_type, object, context })
                 })

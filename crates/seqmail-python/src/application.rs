@@ -16,7 +16,7 @@ use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use crate::actor::{Loader, render_output};
 use crate::errors::convert_error;
 use crate::format::Format;
-use crate::globals::check_all_globals;
+use crate::globals::{GlobalCheck, check_all_globals};
 use crate::message::add_message_header;
 use crate::run::Hooks;
 
@@ -125,6 +125,7 @@ impl Registry {
         let mut app = App::new(&self.name, &self.version)
             .declare_global_lock()
             .set_process_check(check_all_globals)
+            .set_turn_check(GlobalCheck)
             .render_outputs_with(render_output);
         for (index, actor_type) in self.types.iter().enumerate() {
             let loader = Arc::new(Loader::new(self.clone(), index));

@@ -1,41 +1,75 @@
-//! Fails a turn that has changed a global. `seqmail/_global_watch.py` is the other half.
+//! Fails a turn that has changed a global, before its commit. `seqmail/_global_watch.py` is the
+//! other half.
 
-use std::ffi::{c_int, c_void};
-use std::sync::{Mutex, PoisonError};
-use std::{mem, slice};
+use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
-use pyo3::ffi;
 use pyo3::prelude::*;
-use pyo3::types::PyTuple;
-use seqmail::ActorId;
+use rustc_hash::{FxHashMap, FxHashSet};
+use seqmail::{ActorId, TurnCheck};
 
-use crate::address::Address;
 use crate::budget::Budget;
-use crate::interpreter::import_cached;
+use crate::change_detector::ChangeDetector;
+use crate::errors::StateError;
+use crate::interpreter::{attach_worker, import_cached};
+use crate::write_protection::install_fault_handler;
 
-/// The containers that are compared after every turn. The interpreter's lock orders its uses.
-static TURN_WATCH: Mutex<Option<TurnWatch>> = Mutex::new(None);
-
-struct TurnWatch {
-    containers: Vec<(Py<PyAny>, ffi::traverseproc)>,
-    addresses: Vec<usize>,
-    /// Keeps `addresses` unique.
-    _references: Py<PyTuple>,
+#[derive(Default)]
+struct Watch {
+    /// It is compared after every turn.
+    detector: Option<Py<ChangeDetector>>,
+    /// Whether `detector` covers every global.
+    is_complete: bool,
+    /// The actors whose turn has started, and has not been followed by a check of every global.
+    unchecked_actors: FxHashSet<ActorId>,
+    /// A repeated turn may find the global already changed, so the actor fails as it did before.
+    errors: FxHashMap<ActorId, String>,
 }
 
-/// Each tier has its own budget, so that large globals do not delay the check of small ones.
+/// Covers the globals that are too many or too slow for a check after every turn.
+pub struct GlobalCheck;
+
+impl TurnCheck for GlobalCheck {
+    #[inline]
+    fn is_pending(&self, actor: ActorId) -> bool {
+        lock_watch().unchecked_actors.contains(&actor)
+    }
+
+    fn check_turns(&self, actors: &[ActorId]) -> Vec<Result<(), String>> {
+        let result = attach_worker(|py| {
+            let check = import_cached!(py, "seqmail._global_watch", "check_all_groups");
+            check.and_then(|check| check.call0()).map(drop).map_err(|error| error.to_string())
+        });
+        let mut watch = lock_watch();
+        let get_result = |actor| {
+            watch.unchecked_actors.remove(actor);
+            watch.errors.get(actor).map_or(result.clone(), |error| Err(error.clone()))
+        };
+        actors.iter().map(get_result).collect()
+    }
+}
+
+/// Call it before any code of `actor` runs.
+#[inline]
+pub fn begin_turn(actor: ActorId) -> PyResult<()> {
+    install_fault_handler();
+    let mut watch = lock_watch();
+    watch.get_result(actor)?;
+    watch.unchecked_actors.insert(actor);
+    Ok(())
+}
+
+/// Checks the globals that are quick to compare. If there are others, the turn stays pending.
 #[inline]
 pub fn check_globals(py: Python<'_>, actor: ActorId) -> PyResult<()> {
-    static BUDGETS: [Budget; 4] =
-        [Budget::new(100), Budget::new(500), Budget::new(1000), Budget::new(1000)];
-    let first_tier = usize::from(!has_changed_references(py));
-    let now = Budget::read_clock();
-    BUDGETS.iter().enumerate().skip(first_tier).try_for_each(|(tier, budget)| {
-        budget.run_if_due(py, now, || {
-            let check = import_cached!(py, "seqmail._global_watch", "check_globals")?;
-            check.call1((Address(actor), tier)).map(drop)
-        })
-    })
+    // A declared cache can differ after every turn.
+    static BUDGET: Budget = Budget::new(100);
+    if lock_watch().complete_turn(py, actor)? {
+        return Ok(());
+    }
+    BUDGET.run_if_due(py, Budget::read_clock(), || {
+        import_cached!(py, "seqmail._global_watch", "check_turn_group")?.call0().map(drop)
+    })?;
+    lock_watch().complete_turn(py, actor).map(drop)
 }
 
 pub fn check_all_globals() -> Result<(), String> {
@@ -45,46 +79,52 @@ pub fn check_all_globals() -> Result<(), String> {
     })
 }
 
-/// Tier 0 is checked after each turn after which `gc.get_referents(*containers)` is not `references`.
+/// `is_complete` tells whether `detector` covers every global.
 #[pyfunction]
-#[allow(unsafe_code)]
-pub fn watch_references(containers: Vec<Bound<'_, PyAny>>, references: Bound<'_, PyTuple>) {
-    let containers = containers.into_iter().filter_map(|container| {
-        // SAFETY: the type is alive, and this slot holds a `traverseproc` or null.
-        let traverse: Option<ffi::traverseproc> = unsafe {
-            mem::transmute(ffi::PyType_GetSlot(container.get_type_ptr(), ffi::Py_tp_traverse))
-        };
-        Some((container.unbind(), traverse?))
-    });
-    let watch = TurnWatch {
-        containers: containers.collect(),
-        addresses: references.iter().map(|reference| reference.as_ptr().addr()).collect(),
-        _references: references.unbind(),
-    };
+pub fn watch_every_turn(detector: Option<Py<ChangeDetector>>, is_complete: bool) {
     // Dropping the old one can run finalizers, so that follows the unlock.
-    let _old = TURN_WATCH.lock().unwrap_or_else(PoisonError::into_inner).replace(watch);
+    let _old = {
+        let mut watch = lock_watch();
+        watch.is_complete = is_complete;
+        std::mem::replace(&mut watch.detector, detector)
+    };
 }
 
-#[inline]
-#[allow(unsafe_code)]
-fn has_changed_references(_: Python<'_>) -> bool {
-    unsafe extern "C" fn compare_next(object: *mut ffi::PyObject, expected: *mut c_void) -> c_int {
-        // SAFETY: it is the iterator below.
-        let expected = unsafe { &mut *expected.cast::<slice::Iter<'_, usize>>() };
-        c_int::from(expected.next() != Some(&object.addr()))
+/// Fails every turn that may have made a change. Returns whether there is one.
+#[pyfunction]
+pub fn fail_unchecked_turns(message: &str) -> bool {
+    let Watch { unchecked_actors, errors, .. } = &mut *lock_watch();
+    for actor in &*unchecked_actors {
+        errors.entry(*actor).or_insert_with(|| message.to_owned());
     }
-    let watch = TURN_WATCH.lock().unwrap_or_else(PoisonError::into_inner);
-    let Some(TurnWatch { containers, addresses, .. }) = &*watch else { return false };
-    let mut expected = addresses.iter();
-    // SAFETY: the thread is attached, each container is alive, and a traversal runs no Python code.
-    let has_difference = containers.iter().any(|(container, traverse)| unsafe {
-        traverse(container.as_ptr(), compare_next, (&raw mut expected).cast()) != 0
-    });
-    has_difference || expected.next().is_some()
+    !unchecked_actors.is_empty()
 }
 
-/// A repeated turn may find the global already changed, so the actor fails as it did before.
-pub fn raise_earlier_error(py: Python<'_>, actor: ActorId) -> PyResult<()> {
-    let raise = import_cached!(py, "seqmail._global_watch", "raise_earlier_error")?;
-    raise.call1((Address(actor),)).map(drop)
+impl Watch {
+    /// Returns whether `detector` shows no change.
+    #[inline]
+    fn complete_turn(&mut self, py: Python<'_>, actor: ActorId) -> PyResult<bool> {
+        if let Err(error) = self.get_result(actor) {
+            self.unchecked_actors.remove(&actor);
+            return Err(error);
+        }
+        let is_unchanged =
+            self.detector.as_ref().is_some_and(|detector| !detector.get().has_changed(py));
+        if is_unchanged && self.is_complete {
+            self.unchecked_actors.remove(&actor);
+        }
+        Ok(is_unchanged)
+    }
+
+    #[inline]
+    fn get_result(&self, actor: ActorId) -> PyResult<()> {
+        self.errors.get(&actor).map_or(Ok(()), |error| Err(StateError::new_err(error.clone())))
+    }
+}
+
+/// No Python code may run while it is locked.
+#[inline]
+fn lock_watch() -> MutexGuard<'static, Watch> {
+    static WATCH: LazyLock<Mutex<Watch>> = LazyLock::new(Mutex::default);
+    WATCH.lock().unwrap_or_else(PoisonError::into_inner)
 }

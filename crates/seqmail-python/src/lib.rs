@@ -6,6 +6,7 @@ mod application;
 mod array;
 mod batch;
 mod budget;
+mod change_detector;
 mod client;
 mod context;
 mod errors;
@@ -19,6 +20,7 @@ mod run;
 mod state;
 mod streams;
 mod topology;
+mod write_protection;
 
 #[pyo3::pymodule(gil_used = true)]
 mod _native {
@@ -31,11 +33,13 @@ mod _native {
     #[pymodule_export]
     use crate::batch::Batch;
     #[pymodule_export]
+    use crate::change_detector::ChangeDetector;
+    #[pymodule_export]
     use crate::client::Client;
     #[pymodule_export]
     use crate::context::{Context, Timer};
     #[pymodule_export]
-    use crate::globals::watch_references;
+    use crate::globals::{fail_unchecked_turns, watch_every_turn};
     #[pymodule_export]
     use crate::local_cluster::LocalCluster;
     #[pymodule_export]
@@ -53,6 +57,8 @@ mod _native {
     #[pymodule_export]
     use crate::topology::Topology;
 
+    #[pymodule_export]
+    const MIN_PROTECTED_BYTES: usize = crate::change_detector::MIN_PROTECTED_BYTES;
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
 }

@@ -12,7 +12,7 @@ use crate::export::OutputTypes;
 use crate::render::convert_to_plain_json;
 use crate::state::load_state;
 use crate::step::{StepFunction, run_step};
-use crate::{Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, StepActor};
+use crate::{Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, StepActor, TurnCheck};
 
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
@@ -24,6 +24,7 @@ pub struct App {
     pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
     pub(crate) has_global_lock: bool,
+    pub(crate) turn_check: Option<Arc<dyn TurnCheck>>,
 }
 
 /// Why an actor type cannot be added to an application.
@@ -47,6 +48,7 @@ impl App {
             query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
             has_global_lock: false,
+            turn_check: None,
         }
     }
 
@@ -125,6 +127,13 @@ impl App {
         check: impl Fn() -> Result<(), String> + Send + Sync + 'static,
     ) -> Self {
         self.query_handler.process_check = Some(Arc::new(check));
+        self
+    }
+
+    /// Sets a check that turns wait for before they commit, several at a time.
+    #[must_use]
+    pub fn set_turn_check(mut self, check: impl TurnCheck + 'static) -> Self {
+        self.turn_check = Some(Arc::new(check));
         self
     }
 

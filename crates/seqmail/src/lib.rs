@@ -63,7 +63,7 @@ pub use data_directory::{
 pub use dynamic::{ActorLoader, DynamicActor};
 pub use export::{ExportedTable, TableKind};
 pub use group::{AddressError, GroupInfo};
-pub use node::{Node, NodeError, NodeOptions};
+pub use node::{Node, NodeError, NodeOptions, TurnCheck};
 pub use query::{DiskSpace, Usage};
 pub use random::Random;
 pub use reply::ReplyTo;

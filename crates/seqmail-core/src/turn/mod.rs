@@ -129,6 +129,11 @@ impl Turn {
         self.error = result.unwrap_or_else(|panic| Err(describe_panic(&*panic))).err();
     }
 
+    /// Discards the effects of a turn that has run. It keeps an error of its own.
+    pub fn fail(&mut self, error: String) {
+        self.error.get_or_insert(error);
+    }
+
     /// Drops the received buffers that earlier turns have read. Call it after a series of turns.
     pub fn release_buffers(&mut self) {
         self.buffers.clear();

@@ -12,6 +12,7 @@ mod queries;
 mod runtime;
 mod scheduler;
 mod turn_markers;
+mod unchecked_turns;
 mod watchdog;
 mod worker;
 
@@ -33,6 +34,7 @@ pub use self::options::NodeOptions;
 use self::queries::{create_query_queue, serve_queries};
 use self::runtime::{Clock, Runtime};
 use self::turn_markers::TurnMarkers;
+pub use self::unchecked_turns::TurnCheck;
 use self::watchdog::run_watchdog;
 use crate::checkpoint::describe_run;
 use crate::code::add_parameters;
@@ -157,7 +159,7 @@ impl Node {
             .map_err(NodeError::Start)?;
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, options.data_directory, query_queue, table_feed);
-        let runtime = Runtime::new(core, application, io, markers, clock, app.has_global_lock);
+        let runtime = Runtime::new(core, application, io, markers, clock, app);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
         // From here on, an error drops `node`, which ends the threads that have started.

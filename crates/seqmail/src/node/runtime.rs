@@ -23,8 +23,10 @@ use super::io_pass::Io;
 use super::pool::{IDLE_TIMEOUT, WorkerPool};
 use super::scheduler::{MAX_WORKER_COUNT, Scheduler};
 use super::turn_markers::TurnMarkers;
+use super::unchecked_turns::UncheckedTurns;
 use super::watchdog::{WatchdogState, WorkerMonitor};
 use super::worker::run_worker;
+use crate::App;
 use crate::context::{to_microseconds, to_wall_time};
 
 /// The usual size of a main thread's stack, which handler code may have been written for.
@@ -58,6 +60,7 @@ pub(super) struct Runtime {
 pub(super) struct State {
     pub core: Core,
     pub scheduler: Scheduler,
+    pub unchecked_turns: UncheckedTurns,
     pool: WorkerPool,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
@@ -81,10 +84,10 @@ impl Runtime {
         io: Io,
         markers: TurnMarkers,
         clock: Clock,
-        has_global_lock: bool,
+        app: &App,
     ) -> io::Result<Self> {
         let core_count = thread::available_parallelism().map_or(1, NonZeroUsize::get);
-        let scheduler = if has_global_lock {
+        let scheduler = if app.has_global_lock {
             Scheduler::with_global_lock()
         } else {
             Scheduler::new(core_count)
@@ -93,6 +96,7 @@ impl Runtime {
         let state = State {
             core,
             scheduler,
+            unchecked_turns: UncheckedTurns::new(app.turn_check.clone()),
             pool,
             is_poll_blocking: false,
             watchdog: WatchdogState::Awake,
@@ -249,7 +253,8 @@ impl Runtime {
 impl State {
     #[inline]
     pub fn can_start_turn(&self) -> bool {
-        self.core.has_ready_turn() && self.scheduler.allows_loop_turns()
+        (self.core.has_ready_turn() || self.is_turn_check_due())
+            && self.scheduler.allows_loop_turns()
     }
 
     /// Whether a ready turn would wait for the polling thread.

@@ -126,6 +126,11 @@ impl Scheduler {
         if self.slow_actors.is_empty() { None } else { self.slow_actors.get(&actor).copied() }
     }
 
+    #[inline]
+    pub fn has_deferred_turn(&self) -> bool {
+        self.deferred_turns.iter().any(|turns| !turns.is_empty())
+    }
+
     pub fn defer_turn(&mut self, turn: Box<Turn>, workload: Workload) {
         self.deferred_turns[workload as usize].push_back(turn);
         self.dispatch_deferred_turns();

@@ -132,13 +132,14 @@ impl<'a> Worker<'a> {
             }
             if is_over || self.monitor.should_yield() {
                 state.core.set_time(self.runtime.clock.get_now());
-                state.core.finish_turn(turn);
+                state.finish_turn(turn);
                 break;
             }
-            state.core.finish_turn(turn);
+            state.finish_turn(turn);
         }
         self.monitor.end_slice(self.runtime, &mut state);
         turn.release_buffers();
+        state = self.runtime.check_turns(state)?;
         let stays_in_loop = last_actor.is_none_or(|actor| {
             let mean_duration = sampled_duration / sample_count;
             let has_ready_turn = state.core.has_ready_turn();
@@ -170,7 +171,7 @@ impl<'a> Worker<'a> {
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration);
-        state.core.finish_turn(&mut turn);
+        state.finish_turn(&mut turn);
         state.scheduler.handle_slow_turn_end(self.index, actor, duration);
         Ok(state)
     }

@@ -1,0 +1,82 @@
+//! Holds turns that have run until the application's [`TurnCheck`] has covered them.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use seqmail_core::id::ActorId;
+use seqmail_core::turn::Turn;
+
+use super::runtime::{Runtime, State, StateGuard, Stopped};
+
+/// While other turns can run, the node waits this many times a check's duration before the next.
+const CHECK_INTERVAL_FACTOR: u32 = 30;
+
+/// A check that must precede the commit of a turn, and is too slow to run after each one.
+pub trait TurnCheck: Send + Sync {
+    /// Whether the turn of `actor` that has just returned needs [`Self::check_turns`].
+    fn is_pending(&self, actor: ActorId) -> bool;
+
+    /// Returns the result of the pending turn of each of `actors`. An error fails that turn.
+    fn check_turns(&self, actors: &[ActorId]) -> Vec<Result<(), String>>;
+}
+
+pub(super) struct UncheckedTurns {
+    check: Option<Arc<dyn TurnCheck>>,
+    turns: Vec<Turn>,
+    /// Finished turns, whose buffers are reused.
+    free_turns: Vec<Turn>,
+    due_time: Instant,
+}
+
+impl UncheckedTurns {
+    pub fn new(check: Option<Arc<dyn TurnCheck>>) -> Self {
+        Self { check, turns: Vec::new(), free_turns: Vec::new(), due_time: Instant::now() }
+    }
+}
+
+impl State {
+    /// Records the effects of `turn`, or moves it to the unchecked turns.
+    #[inline]
+    pub fn finish_turn(&mut self, turn: &mut Turn) {
+        let UncheckedTurns { check, turns, free_turns, .. } = &mut self.unchecked_turns;
+        if check.as_ref().is_some_and(|check| check.is_pending(turn.get_actor())) {
+            turns.push(std::mem::replace(turn, free_turns.pop().unwrap_or_default()));
+        } else {
+            self.core.finish_turn(turn);
+        }
+    }
+
+    #[inline]
+    pub fn is_turn_check_due(&self) -> bool {
+        let has_other_turns = || self.core.has_ready_turn() || self.scheduler.has_deferred_turn();
+        let UncheckedTurns { turns, due_time, .. } = &self.unchecked_turns;
+        !turns.is_empty() && (!has_other_turns() || *due_time <= Instant::now())
+    }
+}
+
+impl Runtime {
+    /// Releases the lock for the check, if one is due, and then finishes the unchecked turns.
+    pub fn check_turns<'a>(&'a self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        let is_due = state.is_turn_check_due();
+        let Some(check) = state.unchecked_turns.check.as_ref().filter(|_| is_due).cloned() else {
+            return Ok(state);
+        };
+        let mut turns = std::mem::take(&mut state.unchecked_turns.turns);
+        drop(state);
+        let actors: Vec<_> = turns.iter().map(Turn::get_actor).collect();
+        let start_time = Instant::now();
+        let results = check.check_turns(&actors);
+        let duration = start_time.elapsed();
+        assert_eq!(results.len(), turns.len(), "check_turns must return one result for each actor");
+        let mut state = self.lock_state()?;
+        state.core.set_time(self.clock.get_now());
+        for (turn, result) in turns.iter_mut().zip(results) {
+            result.unwrap_or_else(|error| turn.fail(error));
+            state.core.finish_turn(turn);
+            turn.release_buffers();
+        }
+        state.unchecked_turns.free_turns = turns;
+        state.unchecked_turns.due_time = Instant::now() + duration * CHECK_INTERVAL_FACTOR;
+        Ok(state)
+    }
+}
