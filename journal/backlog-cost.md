@@ -58,7 +58,7 @@ fire a round every 200 ms whatever the backlog. Lanes and commits that wait for 
 are left out of the test for a drained node, so a deep overload looked like an idle node. Chunks then
 outlived every deferral.
 
-`node/timer_throttle.rs` holds all timers while the node's outboxes are large and more than two thirds of
+`node/timer_admission.rs` holds all timers while the node's outboxes are large and more than two thirds of
 its lanes or commits have waited 300 ms. The fraction keeps one failed or slow peer from delaying other
 traffic. A minimum rate keeps timers that send little on time, also where handlers cause the backlog.
 

@@ -74,7 +74,7 @@ A node sent 17 rounds of frames a second, not 10, because one late backup costs 
 link. Worse, a saturated node's lanes became congested, and it then sent 900 to 1,600 urgent acks a
 second and ran only 65 loop iterations. A fixed budget of 2,400 would cap a lock-step model on 200 fast
 machines at 12 steps a second, so the budget follows the node's median commit latency
-(`node/frame_budget.rs`), and urgent acks share it.
+(`link/pacer.rs`), and urgent acks share it.
 
 ## Evictions under overload
 

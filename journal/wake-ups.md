@@ -23,7 +23,7 @@ all of the first four on, a node makes 17.5 voluntary context switches a tick.
 | Cause | Change | CPU without it | Context switches without it |
 |-|-|-:|-:|
 | Cleanup opens a record long before the tick, so its seal delay had expired when the turns began, and most records were split in two | The delay counts from the first turn | +1.5% ± 1.6 | 18.5 |
-| The first record started a write, and each straggler another | A round of timers shares one write (`node/round.rs`) | +4.9% ± 1.7 | 21.4 |
+| The first record started a write, and each straggler another | A round of timers shares one write (`node/schedule/writes.rs`) | +4.9% ± 1.7 | 21.4 |
 | Standby deltas, their confirmations, checkpoints and sync markers had frames and writes of their own, and a delta sealed an otherwise empty record | On a busy node they wait for the next frame, write and seal | +5.2% ± 1.9 | 22.3 |
 | The watchdog woke every 4 ms during turns | Each slice arms and disarms a `timerfd`, which is 0.2% of the profile | +2.9% ± 1.4 | 23.0 |
 | A write costs about 150 µs in the kernel whatever its size, and a round of `distinct` took three of 4 MiB | Up to 16 MiB, if the disk takes them in 50 ms | `distinct`: +3.6% ± 1.2 | 28.4 instead of 18.1 |

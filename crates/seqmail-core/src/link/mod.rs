@@ -6,6 +6,7 @@
 mod batch;
 mod connection;
 mod control;
+mod pacer;
 mod progress;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -17,6 +18,7 @@ use bytes::Bytes;
 use self::batch::FrameBatch;
 use self::connection::Connection;
 use self::control::{ControlAction, ControlChannels};
+use self::pacer::FramePacer;
 use self::progress::Progress;
 use crate::config::NodeConfig;
 use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
@@ -95,8 +97,7 @@ pub(crate) struct Links {
     next_connection: u64,
     /// Links with a frame to send or a connection to open.
     due: BTreeSet<NodeId>,
-    /// Links with a frame that waits for the node's frame budget.
-    paced: BTreeSet<NodeId>,
+    pub pacer: FramePacer,
     /// Peers that get heartbeats even when there is no traffic.
     partners: BTreeSet<NodeId>,
     next_dial_at: Instant,
@@ -156,7 +157,8 @@ impl Links {
             connections: BTreeMap::new(),
             next_connection: 0,
             due: BTreeSet::new(),
-            paced: BTreeSet::new(),
+            pacer: FramePacer::new(config.node_id),
+
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
             last_tick_at: Instant(0),
@@ -205,7 +207,7 @@ impl Links {
     }
 
     pub fn get_deadline(&self) -> Instant {
-        self.next_dial_at
+        self.next_dial_at.min(self.pacer.get_deadline())
     }
 
     /// Returns the bytes for `peer` that have not reached its socket.
@@ -233,23 +235,20 @@ impl Links {
         }
     }
 
-    /// Queues a message whose frame waits for [`Links::release_paced`], unless another leaves first.
+    /// Queues a message whose frame waits for the pacer, unless another leaves first.
     pub fn send_paced(&mut self, peer: NodeId, message: PeerMessage) {
         if peer != self.node_id {
-            self.paced.insert(peer);
+            self.pacer.add_peers([peer]);
         }
         self.send_with_next_frame(peer, message, vec![]);
     }
 
-    pub fn has_paced_frames(&self) -> bool {
-        !self.paced.is_empty()
-    }
-
-    /// Returns the number of frames that this adds to the next flush.
-    pub fn release_paced(&mut self) -> usize {
-        let due_count = self.due.len();
-        self.due.append(&mut self.paced);
-        self.due.len() - due_count
+    /// Makes the frames of the messages that `send_messages` sends wait for the pacer.
+    pub fn pace_frames<T>(&mut self, send_messages: impl FnOnce(&mut Self) -> T) -> T {
+        let due = mem::take(&mut self.due);
+        let result = send_messages(self);
+        self.pacer.add_peers(mem::replace(&mut self.due, due));
+        result
     }
 
     /// Queues a message that causes no socket write of its own before the next heartbeat.
@@ -370,8 +369,15 @@ impl Links {
             ..FrameHeader::default()
         };
         self.flush_control(now, &header);
-        for peer in mem::take(&mut self.due) {
-            self.paced.remove(&peer);
+        // Commits wait for the frames that are not paced, so those go first.
+        let due = mem::take(&mut self.due);
+        due.iter().for_each(|peer| self.pacer.remove_peer(*peer));
+        let mut paced = self.pacer.take_due_peers(now);
+        paced.retain(|peer| {
+            !due.contains(peer)
+                && self.links.get(peer).is_some_and(|link| link.batch.get_length() > 0)
+        });
+        for peer in due.into_iter().chain(paced) {
             let is_partner = self.is_partner(peer);
             let link = self.links.entry(peer).or_default();
             if is_partner || link.batch.get_length() > 0 {

@@ -1,42 +1,82 @@
-//! When waiting work starts: arrivals, timers, transmission and journal writes.
+//! Starts the work that the commit schedule, the timer admission and the frame pacer allow.
 
 use std::time::Duration;
 
 use super::shards::LocalShard;
 use super::{Node, Output};
 use crate::replication::Environment;
-use crate::shard::Room;
-use crate::storage::Priority;
+use crate::shard::{Room, ShardHost};
 use crate::time::{Instant, WallTime};
 
-/// A commit older than this is stalled, and other shards' data does not wait for it.
-const STALLED_COMMIT_AGE: Duration = Duration::from_millis(100);
-/// Late timers wait no longer than this, so a node that never drains still fires them.
-const MAX_CATCH_UP_DELAY: Duration = Duration::from_millis(200);
-/// How long a busy node's background entries wait for a commit's write.
-const BACKGROUND_WRITE_DELAY: Duration = Duration::from_millis(120);
-
 impl Node {
-    /// Queues the actors that have arrivals, due timers or the room that they waited for.
-    pub(super) fn wake_actors(&mut self, throttled_until: Instant) {
-        let now = self.get_now();
-        let is_congested = (self.shards.iter())
-            .any(|local| local.host.as_ref().is_some_and(|host| host.is_congested()));
-        let deliver_at =
-            self.batching.get_arrival_deadline(self.environment.frame_budget.get_commit_latency());
-        let should_deliver = is_congested || deliver_at <= now.monotonic;
-        if should_deliver {
-            self.batching.finish_gathering();
-        } else {
-            self.deadline = self.deadline.min(deliver_at);
+    /// Queues the actors that have arrivals, due timers, a due step or the room that they waited for.
+    pub(super) fn wake_actors(&mut self) {
+        let is_congested = self.iter_hosts().any(ShardHost::is_congested);
+        self.release_arrivals(is_congested);
+        self.wake_timers();
+        self.release_steps(is_congested);
+        self.wake_late_timers();
+    }
+
+    /// Call once for each tick, since it reads every lane of a node with a backlog.
+    pub(super) fn measure_backlog(&mut self) {
+        let now = self.environment.now;
+        let primaries = self.shards.iter().filter(|local| local.host.is_some());
+        let replicas = primaries.map(|local| &local.replica);
+        self.timer_admission.update_backlog(
+            replicas.clone().map(|replica| replica.copy.log.get_outbox_bytes()).sum(),
+            replicas.map(|replica| now - replica.get_uncommitted_since().unwrap_or(now)),
+            self.outbox.iter_lane_waits(now),
+        );
+    }
+
+    pub(super) fn transmit_data(&mut self) {
+        let Environment { now, links, config, .. } = &mut self.environment;
+        if !self.outbox.can_transmit(links) {
+            return self.schedule.finish_transmit_wait();
         }
-        let may_fire_timers = self.batching.get_timer_start().max(throttled_until) <= now.monotonic;
+        let committing = self.shards.iter().filter(|local| local.is_committing);
+        let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
+        let round_end = self.schedule.poll_transmit_deadline(*now, commit_starts);
+        let transmit_at = round_end.max(links.pacer.get_next_sweep());
+        if *now < transmit_at {
+            self.deadline = self.deadline.min(transmit_at);
+            return;
+        }
+        self.schedule.finish_transmit_wait();
+        let frame_count = links.pace_frames(|links| self.outbox.transmit(links, config.node_id));
+        self.schedule.counts.data_frames += frame_count as u64;
+        if self.outbox.can_transmit(links) {
+            self.deadline = *now;
+        }
+    }
+
+    /// Starts the next journal write, unless its entries can share a later one.
+    pub(super) fn write_journal(&mut self) {
+        let now = self.environment.now;
+        let Some((priority, since)) = self.environment.storage.poll_priority(now) else { return };
+        let write_at = self.schedule.get_write_deadline(priority, since, self.has_ready_turn());
+        if self.is_due(write_at) {
+            self.schedule.counts.writes += 1;
+            self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
+        }
+    }
+
+    fn release_arrivals(&mut self, is_congested: bool) {
+        let commit_latency = self.environment.links.pacer.get_commit_latency();
+        if is_congested || self.is_due(self.schedule.get_arrival_deadline(commit_latency)) {
+            self.schedule.handle_arrivals_released(self.environment.now);
+            self.iter_hosts_mut().for_each(ShardHost::release_arrivals);
+        }
+    }
+
+    fn wake_timers(&mut self) {
+        let now = self.get_now();
+        let admitted_at = self.timer_admission.poll_timer_start(now.monotonic);
+        let may_fire = self.schedule.get_timer_start().max(admitted_at) <= now.monotonic;
         let (mut next_timer, mut timer_count) = (WallTime::MAX, 0);
         for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
-            if should_deliver {
-                host.release_arrivals();
-            }
-            if may_fire_timers {
+            if may_fire {
                 timer_count += host.wake_due_timers(now.wall);
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
@@ -46,122 +86,70 @@ impl Node {
             }
         }
         if timer_count > 0 {
-            self.batching.handle_timers_fired(now, timer_count);
-            self.round.handle_timers_fired(now.monotonic, self.batching.get_timer_delay());
+            self.schedule.handle_timers_fired(now, timer_count);
         }
         let timer_due = now.monotonic + Duration::from_micros(next_timer.saturating_sub(now.wall));
-        self.round.next_timer_at =
-            timer_due.max(self.batching.get_timer_start()).max(throttled_until);
-        self.deadline = self.deadline.min(self.round.next_timer_at);
+        let next_timer_at = timer_due.max(self.schedule.get_timer_start()).max(admitted_at);
+        self.schedule.set_next_timer(next_timer_at);
+        self.deadline = self.deadline.min(next_timer_at);
     }
 
-    /// After an outage every actor has many ticks to catch up on. Firing them at once would fill
-    /// the outboxes faster than receivers drain them, so each round waits until the node has
-    /// handled, committed and transmitted what it has.
-    pub(super) fn wake_late_timers(&mut self, throttled_until: Instant) {
+    /// Held votes occupy their lanes, so a congested node holds none: the missing ones may be behind.
+    fn release_steps(&mut self, is_congested: bool) {
         let now = self.environment.now;
-        if !self
-            .shards
-            .iter()
-            .filter_map(|local| local.host.as_ref())
-            .any(|host| host.has_late_timers())
-        {
-            self.batching.late_since = None;
-            return;
+        let timeout =
+            if is_congested { Duration::ZERO } else { self.schedule.get_step_timeout(now) };
+        for (host, _) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            host.step_cohorts.set_holding(!timeout.is_zero());
+            for id in host.step_cohorts.take_started() {
+                self.schedule.add_cohort(now, id);
+            }
         }
-        let latest = *self.batching.late_since.get_or_insert(now) + MAX_CATCH_UP_DELAY;
-        if now < throttled_until {
-            self.deadline = self.deadline.min(throttled_until);
-            return;
+        let has_missing_actor = |id| {
+            let mut hosts = self.shards.iter().filter_map(|local| local.host.as_ref());
+            hosts.any(|host| host.step_cohorts.has_missing_actor(id))
+        };
+        for id in self.schedule.take_due_cohorts(now, timeout, has_missing_actor) {
+            self.iter_hosts_mut().for_each(|host| host.release_cohort(id));
         }
+        self.deadline = self.deadline.min(self.schedule.get_step_deadline());
+    }
+
+    fn wake_late_timers(&mut self) {
+        if !self.iter_hosts().any(ShardHost::has_late_timers) {
+            return self.timer_admission.finish_late_wait();
+        }
+        let (now, has_ready_turn) = (self.environment.now, self.has_ready_turn());
         let part_bytes = self.environment.config.limits.part_bytes;
-        let committing = self.shards.iter().filter(|local| local.is_committing);
-        let uncommitted_bytes: usize =
-            committing.map(|local| local.replica.get_uncommitted_bytes()).sum();
-        // With many peers, the frame budget merges several rounds into one frame for each.
-        let max_unsent_bytes = part_bytes * (self.batching.get_peer_count() / 4).max(16);
-        let is_drained = !self.has_ready_turn()
-            && uncommitted_bytes < 4 * part_bytes
-            && self.outbox.get_unsent_bytes(now) < max_unsent_bytes;
-        if is_drained || now >= latest {
-            self.batching.late_since = None;
-            self.shards
-                .iter_mut()
-                .filter_map(LocalShard::get_host)
-                .for_each(|(host, _)| host.wake_late_timers());
-        } else {
-            self.deadline = self.deadline.min(latest);
-        }
-    }
-
-    /// Data waits for the commits that started before it was ready, so that one frame per link
-    /// carries a whole round of turns.
-    pub(super) fn transmit_data(&mut self) {
-        let now = self.environment.now;
-        if !self.outbox.can_transmit(&self.environment.links) {
-            self.transmit_pending_since = None;
-            return;
-        }
-        let pending_since = *self.transmit_pending_since.get_or_insert(now);
-        let mut commits = self
-            .shards
-            .iter()
-            .filter(|local| local.is_committing)
-            .filter_map(|local| local.replica.get_uncommitted_since());
-        let is_round_incomplete =
-            commits.any(|since| since < pending_since && now - since < STALLED_COMMIT_AGE);
-        let round_end = if is_round_incomplete {
-            pending_since + self.batching.get_transmit_delay()
-        } else {
-            Instant(0)
+        let is_drained = || {
+            let committing = self.shards.iter().filter(|local| local.is_committing);
+            let uncommitted_bytes = committing.map(|local| local.replica.get_uncommitted_bytes());
+            // With many peers, the pacer merges several rounds into one frame for each.
+            let max_unsent_bytes = part_bytes * (self.schedule.get_peer_count() / 4).max(16);
+            !has_ready_turn
+                && uncommitted_bytes.sum::<usize>() < 4 * part_bytes
+                && self.outbox.get_unsent_bytes(now) < max_unsent_bytes
         };
-        let transmit_at = round_end.max(self.environment.frame_budget.get_ready_at());
-        if now < transmit_at {
-            self.deadline = self.deadline.min(transmit_at);
-            return;
-        }
-        self.transmit_pending_since = None;
-        let frame_count =
-            self.outbox.transmit(&mut self.environment.links, self.environment.config.node_id);
-        self.environment.frame_budget.charge(now, frame_count);
-        if self.outbox.can_transmit(&self.environment.links) {
-            self.deadline = now;
+        let start = self.timer_admission.poll_late_start(now, is_drained);
+        if self.is_due(start) {
+            self.timer_admission.finish_late_wait();
+            self.iter_hosts_mut().for_each(ShardHost::wake_late_timers);
         }
     }
 
-    /// Starts the next journal write, unless its entries can share a later one.
-    pub(super) fn write_journal(&mut self) {
-        let has_ready_turn = self.has_ready_turn();
-        let Environment { now, storage, .. } = &mut self.environment;
-        let write_at = match storage.poll_priority(*now) {
-            None => return,
-            Some((Priority::Background, since)) if !self.batching.get_delay().is_zero() => {
-                since + BACKGROUND_WRITE_DELAY
-            }
-            Some((Priority::Commit, since)) => {
-                let latest = since + self.batching.get_timer_delay();
-                self.round.get_write_deadline(has_ready_turn).min(latest)
-            }
-            Some(_) => *now,
-        };
-        if *now < write_at {
-            self.deadline = self.deadline.min(write_at);
-        } else {
-            self.outputs.extend(storage.poll_write(*now).map(Output::Write));
+    /// Whether `time` has come. If not, the node flushes again then.
+    fn is_due(&mut self, time: Instant) -> bool {
+        if time > self.environment.now {
+            self.deadline = self.deadline.min(time);
         }
+        time <= self.environment.now
     }
 
-    /// Sends the acknowledgements that a sender is waiting for, where no data has carried them.
-    pub(super) fn transmit_urgent_acks(&mut self) {
-        let Environment { now, links, frame_budget, .. } = &mut self.environment;
-        if !links.has_paced_frames() {
-            return;
-        }
-        let ready_at = frame_budget.get_ready_at();
-        if *now < ready_at {
-            self.deadline = self.deadline.min(ready_at);
-        } else {
-            frame_budget.charge(*now, links.release_paced());
-        }
+    fn iter_hosts(&self) -> impl Iterator<Item = &ShardHost> {
+        self.shards.iter().filter_map(|local| local.host.as_deref())
+    }
+
+    fn iter_hosts_mut(&mut self) -> impl Iterator<Item = &mut ShardHost> {
+        self.shards.iter_mut().filter_map(|local| local.host.as_deref_mut())
     }
 }

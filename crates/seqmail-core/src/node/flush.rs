@@ -12,11 +12,6 @@ use crate::storage::Owner;
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
-/// While turns keep coming, a record collects them for this long, or for the batching delay. An
-/// idle node seals at once.
-const MIN_BUSY_SEAL_DELAY: Duration = Duration::from_millis(5);
-/// A record that holds only cleanup waits this long for a turn to share it with.
-const CLEANUP_SEAL_DELAY: Duration = Duration::from_millis(500);
 
 impl Node {
     /// Call after a batch of events, when no turn is ready, at least every millisecond while turns
@@ -27,6 +22,7 @@ impl Node {
             self.handle_tick();
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
+        self.schedule.handle_flush(now, self.has_ready_turn());
         loop {
             while let Some((message, body)) = self.environment.links.loopback.pop_front() {
                 let result =
@@ -49,13 +45,10 @@ impl Node {
                 break;
             }
         }
-        self.transmit_urgent_acks();
         if self.outbox.is_admission_changed {
             self.update_admission();
         }
-        let throttled_until = self.update_timer_throttle();
-        self.wake_actors(throttled_until);
-        self.wake_late_timers(throttled_until);
+        self.wake_actors();
         self.truncate_journal();
         self.load.record_flush(now, self.has_ready_turn());
         let is_disk_stalled = self.is_disk_stalled();
@@ -95,12 +88,9 @@ impl Node {
         }
         self.controller.handle_tick(now, self.tables.table.as_ref(), &environment.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
-        self.batching.handle_tick(now, delivery_count, &environment.config.limits);
-        environment.links.max_deferred_bytes = if self.batching.get_delay().is_zero() {
-            0
-        } else {
-            environment.config.limits.part_bytes
-        };
+        self.schedule.handle_tick(now, delivery_count, &environment.config.limits);
+        environment.links.max_deferred_bytes =
+            if self.schedule.is_batching() { environment.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
@@ -118,6 +108,7 @@ impl Node {
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();
+        self.measure_backlog();
         self.expire_snapshots();
         self.expire_pause();
         self.process_crashes();
@@ -158,14 +149,11 @@ impl Node {
             local.open_since =
                 log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
             if let Some((is_awaited, open_since)) = local.open_since {
-                let delay = match (is_awaited, is_busy) {
-                    (true, false) => Duration::ZERO,
-                    (true, true) => MIN_BUSY_SEAL_DELAY.max(self.batching.get_delay()),
-                    (false, _) => CLEANUP_SEAL_DELAY,
-                };
+                let delay = self.schedule.get_seal_delay(is_awaited, is_busy);
                 if now - open_since >= delay || local.is_record_full(limits) {
                     local.replica.seal_record(environment);
                     local.open_since = None;
+                    self.schedule.counts.records += 1;
                 } else {
                     self.deadline = self.deadline.min(open_since + delay);
                 }

@@ -3,7 +3,6 @@
 //! Inputs only update state. [`Node::flush`] does the work that benefits from batching, so the
 //! driver decides how much is batched by how often it flushes.
 
-mod batching;
 mod clients;
 mod clocks;
 mod crashes;
@@ -11,17 +10,16 @@ mod delays;
 mod dispatch;
 pub(crate) mod divergence;
 mod flush;
-mod frame_budget;
 mod imports;
 mod load;
 mod metrics;
 mod pause;
 mod peers;
-mod round;
+mod schedule;
 mod shards;
 mod snapshots;
 mod table;
-mod timer_throttle;
+mod timer_admission;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,19 +27,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-pub(crate) use self::frame_budget::FrameBudget;
 pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
-use self::batching::Batching;
 use self::clocks::PeerClocks;
 use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
-use self::round::Round;
+use self::schedule::CommitSchedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
-use self::timer_throttle::TimerThrottle;
+use self::timer_admission::TimerAdmission;
 use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -102,12 +98,9 @@ pub struct Node {
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
     window_budget: WindowBudget,
     outbox: Outbox,
-    batching: Batching,
-    round: Round,
-    timer_throttle: TimerThrottle,
+    schedule: CommitSchedule,
+    timer_admission: TimerAdmission,
     received_count: u64,
-    /// Since when the outbox has had something to transmit.
-    transmit_pending_since: Option<Instant>,
     controller: Controller,
     reporter: Reporter,
     load: LoadMeter,
@@ -158,7 +151,6 @@ impl Node {
                 config.limits.repair_bytes_per_second,
                 Duration::from_millis(100),
             ),
-            frame_budget: FrameBudget::default(),
             next_nonce: 0,
             meter: Meter::new(now.monotonic),
             config,
@@ -180,11 +172,9 @@ impl Node {
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(&environment.config),
-            batching: Batching::default(),
-            round: Round::default(),
-            timer_throttle: TimerThrottle::new(&environment.config.limits),
+            schedule: CommitSchedule::default(),
+            timer_admission: TimerAdmission::new(&environment.config.limits),
             received_count: 0,
-            transmit_pending_since: None,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),
             load: LoadMeter::default(),
@@ -276,8 +266,8 @@ impl Node {
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
         self.measure_turn(turn);
-        self.timer_throttle.record_turn(turn);
-        self.batching.record_turn(turn);
+        self.timer_admission.record_turn(turn);
+        self.schedule.record_turn(self.environment.now, turn);
         self.load.record_turn_end(self.environment.now, turn.owner.shard);
         if !self.run.is_running() {
             return self.discard_turn(turn);

@@ -124,8 +124,7 @@ impl Node {
                     if matches!(message, ReplicationMessage::Update(header, _) if header.is_last)
                         && !local.replica.copy.is_ready_standby(environment.config.node_id)
                     {
-                        let delay = self.batching.get_timer_delay();
-                        self.round.handle_record(environment.now, shard, delay);
+                        self.schedule.handle_record(environment.now, shard);
                     }
                     local.replica.handle_message(peer, epoch, message, body, environment)?;
                 }
@@ -198,7 +197,7 @@ impl Node {
         data: &Bytes,
     ) -> Result<(), DecodeError> {
         let now = self.environment.now;
-        self.batching.handle_data(now, peer);
+        self.schedule.handle_data(now, peer);
         visit_sections(data, |section| {
             if let Some((host, _)) = self.shards.get_host(section.shard)
                 && host.is_lane_open(peer, section.lane_id)

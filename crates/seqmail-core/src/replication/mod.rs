@@ -33,7 +33,7 @@ use crate::id::{Epoch, NodeId, Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
 use crate::link::Links;
-use crate::node::{FrameBudget, Meter};
+use crate::node::Meter;
 use crate::placement::{Assignment, Table};
 use crate::rate_limit::RateLimit;
 use crate::storage::{Priority, Storage};
@@ -47,7 +47,6 @@ pub(crate) struct Environment {
     pub storage: Storage,
     pub evidence: Evidence,
     pub repair_limit: RateLimit,
-    pub frame_budget: FrameBudget,
     pub next_nonce: u64,
     pub meter: Meter,
 }

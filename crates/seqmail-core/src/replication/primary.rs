@@ -160,7 +160,7 @@ impl Primary {
                 self.uncommitted_bytes -= record.byte_count;
                 let latency = environment.now - record.sealed_at;
                 environment.meter.counters.commit_latency.record(latency, 1);
-                environment.frame_budget.record_commit(latency);
+                environment.links.pacer.record_commit(latency);
                 self.uncommitted.pop_front();
             }
         }

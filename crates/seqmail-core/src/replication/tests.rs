@@ -48,7 +48,6 @@ fn build_environment(node: NodeHello) -> Environment {
         links: Links::new(hello, &config),
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
-        frame_budget: Default::default(),
         evidence: Default::default(),
         next_nonce: 0,
         meter: Default::default(),

@@ -19,6 +19,7 @@ mod requests;
 mod routes;
 mod scheduler;
 mod stale_votes;
+mod step_cohorts;
 mod steps;
 mod suspension;
 mod timer_queue;
@@ -33,6 +34,7 @@ use rustc_hash::FxHashMap;
 
 pub(crate) use self::pacing::Room;
 pub(crate) use self::requests::NameOwner;
+pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;
 
 use self::cut::OutputHold;
@@ -45,6 +47,7 @@ use self::reclamation::Reclamation;
 use self::requests::Session;
 use self::routes::InstalledRoutes;
 use self::scheduler::{Schedule, Scheduler, TurnState};
+use self::step_cohorts::StepCohorts;
 use self::steps::StepState;
 use self::turns::Failures;
 use crate::format::client::Response;
@@ -67,6 +70,7 @@ pub(crate) struct ShardHost {
     /// Indexed by slot, like the image's actors.
     cells: Vec<Cell>,
     scheduler: Scheduler,
+    pub step_cohorts: StepCohorts,
     inbox: Inbox,
     arrivals: Arrivals,
     routes: InstalledRoutes,
@@ -137,6 +141,7 @@ impl ShardHost {
             slots: FxHashMap::default(),
             cells: Vec::new(),
             scheduler: Scheduler::default(),
+            step_cohorts: StepCohorts::default(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
             routes: InstalledRoutes::default(),

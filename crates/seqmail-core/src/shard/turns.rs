@@ -80,7 +80,7 @@ impl ShardHost {
         turn: &mut Turn,
     ) -> bool {
         self.deliver_arrivals(log);
-        let Some(slot) = self.scheduler.pop_ready_actor() else { return false };
+        let Some(slot) = self.pop_ready_actor(log) else { return false };
         self.prefetch_next_actors(log);
         let room = Room::new(admission, limits, self.shard, log);
         let cell = &mut self.cells[slot as usize];
@@ -327,6 +327,9 @@ impl ShardHost {
         log.record_sends(slot, &turn.context);
         self.record_receipts(slot, limits, log);
         self.record_step_changes(slot, &turn.context, turn.is_step, log);
+        if turn.is_step {
+            self.join_next_cohort(slot, log);
+        }
         let schedule = &mut self.cells[slot as usize].schedule;
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));

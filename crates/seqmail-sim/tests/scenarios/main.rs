@@ -15,6 +15,7 @@ mod overload;
 mod ownership;
 mod reclamation;
 mod regressions;
+mod schedule;
 mod slow_links;
 mod stale_disks;
 mod standbys;

@@ -1,0 +1,155 @@
+//! Paces the frames that carry data and acknowledgements. They leave in *sweeps* of one frame for
+//! each peer that has any.
+//!
+//! A frame costs far more per write than per byte, at both ends and in the network. A saturated
+//! machine that keeps writing small frames has no time left to drain its backlog, so sweeps get
+//! rarer as the node's commits slow down. `journal/lab-scale.md` has the measurements.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem;
+use std::time::Duration;
+
+use crate::id::NodeId;
+use crate::rate_limit::RateLimit;
+use crate::time::Instant;
+
+/// On average, from 8,000 frames a second down to 800.
+const MIN_FRAME_INTERVAL: Duration = Duration::from_micros(125);
+const MAX_FRAME_INTERVAL: Duration = Duration::from_micros(1250);
+/// The node may write this many frames in the time that a typical commit takes.
+const FRAMES_PER_COMMIT_LATENCY: u32 = 100;
+const BURST: Duration = Duration::from_millis(10);
+/// Each commit moves the estimate of the median by this fraction of its value.
+const MEDIAN_STEP_DIVISOR: u32 = 8;
+/// A sweep leaves in slices of this many frames. Between them the node reads its sockets, so its
+/// primaries' records do not wait for the whole sweep.
+const SLICE_FRAME_COUNT: usize = 32;
+
+pub(crate) struct FramePacer {
+    node_id: NodeId,
+    /// The peers of the next sweep.
+    waiting: BTreeSet<NodeId>,
+    /// The rest of the current sweep.
+    sweep: VecDeque<NodeId>,
+    /// An estimate of the median, which one slow backup does not move.
+    commit_latency: Duration,
+    /// In microseconds, because the cost of a frame varies.
+    budget: RateLimit,
+}
+
+impl FramePacer {
+    pub(super) fn new(node_id: NodeId) -> Self {
+        Self {
+            node_id,
+            waiting: BTreeSet::new(),
+            sweep: VecDeque::new(),
+            commit_latency: Duration::ZERO,
+            budget: RateLimit::new(1_000_000, BURST),
+        }
+    }
+
+    pub fn record_commit(&mut self, latency: Duration) {
+        let step = (self.commit_latency / MEDIAN_STEP_DIVISOR).max(MIN_FRAME_INTERVAL);
+        self.commit_latency =
+            latency.clamp(self.commit_latency.saturating_sub(step), self.commit_latency + step);
+    }
+
+    pub fn get_commit_latency(&self) -> Duration {
+        self.commit_latency
+    }
+
+    /// Returns when the next sweep may start. `Instant::NEVER` while one is in progress.
+    pub fn get_next_sweep(&self) -> Instant {
+        if self.sweep.is_empty() { self.budget.get_ready_at() } else { Instant::NEVER }
+    }
+
+    pub(super) fn add_peers(&mut self, peers: impl IntoIterator<Item = NodeId>) {
+        self.waiting.extend(peers);
+    }
+
+    /// Call when another frame has carried what `peer` was waiting for.
+    pub(super) fn remove_peer(&mut self, peer: NodeId) {
+        self.waiting.remove(&peer);
+    }
+
+    /// Returns when `take_due_peers` has a result.
+    pub(super) fn get_deadline(&self) -> Instant {
+        match (self.sweep.is_empty(), self.waiting.is_empty()) {
+            (false, _) => Instant(0),
+            (true, false) => self.budget.get_ready_at(),
+            (true, true) => Instant::NEVER,
+        }
+    }
+
+    /// Returns the peers to write to now, in order.
+    pub(super) fn take_due_peers(&mut self, now: Instant) -> Vec<NodeId> {
+        if now < self.get_deadline() {
+            return Vec::new();
+        } else if self.sweep.is_empty() {
+            self.start_sweep(now);
+        }
+        self.sweep.drain(..self.sweep.len().min(SLICE_FRAME_COUNT)).collect()
+    }
+
+    /// Each node starts at its successor, so that no receiver gets every node's frame at once.
+    fn start_sweep(&mut self, now: Instant) {
+        self.sweep.extend(mem::take(&mut self.waiting));
+        self.sweep.rotate_left(self.sweep.partition_point(|peer| *peer < self.node_id));
+        let interval = (self.commit_latency / FRAMES_PER_COMMIT_LATENCY)
+            .clamp(MIN_FRAME_INTERVAL, MAX_FRAME_INTERVAL);
+        self.budget.charge(now, (interval * self.sweep.len() as u32).as_micros() as usize);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the order of one sweep to 200 peers.
+    fn run_sweep(pacer: &mut FramePacer) -> Vec<u64> {
+        pacer.add_peers((0..=200).filter(|id| *id != 150).map(NodeId));
+        let mut order = Vec::new();
+        while pacer.get_deadline() != Instant::NEVER {
+            let peers = pacer.take_due_peers(pacer.get_deadline());
+            assert!((1..=SLICE_FRAME_COUNT).contains(&peers.len()));
+            order.extend(peers.iter().map(|peer| peer.0));
+            assert_eq!(pacer.get_next_sweep() == Instant::NEVER, order.len() < 200);
+        }
+        order
+    }
+
+    /// Returns the wait after one sweep.
+    fn measure_wait(latencies_ms: &[u64]) -> Duration {
+        let mut pacer = FramePacer::new(NodeId(150));
+        for latency in latencies_ms.iter().cycle().take(400) {
+            pacer.record_commit(Duration::from_millis(*latency));
+        }
+        run_sweep(&mut pacer);
+        pacer.get_next_sweep() + BURST - Instant(0)
+    }
+
+    #[test]
+    fn sweep_starts_at_the_successor_and_reaches_each_peer_once() {
+        let order = run_sweep(&mut FramePacer::new(NodeId(150)));
+        assert_eq!(order, Vec::from_iter((151..=200).chain(0..150)));
+    }
+
+    #[test]
+    fn slow_commits_shrink_the_budget_and_one_slow_backup_does_not() {
+        assert_eq!(measure_wait(&[2]), 200 * MIN_FRAME_INTERVAL);
+        assert_eq!(measure_wait(&[2, 2, 2, 2, 2, 2, 2, 700]), 200 * MIN_FRAME_INTERVAL);
+        assert_eq!(measure_wait(&[50]), Duration::from_millis(100));
+        assert_eq!(measure_wait(&[700]), 200 * MAX_FRAME_INTERVAL);
+    }
+
+    #[test]
+    fn peer_waits_for_the_next_sweep_unless_another_frame_leaves_first() {
+        let mut pacer = FramePacer::new(NodeId(150));
+        run_sweep(&mut pacer);
+        pacer.add_peers([NodeId(1), NodeId(2)]);
+        pacer.remove_peer(NodeId(1));
+        let next_sweep = pacer.get_next_sweep();
+        assert_eq!(pacer.take_due_peers(Instant(next_sweep.0 - 1)), []);
+        assert_eq!(pacer.take_due_peers(next_sweep), [NodeId(2)]);
+    }
+}

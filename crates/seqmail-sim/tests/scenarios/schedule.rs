@@ -1,0 +1,69 @@
+//! The commit schedule: what a step costs, and what waits for a slow actor.
+
+use std::time::Duration;
+
+use seqmail_core::format::peer::LaneMessage;
+use seqmail_sim::{StepGraph, Vertex, World, WorldConfig, assert_scenario};
+
+use crate::steps::get_vertex;
+use crate::support::*;
+
+const MESH_SIZE: usize = 60;
+
+/// Every node counts as busy. Each of the first `MESH_SIZE` vertices has three voters among them.
+fn build_mesh(seed: u64, step_count: usize) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    config.limits.batching_messages_per_second = 100;
+    let build_vertex = |index: usize| Vertex {
+        voters: [1, 7, 23].map(|offset| (index + offset) % MESH_SIZE).into(),
+        step_time: Duration::ZERO,
+    };
+    let vertices = (0..MESH_SIZE).map(build_vertex).collect();
+    config.workload.step_graph = StepGraph { vertices, step_count, rewiring_period: None };
+    config
+}
+
+/// Runs until vertex 0 has run `step_count` steps, and returns the time.
+fn run_steps(world: &mut World, step_count: usize) -> Outcome<Duration> {
+    let (voter, actor) = (get_vertex(world, 1), get_vertex(world, 0));
+    world.run_until("the steps have run", |world| {
+        world.get_pair_totals(voter, actor).handled_count >= step_count
+    })?;
+    Ok(world.get_totals().simulated_time)
+}
+
+#[test]
+fn step_costs_one_data_message_on_each_link() {
+    assert_scenario(
+        |seed| build_mesh(seed, 110),
+        |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            run_steps(world, 60)?;
+            world.start_capture();
+            run_steps(world, 100)?;
+            let count = world.count_lane_messages(|lane| matches!(lane, LaneMessage::Data { .. }));
+            assert!(count <= 42 * 5 * 4, "{count} data messages in 40 steps");
+            world.check_convergence()
+        },
+    );
+}
+
+#[test]
+fn slow_step_actor_does_not_set_the_rate_of_actors_that_it_does_not_vote_for() {
+    const SLOW_STEP_TIME: Duration = millis(200);
+    let build_config = |seed| {
+        let mut config = build_mesh(seed, 110);
+        let slow = Vertex { voters: vec![MESH_SIZE], step_time: SLOW_STEP_TIME };
+        config.workload.step_graph.vertices.push(slow);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let start = run_steps(world, 1)?;
+        let step_time = (run_steps(world, 100)? - start) / 99;
+        assert!(step_time < SLOW_STEP_TIME / 8, "{step_time:?}");
+        world.check_convergence()
+    });
+}
