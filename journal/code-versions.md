@@ -56,6 +56,27 @@ So did a script that parses the launch's own `config.toml`, and an experiment th
 The launcher starts as a plain script, so it records only from `import seqmail` on. A node starts from the copy and sees
 every read, so it refuses an earlier one. Native code that opens a file itself is not seen, and neither is a Rust program.
 
+## Other files, and environment variables
+
+`np.loadtxt("rates.txt")` and `os.environ["RATE"]` had the same fault. Files now count whatever their suffix. A data set is not copied:
+its digest is part of the code, so a change stops the node and names the file.
+
+- The wrong assumption was that replacing `builtins.open` sees every read. `numpy.loadtxt` keeps the function from its own import, so every
+  dictionary that holds it is now updated.
+- A cache that the launcher writes and the nodes read is in no copy. A file that appears later, and that `glob` finds, is in none either.
+  The modification time tells them apart: only a file newer than the copy is an error. The next launch reads the cache, and so names it as
+  a change. Treating written files as code was rejected, because logs differ in every process.
+
+| Option for variables | Why not, or why |
+|-|-|
+| Keep the whole environment | Most of it describes one host, and it holds credentials |
+| Wrap `os.environ` until `app.main()` | Misses a read in a handler, and one before `import seqmail`, where scripts set `OMP_NUM_THREADS` |
+| Find `os.getenv("NAME")` in the syntax tree | Misses a helper function |
+| Any string literal of the code that names a variable that is set | Chosen. It has no state, and gives each process the same answer. A name that a library builds is missed. |
+
+Comparing digests alone would stop a requeued job whose shell differs, so the copy holds the values. A node does not compare a restored
+value, because `os.environ["FLAGS"] += ...` changes it again in each process.
+
 ## Changed code at the next launch
 
 Keeping the old code silently is right for an edit that was meant for another experiment, and wrong for a fix: the user

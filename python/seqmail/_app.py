@@ -3,6 +3,7 @@
 import atexit
 import dataclasses
 import inspect
+import os
 import sys
 from collections.abc import Callable, Iterable
 from pathlib import Path
@@ -41,16 +42,28 @@ class App:
     Nodes and named clients connect only if their name, version and seed are equal. Nodes also
     compare their code: the script and the user's modules, or else `code_version`, such as a commit
     id. The application then answers for giving different code a different `code_version`.
+
+    The code includes the files that the script reads as it starts, and the environment variables
+    that it names. `host_inputs` lists the variables, files and directories that may differ.
     """
 
     def __init__(
-        self, name: str, version: str | int = 1, *, seed: int = 0, code_version: str | None = None
+        self,
+        name: str,
+        version: str | int = 1,
+        *,
+        seed: int = 0,
+        code_version: str | None = None,
+        host_inputs: Iterable[str | os.PathLike[str]] = (),
     ) -> None:
         _check_integer("seed", seed, 0, 2**64 - 1)
         self._name = name
         self._version = f"{version} with seed {seed}" if seed else str(version)
         self._seed = seed
         self._code_version = code_version
+        if isinstance(host_inputs, str):
+            raise TypeError(f"host_inputs must be a list of names and paths, not {host_inputs!r}")
+        self._host_inputs = [os.fspath(entry) for entry in host_inputs]
         self._types: list[ActorType] = []
         self._hooks = Hooks()
         self._application: _native.Application | None = None
@@ -136,7 +149,7 @@ class App:
         if sys.argv[1:2] not in (["launch"], ["drive"], ["node"]):
             return {}
         class_modules = [actor_type.actor_class.__module__ for actor_type in self._types]
-        return freeze_code([*self._creator_names[:1], *class_modules])
+        return freeze_code([*self._creator_names[:1], *class_modules], self._host_inputs)
 
     def _add_type(self, new_type: "ActorType") -> None:
         actor_class, group = new_type.actor_class, new_type.group

@@ -5,6 +5,7 @@ import contextlib
 import importlib.util
 import json
 import multiprocessing.spawn
+import os
 import pkgutil
 import sys
 import tempfile
@@ -15,7 +16,7 @@ from pathlib import Path
 from types import ModuleType
 from typing import Any
 
-from seqmail._errors import SeqmailError
+from seqmail._environment import find_environment_files
 from seqmail._main_module import get_import_name
 from seqmail._process import get_own_command
 from seqmail._saved_code import SavedCodeFinder, SavedSourceLoader, run_saved_code
@@ -26,15 +27,16 @@ from seqmail._user_code import get_root, is_library_root
 _ANY_MODULE = "*"
 
 
-def freeze_code(application_modules: Iterable[str]) -> dict[str, bytes]:
+def freeze_code(application_modules: Iterable[str], host_inputs: list[str]) -> dict[str, bytes]:
     """Returns the code's files by relative path. Later imports get exactly that content.
 
     The packages of `application_modules` count as the user's even if they are installed.
+    `host_inputs` are the environment variables and the paths that do not count.
     """
     collector = _Collector({name.partition(".")[0] for name in application_modules})
     finder = next((entry for entry in sys.meta_path if isinstance(entry, SavedCodeFinder)), None)
     if startup_files := StartupFiles.installed:
-        collector.add_startup_files(startup_files)
+        collector.add_startup_files(startup_files, host_inputs)
     for name, module in list(sys.modules.items()):
         collector.add_loaded_module(name, module)
     if finder is None:
@@ -43,7 +45,9 @@ def freeze_code(application_modules: Iterable[str]) -> dict[str, bytes]:
     finder.is_refused = collector.is_late_user_module
     _pass_code_to_child_processes(finder, startup_files)
     # A module that did not come from the copy must equal it, or the launch refuses this process.
-    return finder.files | collector.files
+    files = finder.files | collector.files
+    # A saved variable has been restored, and the script may have changed it since.
+    return find_environment_files(files, host_inputs) | files
 
 
 def build_saved_code_command() -> tuple[str, list[str]] | None:
@@ -112,14 +116,11 @@ class _Collector:
         self._specs: dict[str, ModuleSpec | None] = {}
         self._startup_paths: set[Path] = set()
 
-    def add_startup_files(self, startup_files: StartupFiles) -> None:
-        self.files |= startup_files.uninstall()
+    def add_startup_files(self, startup_files: StartupFiles, host_inputs: list[str]) -> None:
+        startup_files.uninstall()
+        ignored_paths = [Path(os.path.abspath(entry)) for entry in host_inputs]  # noqa: PTH100
+        self.files |= startup_files.read_files(ignored_paths)
         self._startup_paths = startup_files.read_paths
-        if startup_files.early_paths:
-            raise SeqmailError(
-                f"the script reads {startup_files.early_paths[0]} before `import seqmail`, so the "
-                "run cannot keep its content; import seqmail first"
-            )
 
     def add_loaded_module(self, name: str, module: ModuleType) -> None:
         # Any other attribute access would load a lazy module.

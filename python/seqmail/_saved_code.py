@@ -9,12 +9,16 @@ import importlib.abc
 import importlib.machinery
 import importlib.util
 import json
+import os
 import runpy
 import sys
 from collections.abc import Callable, Sequence
 from importlib.machinery import EXTENSION_SUFFIXES, ModuleSpec
 from pathlib import Path
 from types import CodeType, ModuleType
+
+# The key of an environment variable's value in the code, up to its name
+ENVIRONMENT_PREFIX = "environment-variables/"
 
 
 class SavedCodeFinder(importlib.abc.MetaPathFinder):
@@ -105,6 +109,8 @@ def run_saved_code() -> None:
     (path_entries, script_key, command), directory = json.loads(sys.argv[1]), Path(sys.argv[2])
     paths = filter(Path.is_file, directory.rglob("*"))
     files = {path.relative_to(directory).as_posix(): path.read_bytes() for path in paths}
+    for key in filter(lambda key: key.startswith(ENVIRONMENT_PREFIX), files):
+        os.environ[key.removeprefix(ENVIRONMENT_PREFIX)] = os.fsdecode(files[key])
     finder = SavedCodeFinder(files, directory)
     sys.meta_path.insert(0, finder)
     sys.path[:0], sys.argv[:3] = path_entries, command

@@ -1,40 +1,47 @@
-"""Treats the configuration files that a script reads as it starts like its code.
+"""Treats the files that a script reads as it starts like its code.
 
 Their content becomes the script's constants, so an edit would otherwise reach a restarted node.
 This module imports only the standard library, because `_saved_code` loads it before the script.
 """
 
 import builtins
+import gc
+import hashlib
 import io
 import os
 import sys
-from collections.abc import Callable
+from collections import Counter, defaultdict
+from collections.abc import Callable, Collection
 from importlib.machinery import SourceFileLoader
 from pathlib import Path
 from types import CodeType, FrameType
 from typing import Any
 
-# Other files are data or caches, which may be large or differ between hosts.
-_SUFFIXES = (".cfg", ".conf", ".gin", ".ini", ".json", ".py", ".toml", ".yaml", ".yml")
-_MAX_FILE_BYTES = 16 << 20
+CONFIGURATION_SUFFIXES = (".cfg", ".conf", ".gin", ".ini", ".json", ".py", ".toml", ".yaml", ".yml")
+# A larger file, and a directory with more startup files, is a data set. The run keeps its digest.
+_MAX_COPIED_BYTES = 16 << 20
+_MAX_COPIED_FILE_COUNT = 100
+# Every process would read all of a larger file, so its size and modification time stand for it.
+_MAX_HASHED_BYTES = 1 << 30
+_SYSTEM_DIRECTORIES = "/dev", "/etc", "/proc", "/sys", "/usr/lib", "/usr/share"
 
 _open, _open_code, _get_code = io.open, io.open_code, SourceFileLoader.get_code
 
 
 class StartupFiles:
-    """Records each such file, or reads it from `saved_directory` if that is not `None`."""
+    """Records each such file, and reads it from `saved_directory` if that has a copy."""
 
     # The instance that `install` was called on, until `uninstall`.
     installed: "StartupFiles | None" = None
 
     def __init__(self, script_directory: Path, saved_directory: Path | None) -> None:
         self.script_directory, self.saved_directory = script_directory, saved_directory
-        # By key in the code. Only without `saved_directory`.
-        self.files: dict[str, bytes] = {}
         self.read_paths: set[Path] = set()
         self.written_paths: set[Path] = set()
         # Read before `import seqmail`, where the launcher cannot have recorded them.
         self.early_paths: list[Path] = []
+        # Of the files that were not read from `saved_directory`
+        self._stamps: dict[Path, tuple[int, int]] = {}
 
     def install(self) -> None:
         def open_file(file: Any, mode: str = "r", *arguments: Any, **options: Any) -> Any:
@@ -52,48 +59,95 @@ class StartupFiles:
             spec = getattr(sys.modules.get(fullname), "__spec__", None)
             is_import = getattr(spec, "_initializing", False)
             if not is_import and (saved_path := self._find_saved_path(loader.path, "rb")):
-                return loader.source_to_code(saved_path.read_bytes(), loader.path)
+                with _open(saved_path, "rb") as stream:
+                    return loader.source_to_code(stream.read(), loader.path)
             return _get_code(loader, fullname)
 
         StartupFiles.installed = self
         _replace_functions(open_file, open_code, get_code)
 
-    def uninstall(self) -> dict[str, bytes]:
-        """Returns the recorded files, other than those that the script has written or removed."""
+    def uninstall(self) -> None:
         StartupFiles.installed = None
         _replace_functions(_open, _open_code, _get_code)
-        paths = filter(Path.exists, self.read_paths - self.written_paths)
-        return {key: self.files[key] for key in map(self._get_key, paths) if key in self.files}
+
+    def read_files(self, ignored_paths: Collection[Path]) -> dict[str, bytes]:
+        """Returns the content or the digest of each file, by its key in the code."""
+
+        def is_code(path: Path) -> bool:
+            is_ignored = any(map(path.is_relative_to, ignored_paths))
+            return not is_ignored and path not in self.written_paths and path.is_file()
+
+        if early_path := next(filter(is_code, self.early_paths), None):
+            raise ValueError(
+                f"the script reads {early_path} before `import seqmail`, so the run cannot keep "
+                "its content; import seqmail first, or add the file to host_inputs of the App"
+            )
+        paths = sorted(
+            path for path in self._stamps if is_code(path) and not self._is_launcher_output(path)
+        )
+        file_counts = Counter(path.parent for path in paths)
+        files: defaultdict[str, bytes] = defaultdict(bytes)
+        for path in paths:
+            stamp, (file_key, directory_key) = self._stamps[path], self._get_digest_keys(path)
+            if self._is_saved(directory_key) or file_counts[path.parent] > _MAX_COPIED_FILE_COUNT:
+                digest_input = files[directory_key] + os.fsencode(path.name) + _compute_digest(path)
+                files[directory_key] = hashlib.sha256(digest_input).digest()
+            elif self._is_saved(file_key) or stamp[0] > _MAX_COPIED_BYTES:
+                files[file_key] = _compute_digest(path)
+            else:
+                files[self._get_key(path)] = path.read_bytes()
+            if _get_stamp(path) != stamp:
+                raise ValueError(f"{path} has changed while the script was starting; start again")
+        return dict(files)
+
+    def _is_saved(self, key: str) -> bool:
+        return self.saved_directory is not None and (self.saved_directory / key).is_file()
+
+    def _is_launcher_output(self, path: Path) -> bool:
+        """Whether the copy lacks an older file, such as a cache that the script has built."""
+        if self.saved_directory is None or any(map(self._is_saved, self._get_digest_keys(path))):
+            return False
+        return self._stamps[path][1] <= self.saved_directory.stat().st_mtime_ns
+
+    def _get_digest_keys(self, path: Path) -> tuple[str, str]:
+        file_key, parent_key = (
+            self._get_key(entry, "startup-data") for entry in (path, path.parent)
+        )
+        return file_key, f"{parent_key}/*"
 
     def _find_saved_path(self, file: object, mode: str) -> Path | None:
         if StartupFiles.installed is not self or not isinstance(file, str | bytes | os.PathLike):
             return None
         # Symbolic links stay, since an experiment may be selected by changing one.
         path = Path(os.path.abspath(os.fsdecode(file)))  # noqa: PTH100
-        if path.suffix not in _SUFFIXES or not _is_user_path(path) or not _is_user_import():
+        if not _is_user_path(path) or self._is_tool_file(path) or not _is_user_import():
             return None
         if not set(mode) <= set("rbt"):
             self.written_paths.add(path)
         if path in self.written_paths:
             return None
-        key = self._get_key(path)
-        if self.saved_directory and (self.saved_directory / key).is_file():
+        if self.saved_directory and (saved := self.saved_directory / self._get_key(path)).is_file():
             self.read_paths.add(path)
-            return self.saved_directory / key
-        if os.access(path, os.R_OK) and path.is_file() and path.stat().st_size <= _MAX_FILE_BYTES:
+            return saved
+        if os.access(path, os.R_OK) and path.is_file():
             if "seqmail" not in sys.modules:
                 self.early_paths.append(path)
-            elif self.saved_directory is None:
+            else:
                 self.read_paths.add(path)
-                with _open(path, "rb") as stream:
-                    self.files[key] = stream.read()
+                self._stamps.setdefault(path, _get_stamp(path))
         return None
 
-    def _get_key(self, path: Path) -> str:
+    def _is_tool_file(self, path: Path) -> bool:
+        """Such as `~/.netrc` or `.git/HEAD`, which a library reads for itself."""
+        parts = set(path.parts) - set(self.script_directory.parts)
+        is_hidden = any(part.startswith(".") for part in parts)
+        return is_hidden and path.suffix not in CONFIGURATION_SUFFIXES
+
+    def _get_key(self, path: Path, prefix: str = "startup-files") -> str:
         """The hyphen keeps it from being the key of a module."""
         if path.is_relative_to(self.script_directory):
-            return f"startup-files/{path.relative_to(self.script_directory)}"
-        return f"startup-files-absolute{path}"
+            return str(prefix / path.relative_to(self.script_directory))
+        return f"{prefix}-absolute{path}"
 
 
 def record_startup_files() -> None:
@@ -107,19 +161,30 @@ def record_startup_files() -> None:
 
 def _replace_functions(*functions: Callable[..., Any]) -> None:
     open_file, open_code, get_code = functions
-    for owner, name, function in [
-        (builtins, "open", open_file),
-        (io, "open", open_file),
-        (io, "open_code", open_code),
-        (SourceFileLoader, "get_code", get_code),
-    ]:
-        setattr(owner, name, function)
+    # Besides `builtins` and `io`, libraries hold their own references, as `numpy.loadtxt` does.
+    old_function, excluded = builtins.open, (globals(), vars(sys.modules["_io"]))
+    for holder in gc.get_referrers(old_function):
+        if type(holder) is dict and not any(holder is other for other in excluded):
+            holder |= {key: open_file for key, value in holder.items() if value is old_function}
+    io.open_code, SourceFileLoader.get_code = open_code, get_code  # type: ignore[method-assign]
+
+
+def _get_stamp(path: Path) -> tuple[int, int]:
+    status = path.stat()
+    return status.st_size, status.st_mtime_ns
+
+
+def _compute_digest(path: Path) -> bytes:
+    if (stamp := _get_stamp(path))[0] > _MAX_HASHED_BYTES:
+        return repr(stamp).encode()
+    with path.open("rb") as stream:
+        return hashlib.file_digest(stream, "sha256").digest()
 
 
 def _is_user_path(path: Path) -> bool:
     return (
         {"site-packages", "dist-packages", ".cache"}.isdisjoint(path.parts)
-        and not path.is_relative_to("/etc")
+        and not any(map(path.is_relative_to, _SYSTEM_DIRECTORIES))
         and not path.is_relative_to(Path(os.__file__).parent)
         and not path.is_relative_to(Path(__file__).parent)
     )

@@ -1,0 +1,137 @@
+"""A run keeps or compares the environment variables and data files that its script uses."""
+
+import os
+import signal
+import subprocess
+import sys
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from test_code_versions import LAUNCH, read_values, run_python, wait_until, write_files
+
+SCRIPT = """
+import json, os, pathlib
+os.environ["FLAGS"] = os.environ.get("FLAGS", "") + " --appended"
+import numpy as np
+import seqmail
+
+app = seqmail.App("script", host_inputs=["SCRATCH", "host.txt"])
+
+def get_setting(name):
+    return int(os.getenv(f"MODEL_{name}", 1))
+
+if not os.path.exists("cache.npy"):
+    np.save("cache.npy", np.arange(3))
+else:
+    np.load("cache.npy")
+UNUSED = os.getenv("SCRATCH"), os.getenv("API_TOKEN"), pathlib.Path("host.txt").read_text()
+VALUES = [
+    get_setting("GAIN"),
+    int(np.loadtxt("rate.txt")),
+    int(np.load("weights.npy")[0]),
+    int(np.load("large.npy", mmap_mode="r")[-1]),
+    max(int(path.read_text()) for path in pathlib.Path("samples").iterdir()),
+    sum(int(path.read_text()) for path in pathlib.Path().glob("*.term")),
+]
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key):
+        self.values = None
+
+    def handle(self, context, sender, message):
+        self.values = [*VALUES, int(os.environ["RATE"])]
+
+@app.on_start
+def supply_input(run):
+    run.wait_until(lambda: pathlib.Path("waiting").touch() or not pathlib.Path("hold").exists())
+    for key in range(24):
+        run.send(seqmail.Address(Cell, key), None)
+
+@app.finish_when
+def is_finished(run):
+    return all(cell and cell.values for cell in run.client.read_many(Cell, range(24)))
+
+@app.on_finish
+def write_results(run):
+    rows = [cell.values for cell in run.client.read_many(Cell, range(24))]
+    (run.results_directory / "values.json").write_text(json.dumps(rows))
+
+if __name__ == "__main__":
+    app.main()
+"""
+EXPECTED_VALUES = [[1] * 7] * 24
+LARGE_BYTE_COUNT = 17 << 20
+
+
+@pytest.fixture(autouse=True)
+def set_variables(monkeypatch: pytest.MonkeyPatch) -> None:
+    for name in ("RATE", "MODEL_GAIN", "SCRATCH", "API_TOKEN"):
+        monkeypatch.setenv(name, "1")
+
+
+@contextmanager
+def start_held_launch(directory: Path) -> Iterator[subprocess.Popen[bytes]]:
+    names = ["rate.txt", "host.txt", "first.term", *(f"samples/{index}" for index in range(101))]
+    write_files(directory, {"model.py": SCRIPT, "hold": ""} | dict.fromkeys(names, "1"))
+    np.save(directory / "weights.npy", [1])
+    np.save(directory / "large.npy", np.ones(LARGE_BYTE_COUNT, np.uint8))
+    with subprocess.Popen([sys.executable, "model.py", *LAUNCH], cwd=directory) as launcher:
+        try:
+            wait_until(lambda: (directory / "waiting").exists() or launcher.poll() is not None)
+            yield launcher
+        finally:
+            launcher.kill()
+
+
+def interrupt_launch(directory: Path) -> None:
+    with start_held_launch(directory) as launcher:
+        launcher.terminate()
+        assert launcher.wait(120) == 75
+    (directory / "hold").unlink()
+
+
+def test_restarted_nodes_read_the_original_data_files(tmp_path: Path) -> None:
+    with start_held_launch(tmp_path) as launcher:
+        write_files(tmp_path, {"rate.txt": "1000", "host.txt": "other"})
+        np.save(tmp_path / "weights.npy", [1000])
+        for path in Path(f"/proc/{launcher.pid}/task").glob("*/children"):
+            for child in path.read_text().split():
+                os.kill(int(child), signal.SIGKILL)
+        (tmp_path / "hold").unlink()
+        assert launcher.wait(120) == 0
+    assert read_values(tmp_path) == EXPECTED_VALUES
+
+
+def test_next_launch_names_changed_variables_or_keeps_their_values(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    interrupt_launch(tmp_path)
+    for name in ("RATE", "SCRATCH", "API_TOKEN"):
+        monkeypatch.setenv(name, "1000")
+    monkeypatch.delenv("MODEL_GAIN")
+    result = run_python(tmp_path, "model.py", *LAUNCH)
+    assert result.returncode == 1
+    names = "environment-variables/MODEL_GAIN, environment-variables/RATE, startup-files/cache.npy"
+    assert f"differs in {names} from" in result.stderr
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 0, result.stderr
+    assert read_values(tmp_path) == EXPECTED_VALUES
+    assert not list((tmp_path / "run").rglob("API_TOKEN"))
+
+
+def test_change_of_what_the_run_cannot_keep_stops_its_nodes(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    interrupt_launch(tmp_path)
+    monkeypatch.setenv("MODEL_BIAS", "1000")
+    np.save(tmp_path / "large.npy", [1000])
+    write_files(tmp_path, {"samples/7": "1000", "second.term": "1000"})
+    result = run_python(tmp_path, "model.py", *LAUNCH, "--keep-code")
+    assert result.returncode == 1
+    names = "environment-variables/MODEL_BIAS, startup-data/large.npy, startup-data/samples/*"
+    assert f"differs in {names}, startup-files/second.term from code" in result.stderr
