@@ -11,12 +11,14 @@ use rustc_hash::FxBuildHasher;
 use wide::u8x32;
 
 use crate::id::ActorId;
-use crate::prefetch::{prefetch, prefetch_line};
+use crate::prefetch::prefetch;
 
 /// Up to this size a scan of adjacent cache lines is faster than a hash lookup.
 const MAX_SCANNED_PAIRS: usize = 48;
 const TAGGED_PAIR_COUNT: usize = 32;
 const IDLE_FLAG: u64 = 1 << 16;
+/// The key has more than 32 bits. One client's pair must not make all others read `high_keys`.
+const WIDE_FLAG: u64 = 1 << 17;
 /// Leaves 46 bits, as in a delivery: two years of a million messages a second on one pair.
 const COUNT_SHIFT: u32 = 18;
 
@@ -79,10 +81,8 @@ impl<T: Copy + Default> PairTable<T> {
 
     #[inline(always)]
     pub fn get_peer(&self, index: usize) -> ActorId {
-        match &self.extension {
-            None => get_peer(&self.entries, &[], index),
-            Some(extension) => get_peer(&self.entries, &extension.high_keys, index),
-        }
+        let get_high_keys = || self.extension.as_deref().map_or(&[][..], |other| &other.high_keys);
+        self.entries[index].get_peer(|| get_high_keys()[index])
     }
 
     /// Returns the sequence number of the pair's last recorded message.
@@ -111,9 +111,7 @@ impl<T: Copy + Default> PairTable<T> {
     /// Returns the pair at `index`, if it is the one with `peer`.
     #[inline(always)]
     fn find_entry_at(&mut self, index: usize, peer: ActorId) -> Option<&mut Entry<T>> {
-        let high_keys = self.extension.as_deref().map_or(&[][..], |extension| &extension.high_keys);
-        let is_match =
-            index < self.entries.len() && get_peer(&self.entries, high_keys, index) == peer;
+        let is_match = index < self.entries.len() && self.get_peer(index) == peer;
         self.entries.get_mut(index).filter(|_| is_match)
     }
 
@@ -123,22 +121,10 @@ impl<T: Copy + Default> PairTable<T> {
         self.find_entry_at(index, peer).map(Entry::increment)
     }
 
-    /// Returns the index that `peer` most likely has, and starts to load that pair.
-    #[inline(always)]
-    pub fn predict_index(&self, peer: ActorId) -> u32 {
-        let index = match self.extension.as_deref() {
-            Some(Extension { indexes, .. }) if !indexes.is_empty() => {
-                indexes.find(FxBuildHasher.hash_one(peer), |_| true).copied().unwrap_or_default()
-            }
-            _ => self.match_tags(peer.key as u32).trailing_zeros(),
-        };
-        prefetch_line(self.entries.as_ptr().wrapping_add(index as usize).cast());
-        index
-    }
-
     pub fn set_count(&mut self, index: usize, count: u64) {
-        self.entries[index].count_and_group =
-            count << COUNT_SHIFT | u64::from(self.get_peer(index).group);
+        let entry = &mut self.entries[index];
+        let peer_bits = entry.count_and_group & (WIDE_FLAG | u64::from(u16::MAX));
+        entry.count_and_group = count << COUNT_SHIFT | peer_bits;
     }
 
     /// Sets the volatile flag that `increment` clears, and returns its previous value.
@@ -152,26 +138,24 @@ impl<T: Copy + Default> PairTable<T> {
 
     #[inline(always)]
     pub fn find_index(&self, peer: ActorId) -> Option<usize> {
-        if let Some(extension) = &self.extension {
-            return self.find_extended_index(extension, peer);
+        let is_match = |index: &usize| self.get_peer(*index) == peer;
+        if self.entries.len() > MAX_SCANNED_PAIRS
+            && let Some(Extension { indexes, .. }) = self.extension.as_deref()
+            && !indexes.is_empty()
+        {
+            let index =
+                indexes.find(FxBuildHasher.hash_one(peer), |index| is_match(&(*index as usize)));
+            return index.map(|index| *index as usize);
         }
-        let low_key = u32::try_from(peer.key).ok()?;
-        let is_match = |entry: &Entry<T>| {
-            entry.low_key == low_key && entry.count_and_group as u16 == peer.group
-        };
-        let mut candidates = self.match_tags(low_key);
+        let mut candidates = self.match_tags(peer.key as u32);
         while candidates != 0 {
             let index = candidates.trailing_zeros() as usize;
-            if is_match(self.entries.get(index)?) {
+            if index < self.entries.len() && is_match(&index) {
                 return Some(index);
             }
             candidates &= candidates - 1;
         }
-        self.entries
-            .get(TAGGED_PAIR_COUNT..)?
-            .iter()
-            .position(is_match)
-            .map(|index| index + TAGGED_PAIR_COUNT)
+        (TAGGED_PAIR_COUNT..self.entries.len()).find(is_match)
     }
 
     /// Adds a pair that is not in the table, and returns its index.
@@ -197,7 +181,8 @@ impl<T: Copy + Default> PairTable<T> {
         }
         let Extension { high_keys, indexes } = &mut **self.extension.get_or_insert_default();
         let hash = |index: &u32| {
-            FxBuildHasher.hash_one(get_peer(&self.entries, high_keys, *index as usize))
+            let index = *index as usize;
+            FxBuildHasher.hash_one(self.entries[index].get_peer(|| high_keys[index]))
         };
         indexes.reserve(self.entries.len() - indexes.len(), hash);
         for unindexed in indexes.len() as u32..self.entries.len() as u32 {
@@ -245,14 +230,15 @@ impl<T: Copy + Default> PairTable<T> {
             // Tables are numerous and long-lived, so they grow by a sixteenth and do not double.
             self.entries.reserve_exact(1 + index / 16);
         }
-        let count_and_group = count << COUNT_SHIFT | u64::from(peer.group);
+        let high_key = (peer.key >> 32) as u32;
+        let wide_flag = if high_key == 0 { 0 } else { WIDE_FLAG };
+        let count_and_group = count << COUNT_SHIFT | wide_flag | u64::from(peer.group);
         self.entries.push(Entry {
             low_key: peer.key as u32,
             count_and_group,
             received: T::default(),
         });
         self.update_tag(index);
-        let high_key = (peer.key >> 32) as u32;
         if high_key != 0 || self.extension.as_ref().is_some_and(|other| !other.high_keys.is_empty())
         {
             let high_keys = &mut self.extension.get_or_insert_default().high_keys;
@@ -272,19 +258,16 @@ impl<T: Copy + Default> PairTable<T> {
             *tag = compute_tag(entry.low_key);
         }
     }
-
-    fn find_extended_index(&self, extension: &Extension, peer: ActorId) -> Option<usize> {
-        let is_match = |index: usize| get_peer(&self.entries, &extension.high_keys, index) == peer;
-        if extension.indexes.is_empty() {
-            return (0..self.entries.len()).find(|index| is_match(*index));
-        }
-        let index =
-            extension.indexes.find(FxBuildHasher.hash_one(peer), |index| is_match(*index as usize));
-        index.map(|index| *index as usize)
-    }
 }
 
 impl<T> Entry<T> {
+    #[inline(always)]
+    fn get_peer(&self, get_high_key: impl FnOnce() -> u32) -> ActorId {
+        let high_key = if self.count_and_group & WIDE_FLAG == 0 { 0 } else { get_high_key() };
+        let key = u64::from(high_key) << 32 | u64::from(self.low_key);
+        ActorId { group: self.count_and_group as u16, key }
+    }
+
     #[inline(always)]
     fn increment(&mut self) -> u64 {
         self.count_and_group = (self.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
@@ -308,29 +291,30 @@ impl InboundPairs {
         self.entries[index].received = (self.get_count(index) as u32).wrapping_add(pending_count);
     }
 
-    /// Returns the pair's index, and counts `sequence` as pending, if it is `sender`'s next one.
-    /// Any `hint` is correct, and one from `predict_index` is fast.
+    /// If `sequence` is `sender`'s next one, counts it as pending, and returns the pair's index and
+    /// its pending count. Any `hint` is correct, and the pair's index is fast.
     #[inline(always)]
-    pub fn accept_if_next(&mut self, hint: u32, sender: ActorId, sequence: u64) -> Option<u32> {
+    pub fn accept_if_next(
+        &mut self,
+        hint: u32,
+        sender: ActorId,
+        sequence: u64,
+    ) -> Option<(u32, u32)> {
         let (entry, index) = match self.find_entry_at(hint as usize, sender) {
             Some(entry) => (entry, hint),
             None => {
-                let index = self.find_unpredicted_index(sender)?;
+                let index = self.find_index(sender)?;
                 (&mut self.entries[index], index as u32)
             }
         };
-        (entry.classify_arrival(sequence) == Arrival::Next).then_some(index)
+        (entry.classify_arrival(sequence) == Arrival::Next)
+            .then(|| (index, entry.get_pending_count()))
     }
 
     /// Classifies `sequence`, and counts it as pending if it is the next one.
     #[inline(always)]
     pub fn classify_arrival(&mut self, index: usize, sequence: u64) -> Arrival {
         self.entries[index].classify_arrival(sequence)
-    }
-
-    #[inline(never)]
-    fn find_unpredicted_index(&self, sender: ActorId) -> Option<usize> {
-        self.find_index(sender)
     }
 }
 
@@ -361,16 +345,6 @@ impl Entry<u32> {
 #[inline(always)]
 fn compute_tag(low_key: u32) -> u8 {
     (low_key.wrapping_mul(0x9e37_79b1) >> 24) as u8
-}
-
-#[inline(always)]
-fn get_peer<T>(entries: &[Entry<T>], high_keys: &[u32], index: usize) -> ActorId {
-    let high_key = high_keys.get(index).copied().unwrap_or_default();
-    let entry = &entries[index];
-    ActorId {
-        group: entry.count_and_group as u16,
-        key: u64::from(high_key) << 32 | u64::from(entry.low_key),
-    }
 }
 
 #[cfg(test)]

@@ -222,7 +222,7 @@ fn encoding_is_stable() {
         next_step: 5,
         first_step: 3,
         voters_step: 4,
-        vote_leads: vec![(1, 2)],
+        vote_leads: vec![(1, 2)].into(),
     });
     let file = write_file(&[&cut.list_records()]);
     assert_eq!(

@@ -164,7 +164,7 @@ impl ShardLog {
             self.record_voters(slot, &record.voters);
         }
         if let Some(source) = &record.step_progress {
-            self.record_step_progress(slot, |progress, _| progress.copy_from(source));
+            self.record_step_progress(slot, |progress, _| progress.clone_from(source));
         }
         if !record.timers.is_empty() {
             self.record_timers(slot, record.timers.iter().map(|timer| (timer.id, Some(*timer))));

@@ -1,10 +1,13 @@
 //! A step actor's durable voters and step numbers.
 
+use smallvec::SmallVec;
+
 use super::{ActorImage, ShardLog, Slot};
+use crate::prefetch::prefetch;
 use crate::turn::{StepProgress, TurnContext, VoterKind};
 
 static INITIAL_PROGRESS: StepProgress =
-    StepProgress { next_step: 0, first_step: 0, voters_step: 0, vote_leads: Vec::new() };
+    StepProgress { next_step: 0, first_step: 0, voters_step: 0, vote_leads: SmallVec::new_const() };
 
 impl ActorImage {
     /// Returns `None` for a step actor that format version 1 has stored: any later version records
@@ -14,17 +17,26 @@ impl ActorImage {
         self.step_progress.as_deref().or_else(|| self.state.is_none().then_some(&INITIAL_PROGRESS))
     }
 
+    #[inline(always)]
+    pub fn get_next_step(&self) -> Option<u64> {
+        self.get_step_progress().map(|progress| progress.next_step)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_voters(&self) {
+        prefetch(self.voters.as_slice());
+        self.step_progress.as_deref().into_iter().for_each(prefetch);
+    }
+
     /// Returns the next step, or for an actor without step numbers the most votes of any voter.
     pub fn estimate_next_step(&self) -> u64 {
         let counts = self.voters.iter().map(|index| self.inbound.get_count(*index as usize));
-        let next_step = self.get_step_progress().map(|progress| progress.next_step);
-        next_step.or_else(|| counts.max()).unwrap_or(0)
+        self.get_next_step().or_else(|| counts.max()).unwrap_or(0)
     }
 
     /// Returns the number, from 1, of the vote that the next step needs from a voter.
     pub fn get_awaited_vote(&self, pair_index: usize) -> u64 {
-        let next_step = self.get_step_progress().map(|progress| progress.next_step);
-        next_step.unwrap_or_else(|| self.inbound.get_count(pair_index)).saturating_add(1)
+        self.get_next_step().unwrap_or_else(|| self.inbound.get_count(pair_index)).saturating_add(1)
     }
 }
 
@@ -43,7 +55,7 @@ impl ShardLog {
         let mut has_skipped = false;
         self.record_step_progress(slot, |progress, outbound| {
             has_skipped = progress.first_step != numbering.progress.first_step;
-            progress.copy_from(&numbering.progress);
+            progress.clone_from(&numbering.progress);
             if new_voters.is_some() {
                 progress.voters_step = progress.next_step;
             }

@@ -10,7 +10,7 @@ use crate::format::chunk::{ChunkView, expect_valid};
 use crate::format::codec::Reader;
 use crate::format::data::{RouteName, RunForm, read_delivery, write_delivery};
 use crate::format::peer::LaneId;
-use crate::format::tag::{DeliveryTag, TagCodec};
+use crate::format::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use crate::id::{CLIENT_GROUP, ShardId};
 use crate::placement::{ShardLookup, ShardMap};
 
@@ -27,6 +27,8 @@ pub(super) struct Route {
     /// A shorter segment is never installed.
     pub min_installed_length: u32,
     pub delivery_count: usize,
+    /// Whether a delivery opens or closes its pair.
+    pub has_pair_change: bool,
     pub parts: Vec<Part>,
     pub segments: Vec<Segment>,
     /// The encoded deliveries of the segments.
@@ -145,11 +147,12 @@ impl RouteCompiler {
     ) -> Route {
         let mut directory = chunk.read_directory();
         let mut shard_lookup = ShardLookup::new(shard_map, CLIENT_GROUP);
-        let mut message = 0;
+        let (mut message, mut has_pair_change) = (0, false);
         while let Some(entry) = expect_valid(directory.read_entry()) {
             message_ends.push(entry.start + entry.length);
             for _ in 0..entry.delivery_count {
                 let tag = expect_valid(directory.read_tag());
+                has_pair_change |= tag.get_kind() != DeliveryKind::Next;
                 let shard = shard_lookup.get_shard(tag.get_recipient());
                 let lane = &mut self.lanes[shard.to_index()];
                 let part = &mut self.peers[lane.peer as usize];
@@ -170,7 +173,7 @@ impl RouteCompiler {
             }
             message += 1;
         }
-        self.finish_route()
+        Route { has_pair_change, ..self.finish_route() }
     }
 
     fn finish_route(&mut self) -> Route {

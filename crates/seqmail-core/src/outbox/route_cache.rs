@@ -90,7 +90,10 @@ impl RouteCache {
             return (key, shift);
         }
         let route = self.compiler.compile(chunk, shard_map, message_ends);
-        if !(self.min_route_length..=MAX_CACHED_LENGTH).contains(&route.delivery_count) {
+        // A receiver must read each close in the frame, and a pair is opened only once.
+        if route.has_pair_change
+            || !(self.min_route_length..=MAX_CACHED_LENGTH).contains(&route.delivery_count)
+        {
             return (self.routes.insert((route, 1)) as RouteKey, 0);
         }
         let evicted =

@@ -1,342 +1,190 @@
 //! Pair order: takes each received delivery into its recipient's mailbox exactly once.
-//!
-//! Received sections are set aside unread, and delivered just before the shard's turns, so each
-//! actor is loaded into the cache once for many frames.
 
-use std::mem;
-
-use bytes::Bytes;
-
-use super::inbox::{LaneSection, Origin, Section};
+use super::arrivals::ArrivedSection;
+use super::delivery_batch::{SortedBatch, StagedDelivery};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::routes::{InstalledRoutes, NO_PAIR_HINT, Target};
 use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
-use crate::format::DecodeError;
 use crate::format::codec::Reader;
-use crate::format::data::{
-    DataSection, MessageOffsets, RunForm, RunHeader, SectionLayout, read_delivery,
-};
 use crate::format::message::Message;
-use crate::format::tag::{DeliveryKind, DeliveryTag, TagCodec};
-use crate::id::{ActorId, CLIENT_GROUP, NodeId};
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::format::tag::{DeliveryKind, DeliveryTag};
+use crate::id::{ActorId, CLIENT_GROUP};
+use crate::image::{ShardLog, Slot};
 use crate::pair::Arrival;
-use crate::prefetch::{prefetch, prefetch_all, prefetch_line};
+use crate::prefetch::{prefetch, prefetch_line};
 use crate::status::ActorFault;
-use crate::time::Instant;
 
-/// Deliveries are decoded this many at a time, so that their cache misses overlap.
-const BLOCK_LENGTH: usize = 64;
-/// The pair tables and mailboxes of more actors would not stay in a 1 MiB cache.
-const MAX_PRELOADED_ACTORS: usize = 512;
-
-/// Received sections whose deliveries are not in a mailbox yet.
-#[derive(Default)]
-pub(super) struct Arrivals {
-    sections: Vec<ArrivedSection>,
-    /// The node has stopped waiting for more.
-    pub is_released: bool,
-}
-
-struct ArrivedSection {
-    /// Holds one reference until it is delivered.
-    key: SectionKey,
-    lane: LaneSection,
-    table_version: u64,
-    body: Bytes,
-    layout: SectionLayout,
-    delivery_count: u32,
-}
-
-/// The next deliveries of one section.
-struct Block<'a> {
-    deliveries: [DecodedDelivery; BLOCK_LENGTH],
-    length: usize,
-    section: SectionKey,
-    body: &'a [u8],
-    offsets: MessageOffsets<'a>,
-    is_preloaded: bool,
-}
-
-#[derive(Clone, Copy, Default)]
-struct DecodedDelivery {
-    sender: ActorId,
-    sequence: u64,
-    offset: u32,
-    slot: Slot,
-    /// The likely index of the sender's pair.
-    pair_hint: u32,
-    kind: DeliveryKind,
-}
-
-enum SectionError {
-    Malformed(DecodeError),
-    /// The section names a route that this shard has forgotten.
-    UnknownRoute,
-}
-
-impl From<DecodeError> for SectionError {
-    fn from(error: DecodeError) -> Self {
-        Self::Malformed(error)
-    }
-}
+/// How many deliveries ahead their messages are loaded.
+const MESSAGE_PREFETCH_DISTANCE: usize = 32;
+/// What is read of most messages: the sender, the length and a vote's step.
+const MAX_HEADER_BYTES: usize = 12;
+/// How many recipients ahead each of the three levels of an actor's pointers is followed.
+const ACTOR_PREFETCH_DISTANCE: usize = 3;
 
 enum Outcome {
     /// The section gained a reference, which delays its acknowledgement.
     Referenced,
     Done,
-}
-
-impl Arrivals {
-    pub fn get_length(&self) -> usize {
-        self.sections.iter().map(|section| section.delivery_count as usize).sum()
-    }
+    /// The delivery is not the next of its pair, which expects this number.
+    Gap(u64),
 }
 
 impl ShardHost {
-    /// Takes a section of an open lane from a peer whose table has `table_version`.
-    pub fn receive_section(
+    pub(super) fn deliver_batch(
         &mut self,
-        now: Instant,
-        peer: NodeId,
-        table_version: u64,
-        section: DataSection,
-        body: &Bytes,
-    ) {
-        let DataSection { delivery_count, cost, layout, .. } = section;
-        let lane = self.inbox.extend_lane(peer, cost as usize);
-        let (bytes, origin) = (body.clone(), Origin::Lane(lane));
-        let section = Section { bytes, reference_count: 1, origin, received_at: now };
-        let (key, body) = (self.inbox.sections.insert(section) as SectionKey, body.clone());
-        let section = ArrivedSection { key, lane, table_version, body, layout, delivery_count };
-        self.arrivals.sections.push(section);
-    }
-
-    pub fn release_arrivals(&mut self) {
-        self.arrivals.is_released = !self.arrivals.sections.is_empty();
-        if self.inbox.is_congested() {
-            self.scheduler.wake_unrecorded(Instant::NEVER, &mut self.cells);
-        }
-    }
-
-    /// Moves the arrivals into mailboxes, if the node has released them.
-    #[inline]
-    pub fn deliver_arrivals(&mut self, log: &mut ShardLog) {
-        if self.arrivals.is_released {
-            let mut sections = mem::take(&mut self.arrivals).sections;
-            self.deliver_sections(&sections, log);
-            sections.clear();
-            self.arrivals.sections = sections;
-        }
-    }
-
-    fn deliver_sections(&mut self, sections: &[ArrivedSection], log: &mut ShardLog) {
-        let queued_count = self.scheduler.get_ready_count();
-        let delivery_count: usize =
-            sections.iter().map(|section| section.delivery_count as usize).sum();
-        let is_preloaded = (self.cells.len() * 4..).contains(&delivery_count)
-            && self.cells.len() <= MAX_PRELOADED_ACTORS;
-        if is_preloaded {
-            self.preload_actors(log);
-        }
-        let Some(first) = sections.first() else { return };
-        let mut block = Block {
-            deliveries: [DecodedDelivery::default(); BLOCK_LENGTH],
-            length: 0,
-            section: first.key,
-            body: &first.body,
-            offsets: first.layout.get_offsets(&first.body),
-            is_preloaded,
-        };
-        let mut routes = mem::take(&mut self.routes);
-        for (index, section) in sections.iter().enumerate() {
-            if let Some(next) = sections.get(index + 1) {
-                prefetch(next.layout.get_runs(&next.body));
-                prefetch(next.layout.get_offsets(&next.body).as_slice());
-            }
-            let peer = section.lane.peer;
-            // A lane that has closed sends its sections again, and may have lost an earlier one.
-            if self.inbox.is_awaiting_ack(section.lane) {
-                if section.table_version < self.reclamation.min_table_version {
-                    self.rewind_lane(peer, Vec::new());
-                } else {
-                    match self.deliver_section(section, &mut block, &mut routes, log) {
-                        Ok(()) => {}
-                        Err(SectionError::UnknownRoute) => self.rewind_lane(peer, Vec::new()),
-                        Err(SectionError::Malformed(error)) => {
-                            self.close_lane(peer);
-                            self.flow.reject_peer(peer, error);
-                        }
-                    }
-                }
-            }
-            self.inbox.release_section(section.key);
-        }
-        self.routes = routes;
-        self.renumber_parked_messages(log);
-        self.retire_sections(log);
-        self.scheduler.sort_ready_actors(queued_count);
-    }
-
-    /// When nearly every actor gets a delivery, loading them in order is faster than on demand.
-    fn preload_actors(&self, log: &ShardLog) {
-        prefetch_all(&self.cells);
-        log.image.actors.iter().for_each(|actor| prefetch(&actor.inbound));
-        for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
-            cell.prefetch_for_delivery(actor);
-        }
-    }
-
-    fn deliver_section<'a>(
-        &mut self,
-        section: &'a ArrivedSection,
-        block: &mut Block<'a>,
-        routes: &mut InstalledRoutes,
+        batch: SortedBatch<'_>,
+        sections: &mut [ArrivedSection],
         log: &mut ShardLog,
-    ) -> Result<(), SectionError> {
-        let ArrivedSection { key, lane, body, layout, .. } = section;
-        (block.length, block.section) = (0, *key);
-        (block.body, block.offsets) = (body, layout.get_offsets(body));
-        let mut reader = Reader::new(layout.get_runs(body));
-        while !reader.is_empty() {
-            let header = RunHeader::read(&mut reader)?;
-            let mut tags = TagCodec::default();
-            let name = match header.form {
-                RunForm::Remainder | RunForm::Listed(_) => {
-                    let mut count =
-                        if let RunForm::Listed(count) = header.form { count } else { !0 };
-                    while count > 0 && !reader.is_empty() {
-                        count -= 1;
-                        let target = self.read_target(&mut reader, &mut tags, log)?;
-                        if block.push(target, header) {
-                            self.deliver_block(block, log)?;
-                        }
-                    }
-                    continue;
-                }
-                RunForm::Installed(count, name) => {
-                    let targets = (0..count).map(|_| self.read_target(&mut reader, &mut tags, log));
-                    routes.install_route(lane.peer, name, targets.collect::<Result<_, _>>()?);
-                    name
-                }
-                RunForm::Repeated(name) => name,
-            };
-            let find_pair = |target: Target| {
-                let offset = block.get_offset(target, header) as usize;
-                let sender = Message::read(&mut Reader::with_offset(body, offset)).ok()?.actor;
-                log.image.actors[target.slot as usize].inbound.find_index(sender)
-            };
-            let targets = routes.use_route(lane.peer, name, find_pair);
-            let targets = targets.ok_or(SectionError::UnknownRoute)?;
-            prefetch(targets);
-            for target in targets {
-                if block.push(*target, header) {
-                    self.deliver_block(block, log)?;
+    ) {
+        let mut position = 0;
+        for (rank, &slot) in batch.recipients.iter().enumerate() {
+            self.prefetch_recipients(&batch.recipients[rank..], log);
+            let end = batch.get_end(slot);
+            while position < end {
+                position = self.accept_deliveries(slot, batch, position..end, sections, log);
+                if position < end {
+                    let delivery = batch.deliveries[batch.order[position] as usize];
+                    self.deliver_irregular(delivery, &mut sections[delivery.section as usize], log);
+                    position += 1;
                 }
             }
         }
-        Ok(self.deliver_block(block, log)?)
     }
 
     #[inline(always)]
-    fn read_target(
-        &mut self,
-        reader: &mut Reader<'_>,
-        tags: &mut TagCodec,
-        log: &mut ShardLog,
-    ) -> Result<Target, DecodeError> {
-        let (tag, message_index) = read_delivery(reader, tags)?;
-        Ok(Target::new(self.find_or_create_actor(tag.get_recipient(), log), message_index, tag))
-    }
-
-    /// Empties the block.
-    #[inline(never)]
-    fn deliver_block(
-        &mut self,
-        block: &mut Block<'_>,
-        log: &mut ShardLog,
-    ) -> Result<(), DecodeError> {
-        let (section, body) = (block.section, block.body);
-        let mut deliveries = &mut block.deliveries[..mem::take(&mut block.length)];
-        if !block.is_preloaded {
-            self.prefetch_recipients(deliveries, log);
-        }
-        read_senders(deliveries, body, &log.image.actors)?;
-        loop {
-            let accepted_count = self.accept_deliveries(deliveries, (section, body), log);
-            self.inbox.sections[section as usize].reference_count += accepted_count as u32;
-            let Some((delivery, others)) = deliveries[accepted_count..].split_first_mut() else {
-                return Ok(());
-            };
-            let DecodedDelivery { sequence, offset, slot, kind, .. } = *delivery;
-            let tag = DeliveryTag::new(self.cells[slot as usize].schedule.id, sequence, kind);
-            let message = Message::read_validated(body, offset);
-            match self.deliver(slot, tag, message, (section, offset), log) {
-                Outcome::Referenced => self.inbox.sections[section as usize].reference_count += 1,
-                Outcome::Done => {}
-            }
-            deliveries = others;
-        }
-    }
-
-    #[inline(never)]
-    fn prefetch_recipients(&self, deliveries: &[DecodedDelivery], log: &ShardLog) {
-        let recipients = deliveries.iter().filter_map(|delivery| {
-            self.cells.get(delivery.slot as usize).zip(log.image.actors.get(delivery.slot as usize))
-        });
-        for (cell, actor) in recipients.clone() {
+    fn prefetch_recipients(&self, slots: &[Slot], log: &ShardLog) {
+        let find_actor = |level: usize| {
+            let slot = *slots.get(level * ACTOR_PREFETCH_DISTANCE)? as usize;
+            Some((&self.cells[slot], &log.image.actors[slot]))
+        };
+        if let Some((cell, actor)) = find_actor(2) {
             prefetch(cell);
             prefetch(&actor.inbound);
         }
-        // An actor that an earlier delivery has queued is in the cache already.
-        for (cell, actor) in recipients.filter(|(cell, _)| cell.schedule.state == TurnState::Idle) {
-            cell.prefetch_for_delivery(actor);
+        if let Some((cell, actor)) = find_actor(1) {
+            actor.inbound.prefetch();
+            cell.mailbox.prefetch_tail();
+            if let Some(step) = cell.step.as_deref() {
+                prefetch(step);
+                prefetch(actor);
+            }
+        }
+        if let Some(slot) = slots.get(1)
+            && self.cells[*slot as usize].step.is_some()
+        {
+            log.image.actors[*slot as usize].prefetch_voters();
         }
     }
 
-    /// Takes deliveries for as long as each is the next message of a known pair to an actor, and
-    /// returns their number. Each needs a reference to `section`.
-    #[inline(never)]
+    /// Takes the actor's deliveries at `positions` for as long as each is the next message of a known
+    /// pair. Returns the position of the first other one.
+    #[inline(always)]
     fn accept_deliveries(
         &mut self,
-        deliveries: &[DecodedDelivery],
-        (section, messages): (SectionKey, &[u8]),
+        slot: Slot,
+        batch: SortedBatch<'_>,
+        positions: std::ops::Range<usize>,
+        sections: &mut [ArrivedSection],
         log: &mut ShardLog,
     ) -> usize {
-        let (cells, actors) = (&mut self.cells[..], &mut log.image.actors[..]);
-        let mut accept = |delivery: &DecodedDelivery| {
-            let DecodedDelivery { sender, sequence, offset, slot, pair_hint, kind } = *delivery;
-            let (cell, actor) = (&mut cells[slot as usize], &mut actors[slot as usize]);
-            if kind != DeliveryKind::Next || cell.schedule.id.group == CLIENT_GROUP {
-                return None;
+        let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
+        if cell.schedule.id.group == CLIENT_GROUP {
+            return positions.start;
+        }
+        let Cell { mailbox, step, .. } = cell;
+        let mut step = step.as_deref_mut().map(|step| (step, actor.get_next_step()));
+        let mut position = positions.start;
+        while position < positions.end {
+            if let Some(index) = batch.order.get(position + MESSAGE_PREFETCH_DISTANCE) {
+                let StagedDelivery { target, section } = batch.deliveries[*index as usize];
+                let body = sections[section as usize].body.as_ptr();
+                let start = body.wrapping_add(target.message_index as usize);
+                prefetch_line(start);
+                prefetch_line(start.wrapping_add(MAX_HEADER_BYTES - 1));
             }
-            let pair_index = actor.inbound.accept_if_next(pair_hint, sender, sequence)?;
-            if cell.push_envelope(Envelope { section, offset, pair_index }, Some(messages), actor) {
-                self.scheduler.wake_actor(slot, &mut cell.schedule);
+            let StagedDelivery { target, section } =
+                batch.deliveries[batch.order[position] as usize];
+            let (section, offset) = (&mut sections[section as usize], target.message_index);
+            let mut reader = Reader::with_offset(&section.body, offset as usize);
+            let (Ok(message), (sequence, DeliveryKind::Next)) =
+                (Message::read(&mut reader), target.get_sequence())
+            else {
+                break;
+            };
+            let Some((pair_index, pending_count)) =
+                actor.inbound.accept_if_next(target.get_pair_hint(), message.actor, sequence)
+            else {
+                break;
+            };
+            mailbox.envelopes.push_back(Envelope { section: section.key, offset, pair_index });
+            if let Some((step, next_step)) = &mut step {
+                step.count_arrival(message, sequence, pending_count, *next_step);
             }
-            Some(())
-        };
-        deliveries
-            .iter()
-            .position(|delivery| accept(delivery).is_none())
-            .unwrap_or(deliveries.len())
+            section.added_count += 1;
+            position += 1;
+        }
+        if position > positions.start
+            && cell.schedule.state == TurnState::Idle
+            && cell.has_runnable_message(actor)
+            && !self.try_hold_step(slot, log)
+        {
+            self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+        }
+        position
     }
 
-    #[inline(always)]
-    pub(super) fn push_envelope(&mut self, slot: Slot, envelope: Envelope, log: &ShardLog) {
+    /// Adds the last pending message of its pair to the mailbox.
+    pub(super) fn push_envelope(
+        &mut self,
+        slot: Slot,
+        envelope: Envelope,
+        message: Message<'_>,
+        log: &ShardLog,
+    ) {
         let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
-        let section = self.inbox.sections.get(envelope.section as usize);
+        cell.mailbox.envelopes.push_back(envelope);
         if cell.schedule.id.group == CLIENT_GROUP {
-            cell.mailbox.envelopes.push_back(envelope);
             self.unparked_clients.insert(slot);
-        } else if cell.push_envelope(envelope, section.map(|section| &section.bytes[..]), actor) {
+            return;
+        } else if let Some(step) = &mut cell.step {
+            let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
+            let sequence =
+                actor.inbound.get_count(envelope.pair_index as usize) + u64::from(pending_count);
+            step.count_arrival(message, sequence, pending_count, actor.get_next_step());
+        }
+        if cell.has_runnable_message(actor) {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
     }
 
     #[inline(never)]
+    fn deliver_irregular(
+        &mut self,
+        StagedDelivery { target, .. }: StagedDelivery,
+        section: &mut ArrivedSection,
+        log: &mut ShardLog,
+    ) {
+        let (slot, offset, (sequence, kind)) =
+            (target.slot, target.message_index, target.get_sequence());
+        let tag = DeliveryTag::new(self.cells[slot as usize].schedule.id, sequence, kind);
+        let message = match Message::read(&mut Reader::with_offset(&section.body, offset as usize))
+        {
+            Ok(message) => message,
+            Err(error) => return self.reject_lane(section.lane.peer, error),
+        };
+        match self.deliver(slot, tag, message, (section.key, offset), log) {
+            Outcome::Referenced => section.added_count += 1,
+            // The reference is never released, and so the sender keeps what it has.
+            Outcome::Gap(expected) if self.inbox.is_awaiting_ack(section.lane) => {
+                section.added_count += 1;
+                self.report_gap(message.actor, tag, expected);
+            }
+            // The lane has been rejected at the missing delivery.
+            Outcome::Gap(_) | Outcome::Done => {}
+        }
+    }
+
     fn deliver(
         &mut self,
         slot: Slot,
@@ -345,8 +193,7 @@ impl ShardHost {
         (section, offset): (SectionKey, u32),
         log: &mut ShardLog,
     ) -> Outcome {
-        let sender = message.actor;
-        let known_index = log.image.actors[slot as usize].inbound.find_index(sender);
+        let known_index = log.image.actors[slot as usize].inbound.find_index(message.actor);
         let pair_index = match known_index {
             Some(pair_index) if tag.get_kind() == DeliveryKind::Next => pair_index,
             _ => match self.open_or_close_pair(slot, known_index, tag, message, log) {
@@ -354,23 +201,18 @@ impl ShardHost {
                 Err(outcome) => return outcome,
             },
         };
-        match log.image.actors[slot as usize]
-            .inbound
-            .classify_arrival(pair_index, tag.get_sequence())
-        {
+        let inbound = &mut log.image.actors[slot as usize].inbound;
+        match inbound.classify_arrival(pair_index, tag.get_sequence()) {
             Arrival::Next => {
-                self.push_envelope(
-                    slot,
-                    Envelope { section, offset, pair_index: pair_index as u32 },
-                    log,
-                );
+                let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
+                self.push_envelope(slot, envelope, message, log);
                 Outcome::Referenced
             }
             Arrival::InMailbox if self.cells[slot as usize].mailbox.hold_duplicate(section) => {
                 Outcome::Referenced
             }
             Arrival::InMailbox | Arrival::Recorded => Outcome::Done,
-            Arrival::Ahead { expected } => self.report_gap(sender, tag, expected),
+            Arrival::Ahead { expected } => Outcome::Gap(expected),
         }
     }
 
@@ -395,7 +237,7 @@ impl ShardHost {
                 Err(Outcome::Done)
             }
             (DeliveryKind::First, None) => Ok(log.add_sender(slot, sender, previous)),
-            (DeliveryKind::Next, None) => Err(self.report_gap(sender, tag, 1)),
+            (DeliveryKind::Next, None) => Err(Outcome::Gap(1)),
             (_, Some(index)) => {
                 let inbound = &log.image.actors[slot as usize].inbound;
                 let pending_count = u64::from(inbound.get_pending_count(index));
@@ -408,81 +250,13 @@ impl ShardHost {
         }
     }
 
-    /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap. The
-    /// reference is never released, and so the sender keeps what it has.
+    /// A lane always starts at its first unacknowledged delivery, so no sender can fill a gap.
     #[cold]
-    fn report_gap(&mut self, sender: ActorId, tag: DeliveryTag, expected: u64) -> Outcome {
+    fn report_gap(&mut self, sender: ActorId, tag: DeliveryTag, expected: u64) {
         let (recipient, received) = (tag.get_recipient(), tag.get_sequence());
         self.gaps.entry((sender, recipient)).or_insert_with(|| {
             tracing::error!(%sender, %recipient, expected, received, "messages were lost");
             ActorFault::SequenceGap { sender, recipient, expected, received }
         });
-        Outcome::Referenced
     }
-}
-
-impl Block<'_> {
-    #[inline(always)]
-    fn get_offset(&self, target: Target, header: RunHeader) -> u32 {
-        self.offsets.get_offset(header.first_message.wrapping_add(target.message_index))
-    }
-
-    /// Returns whether the block is full.
-    #[inline(always)]
-    fn push(&mut self, target: Target, header: RunHeader) -> bool {
-        let offset = self.get_offset(target, header);
-        prefetch_line(self.body.as_ptr().wrapping_add(offset as usize));
-        let delivery = &mut self.deliveries[self.length % BLOCK_LENGTH];
-        (delivery.sequence, delivery.kind) = target.get_sequence(header.shift);
-        (delivery.offset, delivery.slot) = (offset, target.slot);
-        delivery.pair_hint = target.get_pair_hint();
-        self.length += 1;
-        self.length == BLOCK_LENGTH
-    }
-}
-
-impl Cell {
-    #[inline(always)]
-    fn prefetch_for_delivery(&self, actor: &ActorImage) {
-        actor.inbound.prefetch();
-        self.mailbox.prefetch_tail();
-        if let Some(step) = self.step.as_deref() {
-            prefetch(step);
-            prefetch(actor.voters.as_slice());
-            actor.get_step_progress().into_iter().for_each(prefetch);
-        }
-    }
-
-    /// Returns whether the actor has a runnable message. `messages` is the content of the envelope's
-    /// section, or `None` while that is being loaded.
-    #[inline(always)]
-    fn push_envelope(
-        &mut self,
-        envelope: Envelope,
-        messages: Option<&[u8]>,
-        actor: &ActorImage,
-    ) -> bool {
-        self.mailbox.envelopes.push_back(envelope);
-        let Some(step) = &mut self.step else { return true };
-        step.count_arrival(envelope, messages, actor) && self.has_runnable_message(actor)
-    }
-}
-
-/// Also validates the messages, which are read without checks from then on. This loop changes no
-/// pair, so the processor overlaps its iterations.
-#[inline(never)]
-fn read_senders(
-    deliveries: &mut [DecodedDelivery],
-    messages: &[u8],
-    actors: &[ActorImage],
-) -> Result<(), DecodeError> {
-    for delivery in deliveries {
-        let mut reader = Reader::with_offset(messages, delivery.offset as usize);
-        delivery.sender = Message::read(&mut reader)?.actor;
-        if delivery.pair_hint == NO_PAIR_HINT {
-            let inbound = &actors[delivery.slot as usize].inbound;
-            delivery.pair_hint = inbound.predict_index(delivery.sender);
-        }
-    }
-    Ok(())
 }

@@ -78,6 +78,16 @@ impl Mailbox {
         self.duplicates.drain(..).map(|(section, _)| section).collect()
     }
 
+    /// Like `mark_handled`, for the first `count` envelopes.
+    #[inline]
+    pub fn mark_front_handled(&mut self, count: u32) {
+        self.handled_count = count;
+        let prefix_lengths = self.duplicates.iter_mut().map(|(_, prefix_length)| prefix_length);
+        prefix_lengths
+            .chain([&mut self.parked_count])
+            .for_each(|length| *length = count.max(*length));
+    }
+
     /// Moves the envelopes at `indexes`, which ascend, to the front as the handled ones. They must
     /// be removed next, since they now count as parked whether they are or not.
     pub fn mark_handled(&mut self, indexes: &[u32]) {

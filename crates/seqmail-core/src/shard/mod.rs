@@ -4,9 +4,11 @@
 //! one place: [`ShardHost::release_committed`] is the only way out for a send or an ack, and
 //! [`ShardHost::release_responses`] for a response.
 
+mod arrivals;
 mod cut;
 mod delays;
 mod delivery;
+mod delivery_batch;
 mod flow;
 mod inbox;
 mod inspection;
@@ -37,15 +39,14 @@ pub(crate) use self::requests::NameOwner;
 pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;
 
+use self::arrivals::Arrivals;
 use self::cut::OutputHold;
-use self::delivery::Arrivals;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::mailbox::Mailbox;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::Session;
-use self::routes::InstalledRoutes;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::step_cohorts::StepCohorts;
 use self::steps::StepState;
@@ -73,7 +74,6 @@ pub(crate) struct ShardHost {
     pub step_cohorts: StepCohorts,
     inbox: Inbox,
     arrivals: Arrivals,
-    routes: InstalledRoutes,
     /// Each with the record index that it waits for, in order.
     acks: VecDeque<(u64, LaneSection)>,
     responses: VecDeque<(u64, ConnectionId, Response)>,
@@ -144,7 +144,6 @@ impl ShardHost {
             step_cohorts: StepCohorts::default(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
-            routes: InstalledRoutes::default(),
             acks: VecDeque::new(),
             responses: VecDeque::new(),
             next_routed_index: 0,

@@ -83,7 +83,7 @@ impl PairClose {
 
 impl Reclamation {
     /// A lane to this primary opens only under a table that is newer than every `Close` which its
-    /// predecessors applied, so `min_table_version` need not be durable.
+    /// predecessors received, so `min_table_version` need not be durable.
     pub fn new(now: Instant, start_version: u64) -> Self {
         Self {
             start_version,
@@ -93,6 +93,12 @@ impl Reclamation {
             deferred: BTreeMap::new(),
             shifts: BTreeMap::new(),
         }
+    }
+
+    /// Call for each `Close` that is received, before any later section is read.
+    #[cold]
+    pub fn fence_senders(&mut self, notice: &[u8]) {
+        self.min_table_version = self.min_table_version.max(decode_value(notice).unwrap_or(0));
     }
 }
 
@@ -246,15 +252,13 @@ impl ShardHost {
             moves.record_move(last_index as u32, index as u32);
         }
         log.remove_sender(close.slot, index);
-        self.reclamation.min_table_version =
-            self.reclamation.min_table_version.max(close.table_version);
         true
     }
 
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
-        self.routes.remove_unused();
+        self.arrivals.remove_unused_routes();
         log.visit_outbox(|actors, sender, recipient| {
             let Some(&slot) = self.slots.get(&sender) else { return };
             let outbound = &mut actors[slot as usize].outbound;

@@ -12,7 +12,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::NodeId;
 use crate::image::Slot;
 
-pub(super) const NO_PAIR_HINT: u32 = u16::MAX as u32;
+const NO_PAIR_HINT: u32 = u16::MAX as u32;
 /// The reclamation of a pair moves another, so a route's hints are renewed after this many uses.
 const HINT_USE_COUNT: u32 = 64;
 
@@ -31,6 +31,7 @@ struct InstalledRoute {
 
 /// One delivery of a run.
 #[derive(Clone, Copy)]
+#[repr(C, packed(4))]
 pub(super) struct Target {
     pub slot: Slot,
     pub message_index: u32,
@@ -46,9 +47,15 @@ impl Target {
         Self { slot, message_index, fields }
     }
 
+    /// Returns the delivery of one use of the run.
     #[inline(always)]
-    pub fn get_sequence(self, shift: u64) -> (u64, DeliveryKind) {
-        (self.fields.wrapping_add(shift << 18) >> 18, DeliveryKind::from_bits(self.fields))
+    pub fn resolve(self, offset: u32, shift: u64) -> Self {
+        Self { message_index: offset, fields: self.fields.wrapping_add(shift << 18), ..self }
+    }
+
+    #[inline(always)]
+    pub fn get_sequence(self) -> (u64, DeliveryKind) {
+        (self.fields >> 18, DeliveryKind::from_bits(self.fields))
     }
 
     #[inline(always)]

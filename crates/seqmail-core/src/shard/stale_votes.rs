@@ -7,7 +7,7 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
-use crate::image::{ActorImage, ShardLog, Slot};
+use crate::image::{ShardLog, Slot};
 use crate::turn::{TurnContext, Vote};
 
 #[derive(Default)]
@@ -26,14 +26,16 @@ struct PairScan {
     kept_count: u32,
 }
 
-/// Whether `payload`, the last pending message of its pair, is a regular vote.
+/// Whether `payload`, the last of its pair's `pending_count` messages, is a regular vote.
 #[inline(always)]
-pub(super) fn is_regular_vote(payload: &[u8], pair_index: usize, actor: &ActorImage) -> bool {
-    let Some(progress) = actor.get_step_progress() else { return true };
-    let pending_count = u64::from(actor.inbound.get_pending_count(pair_index));
-    let sequence = actor.inbound.get_count(pair_index) + pending_count;
+pub(super) fn is_regular_vote(
+    payload: &[u8],
+    sequence: u64,
+    pending_count: u32,
+    next_step: u64,
+) -> bool {
     Vote::decode(payload).is_ok_and(|vote| {
-        let expected = progress.next_step.wrapping_add(pending_count).wrapping_sub(1);
+        let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
         vote.get_step(sequence).is_none_or(|step| step == expected)
     })
 }

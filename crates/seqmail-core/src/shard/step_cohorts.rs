@@ -109,20 +109,25 @@ impl ShardHost {
     pub(super) fn pop_ready_actor(&mut self, log: &ShardLog) -> Option<Slot> {
         loop {
             let slot = self.scheduler.pop_ready_actor()?;
-            let cell = &mut self.cells[slot as usize];
-            let Some(step) = &mut cell.step else { return Some(slot) };
-            let has_other_work = step.has_ordinary_message()
-                || step.scan.is_due
-                || cell.schedule.is_timer_due
-                || cell.schedule.is_save_due;
-            if has_other_work
-                || !step.has_all_votes(&log.image.actors[slot as usize])
-                || !self.step_cohorts.try_hold(slot)
-            {
+            if !self.try_hold_step(slot, log) {
                 return Some(slot);
             }
-            cell.schedule.state = TurnState::Idle;
+            self.cells[slot as usize].schedule.state = TurnState::Idle;
         }
+    }
+
+    /// Returns true if the actor has only a step to run, and its cohort now holds it.
+    #[inline]
+    pub(super) fn try_hold_step(&mut self, slot: Slot, log: &ShardLog) -> bool {
+        let cell = &mut self.cells[slot as usize];
+        let Some(step) = &mut cell.step else { return false };
+        let has_other_work = step.has_ordinary_message()
+            || step.scan.is_due
+            || cell.schedule.is_timer_due
+            || cell.schedule.is_save_due;
+        !has_other_work
+            && step.has_all_votes(&log.image.actors[slot as usize])
+            && self.step_cohorts.try_hold(slot)
     }
 
     /// Call after a step of the actor in `slot` is recorded.

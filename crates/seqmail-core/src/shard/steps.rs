@@ -31,8 +31,6 @@ pub(super) struct StepState {
     ordinary_count: usize,
     /// This many voters, from the first, are known to have a vote in the mailbox.
     present_count: usize,
-    /// The pair of a voter that is known to have no vote in the mailbox.
-    awaited_pair: Option<u32>,
     pub scan: VoteScan,
     search: VoteSearch,
     /// The next step has all its votes, and no room for its sends.
@@ -42,7 +40,7 @@ pub(super) struct StepState {
     /// The longest recent time between steps.
     pub interval: Duration,
     /// The mailbox indexes of the running turn's messages, in the order of the turn.
-    pub selection: Vec<u32>,
+    pub selection: SmallVec<[u32; 32]>,
 }
 
 impl StepState {
@@ -51,34 +49,31 @@ impl StepState {
             voter_groups: voter_groups.into(),
             ordinary_count: 0,
             present_count: 0,
-            awaited_pair: None,
             scan: VoteScan::default(),
             search: VoteSearch::default(),
             is_waiting_for_room: false,
             waiting_since: Instant::default(),
             interval: Duration::ZERO,
-            selection: Vec::new(),
+            selection: SmallVec::new(),
         }
     }
 
-    /// Returns false if the message cannot make the actor runnable.
+    /// `message` is the last of its pair's `pending_count`. An actor without step numbers has no
+    /// `next_step`.
     #[inline(always)]
     pub fn count_arrival(
         &mut self,
-        envelope: Envelope,
-        messages: Option<&[u8]>,
-        actor: &ActorImage,
-    ) -> bool {
-        let Envelope { pair_index, offset, .. } = envelope;
-        let is_vote = self.is_vote(pair_index, actor);
-        self.scan.is_due |= is_vote
-            && !messages.is_some_and(|messages| {
-                let payload = Message::read_validated(messages, offset).payload;
-                is_regular_vote(payload, pair_index as usize, actor)
-            });
-        self.ordinary_count += usize::from(!is_vote);
-        self.awaited_pair.take_if(|awaited| *awaited == pair_index);
-        !is_vote || self.awaited_pair.is_none() || self.scan.is_due
+        message: Message<'_>,
+        sequence: u64,
+        pending_count: u32,
+        next_step: Option<u64>,
+    ) {
+        if !self.is_voter_group(message.actor.group) {
+            self.ordinary_count += 1;
+        } else if let Some(next_step) = next_step {
+            self.scan.is_due |=
+                !is_regular_vote(message.payload, sequence, pending_count, next_step);
+        }
     }
 
     pub fn get_ordinary_count(&self) -> usize {
@@ -87,7 +82,7 @@ impl StepState {
 
     /// Makes `has_all_votes` look at every voter again.
     pub fn forget_present_votes(&mut self) {
-        (self.present_count, self.awaited_pair) = (0, None);
+        self.present_count = 0;
     }
 
     pub fn has_ordinary_message(&self) -> bool {
@@ -100,8 +95,7 @@ impl StepState {
             |pair_index: &&u32| actor.inbound.get_pending_count(**pair_index as usize) > 0;
         self.present_count +=
             actor.voters[self.present_count..].iter().take_while(has_vote).count();
-        self.awaited_pair = actor.voters.get(self.present_count).copied();
-        self.awaited_pair.is_none() && self.present_count > 0
+        self.present_count == actor.voters.len() && self.present_count > 0
     }
 
     pub fn select_ordinary_messages(
@@ -150,6 +144,10 @@ impl StepState {
         // The turn may also have changed the voters.
         self.forget_present_votes();
         self.selection.truncate(handled_count);
+        // Usually the turn has taken the front of the mailbox, in another order.
+        if self.selection.iter().fold(0, |end, index| end.max(index + 1)) == handled_count as u32 {
+            return mailbox.mark_front_handled(handled_count as u32);
+        }
         self.selection.sort_unstable();
         mailbox.mark_handled(&self.selection);
     }
@@ -204,13 +202,16 @@ impl StepState {
         pair_index.is_some_and(|index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE)
     }
 
+    fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
+        self.is_voter_group(actor.inbound.get_peer(pair_index as usize).group)
+    }
+
     #[inline(always)]
     #[expect(
         clippy::manual_contains,
         reason = "`contains` is a call that is tuned for long slices"
     )]
-    fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
-        let group = actor.inbound.get_peer(pair_index as usize).group;
+    fn is_voter_group(&self, group: GroupId) -> bool {
         self.voter_groups.iter().any(|voter_group| *voter_group == group)
     }
 }

@@ -27,6 +27,7 @@ const MAX_BATCH_LENGTH: usize = 1024;
 /// An actor's due timers fire without a pause until they have filled this fraction of the outbox.
 const TIMER_BURST_DIVISOR: usize = 8;
 const MAX_ATTEMPTS: u32 = 3;
+const MAX_PREFETCHED_VOTES: usize = 40;
 
 /// The recent handler failures of one actor.
 #[derive(Default)]
@@ -188,13 +189,20 @@ impl ShardHost {
             if will_record(cell) {
                 actor.prefetch_tables();
             }
+            if let Some(step) = cell.step.as_deref() {
+                prefetch(step);
+                actor.prefetch_voters();
+            }
         }
         if let Some((cell, actor)) = find_actor(0) {
             if will_record(cell) {
                 actor.prefetch_state();
             }
             let unhandled = cell.mailbox.envelopes.range(cell.mailbox.handled_count as usize..);
-            for envelope in unhandled.take(MESSAGE_PREFETCH_DISTANCE) {
+            // A step takes its votes in another order.
+            let max_count =
+                if cell.step.is_some() { MAX_PREFETCHED_VOTES } else { MESSAGE_PREFETCH_DISTANCE };
+            for envelope in unhandled.take(max_count) {
                 prefetch_message(
                     &self.inbox.sections[envelope.section as usize].bytes,
                     envelope.offset,

@@ -7,6 +7,7 @@ use std::mem;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::vote::{MAX_STEP, Vote, VoteStep};
 use super::{SendError, TurnContext};
@@ -22,7 +23,7 @@ pub struct StepProgress {
     pub voters_step: u64,
     /// For each group, the `lead` with which a vote that is sent in step `n` is for step `n + lead`.
     /// It is the number of votes for the group before the first step.
-    pub vote_leads: Vec<(GroupId, u64)>,
+    pub vote_leads: SmallVec<[(GroupId, u64); 2]>,
 }
 
 #[derive(Default)]
@@ -52,13 +53,6 @@ pub(crate) enum VoterKind {
 }
 
 impl StepProgress {
-    /// Like `clone_from`, which a derived `Clone` implements with an allocation.
-    pub(crate) fn copy_from(&mut self, source: &Self) {
-        let mut vote_leads = mem::take(&mut self.vote_leads);
-        vote_leads.clone_from(&source.vote_leads);
-        *self = Self { vote_leads, ..*source };
-    }
-
     /// Sets the lead of `group` to at least `min_lead`, and returns it.
     pub(crate) fn raise_lead(&mut self, group: GroupId, min_lead: u64) -> u64 {
         let lead = self.find_lead(group).unwrap_or(0).max(min_lead);
@@ -84,7 +78,7 @@ impl VoteNumbering {
     pub fn start_turn(&mut self, progress: Option<&StepProgress>, is_step: bool) {
         let Some(progress) = progress else { return self.voter_kind = VoterKind::Unnumbered };
         self.voter_kind = VoterKind::Numbered;
-        self.progress.copy_from(progress);
+        self.progress.clone_from(progress);
         self.running_step = is_step.then_some(progress.next_step);
         self.progress.next_step = progress.next_step.saturating_add(is_step.into());
         self.counted_groups.clear();
@@ -168,8 +162,10 @@ impl TurnContext {
         }
         let mut distinct_keys = mem::take(&mut self.numbering.keys);
         distinct_keys.extend(keys);
-        distinct_keys.sort_unstable();
-        distinct_keys.dedup();
+        if !are_surely_distinct(&distinct_keys) {
+            distinct_keys.sort_unstable();
+            distinct_keys.dedup();
+        }
         let mut header = mem::take(&mut self.numbering.header);
         header.clear();
         Vote { step, value }.write_header(&mut header);
@@ -201,4 +197,15 @@ impl TurnContext {
             *running_step = None;
         }
     }
+}
+
+/// Returns true for most short lists without a repeated key, in a fraction of the time of a sort.
+#[inline]
+fn are_surely_distinct(keys: &[u64]) -> bool {
+    let mut seen = [0_u64; 64];
+    keys.iter().all(|key| {
+        let hash = key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 52;
+        let (word, bit) = (&mut seen[hash as usize / 64], 1 << (hash % 64));
+        mem::replace(word, *word | bit) & bit == 0
+    })
 }

@@ -241,7 +241,7 @@ impl ShardHost {
                 let Some(pair_index) = inbound.find_index(message.actor) else { return };
                 if inbound.classify_arrival(pair_index, tag.get_sequence()) == Arrival::Next {
                     let envelope = Envelope { section, offset, pair_index: pair_index as u32 };
-                    self.push_envelope(slot, envelope, log);
+                    self.push_envelope(slot, envelope, message, log);
                     let mailbox = &mut self.cells[slot as usize].mailbox;
                     mailbox.parked_count += 1;
                     mailbox.parked_bytes += message.get_cost();
