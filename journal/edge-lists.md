@@ -57,6 +57,23 @@ At first, a header with unknown names was read by position, so `post_root_id,pre
 Consecutive letters do not always merely count: `r,s` may be the receiver and the sender, and `i,j` is the target
 and the source of a weight matrix. So those names are a short list.
 
+## Graphs as researchers have them
+
+Real connectomes were refused: their ids are text or have 64 bits, and they come as Parquet, Matrix Market or compressed files.
+
+| Option | Outcome |
+|-|-|
+| Teach the Rust reader each format, and text ids | Not built. With text ids, any title or header is also a valid edge, so detection cannot be safe. |
+| Read every text file with pandas, and delete the Rust reader | Rust programs use it, the released manual promises its titles and encodings, and pandas is optional |
+| Try Rust, and pandas after any error | One damaged field, `2,x`, would turn the file into a graph of text ids |
+| The suffix names the library. Rust reads integer ids. pandas reads a file whose first edge is text, and only under a header. | Chosen |
+
+The checks that remain in the Rust reader each refuse a file that would otherwise give a wrong graph, so no library replaces them. The refusal of a
+first row `0 1` is gone: NetworkX writes that for most graphs, and pandas only with `sep=" "`, unnamed columns and no index.
+
+A key is the rank of its id, not the order of appearance, so a shuffled file gives the same run. Columns are converted one by one, because
+`numpy.asarray` of a table with weights rounds 64-bit ids. Repeated edges add their weights, as in SciPy: connectomes have one row for each brain region.
+
 ## Cost
 
 Ten times the edges took 15 to 19 times the CPU time (`docs/topologies.md`). Building the rows is linear, but

@@ -29,9 +29,9 @@ from seqmail._native import (
     ReplyTo,
     Run,
     Timer,
-    Topology,
 )
 from seqmail._startup_files import record_startup_files as _record_startup_files
+from seqmail._topology import Topology
 
 _record_startup_files()
 

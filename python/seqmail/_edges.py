@@ -1,38 +1,183 @@
-"""Edges from Python objects."""
+"""Reads edges from tables, matrices and NetworkX graphs."""
 
-from typing import Any
+import sys
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from seqmail._native import find_edge_columns
 
-def convert_edges(edges: Any) -> tuple[NDArray[np.uint64], list[str] | None]:
-    """Returns the keys, and the names of their two columns if they have any.
-
-    Accepts floats that are whole numbers, as `numpy.loadtxt` returns them.
-    """
-    table = edges if hasattr(edges, "__array__") else list(edges)
-    array = np.asarray(table)
-    if array.size == 0:
-        return np.empty((0, 2), np.uint64), None
-    if array.ndim != 2 or array.shape[1] != 2:
-        raise ValueError(f"edges must have the shape (edge_count, 2), not {array.shape}")
-    if array.dtype.kind not in "iuf":
-        raise TypeError(f"edges must hold integers, not {array.dtype}")
-    with np.errstate(invalid="ignore"):
-        keys = array.astype(np.uint64, order="C")
-    if (invalid_rows := np.flatnonzero((keys != array).any(axis=1))).size:
-        row = invalid_rows[0]
-        raise ValueError(f"edge {row} is {array[row].tolist()}; keys must be integers from 0")
-    return keys, get_column_names(table)
+# A name, or an index from 0
+Column = str | int
+Orientation = Literal["source", "target"]
 
 
-def get_column_names(table: Any) -> list[str] | None:
-    if isinstance(table, list):
-        # Named tuples, as from `DataFrame.itertuples`, or the series of `DataFrame.iterrows`.
-        row = table[0]
-        names = row.keys() if hasattr(row, "keys") else getattr(row, "_fields", None)
+class Edges(NamedTuple):
+    """`sources` and `targets` hold ids, or indexes into `nodes` if there are any."""
+
+    sources: NDArray[Any]
+    targets: NDArray[Any]
+    weights: NDArray[Any] | None = None
+    nodes: NDArray[Any] | None = None
+
+
+def convert_edges(source: Any, columns: Sequence[Column] | None, weight: Column | None) -> Edges:
+    networkx, sparse = sys.modules.get("networkx"), sys.modules.get("scipy.sparse")
+    is_graph = networkx is not None and isinstance(source, networkx.Graph)
+    if not is_graph and not (sparse and sparse.issparse(source)):
+        return _convert_table(source, columns, weight)
+    if columns is not None:
+        raise TypeError(f"columns does not apply to a {type(source).__name__}")
+    return _convert_graph(source, weight) if is_graph else convert_matrix(source, "source")
+
+
+def convert_matrix(matrix: Any, rows: Orientation) -> Edges:
+    if rows not in ("source", "target"):
+        raise ValueError(f"rows must be 'source' or 'target', not {rows!r}")
+    if len(shape := np.shape(matrix)) != 2 or shape[0] != shape[1]:
+        raise ValueError(f"an adjacency matrix must be square, not of the shape {shape}")
+    nodes = np.arange(shape[0])
+    indexes: tuple[Any, ...]
+    if hasattr(matrix, "tocoo"):
+        entries = matrix.tocoo()
+        indexes, weights = (entries.row, entries.col), entries.data
+    else:
+        if hasattr(matrix, "loc"):
+            if set(matrix.index) != set(matrix.columns) or not matrix.index.is_unique:
+                raise ValueError("the matrix must have the same distinct row and column labels")
+            nodes, matrix = _convert_ids(matrix.index), matrix[matrix.index].fillna(0)
+        indexes = np.nonzero(dense := np.asarray(matrix))
+        weights = dense[indexes]
+    sources, targets = indexes if rows == "source" else indexes[::-1]
+    return Edges(sources, targets, weights, nodes)
+
+
+def find_weight_index(names: Sequence[str], weight: Column | None) -> int | None:
+    if weight is not None:
+        return _find_index(names, weight)
+    lowered = [name.strip().lower() for name in names]
+    return next((lowered.index(name) for name in ("weight", "weights") if name in lowered), None)
+
+
+def _convert_graph(graph: Any, weight: Column | None) -> Edges:
+    indexes = {node: index for index, node in enumerate(graph)}
+    directed = graph.to_directed(as_view=True)
+    edges = list(directed.edges(data="weight" if weight is None else weight))
+    sources, targets = (np.array([indexes[edge[end]] for edge in edges], int) for end in (0, 1))
+    weights = None
+    if any(value is not None for _, _, value in edges):
+        # NetworkX gives an edge without the attribute the weight 1.
+        weights = np.array([1 if value is None else value for _, _, value in edges])
+    elif weight is not None:
+        raise ValueError(f"no edge of the graph has the attribute {weight!r}")
+    is_plain = all(isinstance(node, int | np.integer) and node >= 0 for node in graph)
+    nodes = _convert_ids(list(graph)) if is_plain else np.fromiter(graph, object)
+    return Edges(sources, targets, weights, nodes)
+
+
+def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column | None) -> Edges:
+    names, values = _split_columns(table)
+    if not values or not len(values[0]):
+        return Edges(np.empty(0, np.uint64), np.empty(0, np.uint64))
+    weight_index = find_weight_index(names, weight)
+    others = [index for index in range(len(values)) if index != weight_index]
+    if columns is not None:
+        indexes = [_find_index(names, column) for column in columns]
+        if len(indexes) != 2 or len(set(indexes) & set(range(len(values)))) != 2:
+            raise ValueError(f"columns must be two of the {len(values)} columns, not {columns}")
+    elif not names and len(others) == 2:
+        indexes = others
+    elif not names:
+        raise ValueError(
+            f"edges must have the shape (edge_count, 2), not {(len(values[0]), len(values))}; pass "
+            "columns and weight for a wider table, or a matrix to Topology.from_matrix"
+        )
+    elif found := find_edge_columns([names[index] for index in others]):
+        indexes = [others[index] for index in found]
+    else:
+        raise ValueError(
+            f"cannot tell the source and the target among the columns {names}; pass their names "
+            "or indexes, as in columns=(source, target)"
+        )
+    sources, targets = (_convert_ids(values[index]) for index in indexes)
+    if (sources.dtype.kind == "O") != (targets.dtype.kind == "O"):
+        raise TypeError("the source and target columns must both hold integers, or both text")
+    for ids in (sources, targets):
+        if ids.dtype.kind in "if" and (invalid_rows := np.flatnonzero(~_is_exact(ids))).size:
+            row = invalid_rows[0]
+            raise ValueError(
+                f"edge {row} is {[sources[row].item(), targets[row].item()]}; a numeric id must be "
+                "an integer from 0, and a large one must not have been converted to a float"
+            )
+    if sources.dtype.kind != "O":
+        sources, targets = sources.astype(np.uint64), targets.astype(np.uint64)
+    return Edges(
+        sources, targets, None if weight_index is None else np.asarray(values[weight_index])
+    )
+
+
+def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
+    """Each column keeps its own type: one array of all would round 64-bit ids to floats."""
+    if isinstance(table, Mapping):
+        labels = list(table)
+    elif isinstance(table, np.ndarray):
+        labels = list(table.dtype.names or ())
     else:
         # Arrow's `columns` are the data.
-        names = getattr(table, "column_names", getattr(table, "columns", None))
-    return None if names is None else [str(name) for name in names]
+        labels = list(getattr(table, "column_names", getattr(table, "columns", ())))
+    if labels:
+        return list(map(str, labels)), [table[label] for label in labels]
+    if hasattr(table, "__array__"):
+        if (array := np.asarray(table)).size and array.ndim != 2:
+            raise ValueError(f"edges must have the shape (edge_count, 2), not {array.shape}")
+        return [], list(array.T) if array.size else []
+    if not (rows := list(table)):
+        return [], []
+    # Dictionaries, the series of `DataFrame.iterrows`, or the named tuples of `itertuples`
+    if hasattr(rows[0], "keys"):
+        labels = list(rows[0].keys())
+        return list(map(str, labels)), [[row[label] for row in rows] for label in labels]
+    return list(getattr(rows[0], "_fields", ())), list(zip(*rows, strict=True))
+
+
+def _find_index(names: Sequence[str], column: Column) -> int:
+    if not isinstance(column, str):
+        return column
+    if column not in names:
+        raise ValueError(f"there is no column {column!r}, only {list(names)}")
+    return names.index(column)
+
+
+def _convert_ids(column: Any) -> NDArray[Any]:
+    """Returns numbers, or strings as objects."""
+    if hasattr(column, "factorize") and column.dtype.kind == "O" and not column.hasnans:
+        # pandas would create an object for each repetition of a string.
+        codes, distinct_ids = column.factorize()
+        column = np.asarray(distinct_ids)[codes]
+    is_sequence = isinstance(column, list | tuple)
+    ids = np.fromiter(column, object) if is_sequence else np.asarray(column)
+    if ids.dtype.kind in "iuf":
+        return ids
+    values = ids.tolist()
+    types = set(map(type, values))
+    if all(issubclass(value_type, str) for value_type in types) and "" not in values:
+        return ids.astype(object)
+    if all(issubclass(value_type, int | np.integer) for value_type in types):
+        return np.array(values, np.uint64 if min(values) >= 0 else np.int64)
+    if all(issubclass(value_type, int | float | np.number) for value_type in types):
+        return np.array(values, float)
+    is_text = isinstance(values[0], str)
+    row = next(
+        row for row, value in enumerate(values) if not (is_text and type(value) is str and value)
+    )
+    raise TypeError(f"edge {row} has the id {values[row]!r}; ids must be all integers or all text")
+
+
+def _is_exact(ids: NDArray[Any]) -> NDArray[np.bool_]:
+    """Accepts floats that are whole numbers, as `numpy.loadtxt` returns them."""
+    if ids.dtype.kind == "i":
+        return ids >= 0
+    limit = 2.0 ** (np.finfo(ids.dtype).nmant + 1)
+    return np.asarray((ids >= 0) & (ids < limit) & (ids == np.floor(ids)))

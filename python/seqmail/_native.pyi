@@ -2,16 +2,17 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from collections.abc import Set as AbstractSet
 from os import PathLike
 from pathlib import Path
-from typing import Any, ClassVar, Self, SupportsIndex, TypeAlias, TypeVar, final
+from typing import IO, Any, ClassVar, Self, SupportsIndex, TypeAlias, TypeVar, final
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 from typing_extensions import disjoint_base
 
 from seqmail._app import ActorType, App, Hooks
 from seqmail._streams import Streams
 
 __all__ = [
+    "MAX_GRAPH_KEY",
     "MIN_PROTECTED_BYTES",
     "VERSION",
     "Address",
@@ -20,6 +21,7 @@ __all__ = [
     "ChangeDetector",
     "Client",
     "Context",
+    "Graph",
     "LocalCluster",
     "PendingRequest",
     "PendingSend",
@@ -29,7 +31,6 @@ __all__ = [
     "StateRecorder",
     "StreamMethod",
     "Timer",
-    "Topology",
     "apply_set_layout",
     "call_with_streams",
     "clear_streams",
@@ -39,7 +40,9 @@ __all__ = [
     "encode_state",
     "expand_path",
     "fail_unchecked_turns",
+    "find_edge_columns",
     "get_streams",
+    "read_edge_list",
     "run_vote_mesh",
     "watch_every_turn",
 ]
@@ -48,9 +51,9 @@ _T = TypeVar("_T")
 _Path: TypeAlias = str | PathLike[str]
 _Group: TypeAlias = type | int
 _Keys: TypeAlias = Iterable[SupportsIndex]
-_Edges: TypeAlias = ArrayLike | Iterable[tuple[int, int]]
 _Command: TypeAlias = tuple[str, Sequence[str]]
 
+MAX_GRAPH_KEY: int
 MIN_PROTECTED_BYTES: int
 VERSION: str
 
@@ -155,7 +158,7 @@ class Client:
     def read(self, address: Address) -> Any: ...
     def read_many(self, actor_type: type[_T], keys: _Keys) -> list[_T | None]: ...
     def get_accepted_count(self, recipient: Address) -> int: ...
-    def place_graph(self, actor_type: type, edges: Topology | _Edges) -> None: ...
+    def place_graph(self, actor_type: type, edges: object) -> None: ...
     def get_node_reports(self) -> list[dict[str, Any]]: ...
     def find_node(self, address: Address) -> str | None: ...
     def get_failures(self) -> dict[Address, str]: ...
@@ -208,23 +211,23 @@ class Run:
     def wait_until(self, condition: Callable[[], object]) -> None: ...
 
 @final
-class Topology:
-    def __new__(cls, edges: _Edges, *, columns: Sequence[int] | None = None) -> Self: ...
-    @staticmethod
-    def load(
-        path: _Path,
-        *,
-        columns: tuple[int, int] | None = None,
-        skipped_line_count: int = 0,
-        has_numeric_header: bool | None = None,
-    ) -> Topology: ...
+class Graph:
+    def __new__(cls, sources: NDArray[np.int64], targets: NDArray[np.int64]) -> Self: ...
     @property
     def keys(self) -> NDArray[np.int64]: ...
     @property
     def edges(self) -> NDArray[np.int64]: ...
     def get_in_neighbors(self, key: SupportsIndex) -> NDArray[np.int64]: ...
     def get_out_neighbors(self, key: SupportsIndex) -> NDArray[np.int64]: ...
-    def to_symmetric(self) -> Topology: ...
+
+def find_edge_columns(names: Sequence[str]) -> list[int] | None: ...
+def read_edge_list(
+    stream: IO[bytes],
+    columns: Sequence[int] | None,
+    skipped_line_count: int,
+    has_numeric_header: bool | None,
+    find_weight_index: Callable[[list[str]], int | None],
+) -> tuple[NDArray[np.uint64], NDArray[np.float64] | None] | str: ...
 
 @final
 class Application:

@@ -31,8 +31,8 @@ def test_target_may_come_first(tmp_path: Path, source: str, target: str) -> None
 
 def test_uncertain_direction_needs_columns() -> None:
     frame = build_reversed_frame("speaker", "listener")
-    with pytest.raises(ValueError, match=r'pass columns=\(0, 1\) if "listener" is the source'):
+    with pytest.raises(ValueError, match=r"\['listener', 'speaker'\]; pass .* columns="):
         Topology(frame)
     assert Topology(frame, columns=(1, 0)).edges.tolist() == EDGES
-    with pytest.raises(ValueError, match=r"columns must be \(0, 1\) or \(1, 0\), not \[1, 1\]"):
+    with pytest.raises(ValueError, match=r"columns must be two of the 2 columns, not \(1, 1\)"):
         Topology(frame, columns=(1, 1))

@@ -16,7 +16,7 @@ use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::{PendingRequest, PendingSend, Received};
 use crate::state::ActorState;
-use crate::topology::Topology;
+use crate::topology::Graph;
 
 /// A connection to a cluster that follows failovers by itself. Threads can share it.
 ///
@@ -163,12 +163,9 @@ impl Client {
     ) -> PyResult<()> {
         let py = edges.py();
         let info = &self.registry.get_type(extract_group(actor_type)?)?.info;
-        let topology = match edges.cast::<Topology>() {
-            Ok(topology) => topology.clone(),
-            // Placement ignores the direction.
-            Err(_) => Bound::new(py, Topology::new(edges, Some([0, 1]))?)?,
-        };
-        let edges = topology.get().0.iter_edges();
+        let build_graph = import_cached!(py, "seqmail._topology", "build_placement_graph")?;
+        let graph = build_graph.call1((edges,))?.cast_into::<Graph>()?;
+        let edges = graph.get().0.iter_edges();
         self.call(py, |client| client.place_group_graph(info, edges))
     }
 

@@ -55,8 +55,10 @@ mod _native {
     #[pymodule_export]
     use crate::streams::{StreamMethod, call_with_streams, clear_streams, get_streams};
     #[pymodule_export]
-    use crate::topology::Topology;
+    use crate::topology::{Graph, find_edge_columns, read_edge_list};
 
+    #[pymodule_export]
+    const MAX_GRAPH_KEY: u64 = seqmail::Topology::MAX_KEY;
     #[pymodule_export]
     const MIN_PROTECTED_BYTES: usize = crate::change_detector::MIN_PROTECTED_BYTES;
     #[pymodule_export]

@@ -1,95 +1,113 @@
-//! Directed graphs of actor keys.
+//! The native half of `seqmail/_topology.py`: a graph of keys, and the reader of edge lists.
 
-use std::path::PathBuf;
+use std::io::{self, Read};
 
-use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray2};
+use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
-use seqmail::{EdgeListOptions, TopologyError};
+use pyo3::pybacked::PyBackedBytes;
+use seqmail::{EdgeListOptions, EdgeSink, GraphError, Topology, TopologyError};
 
-use crate::interpreter::import_cached;
-
-/// Who sends to whom. Repeated edges count once, and a key exists if an edge names it.
-///
-/// `edges` holds `(source, target)` pairs: an array or a data frame of two columns, or an iterable.
-/// A data frame's column names give the direction, unless `columns` gives the indexes of the source
-/// and the target.
-#[pyclass(module = "seqmail", frozen)]
-pub struct Topology(pub seqmail::Topology);
+#[pyclass(module = "seqmail._native", frozen)]
+pub struct Graph(pub Topology);
 
 #[pymethods]
-impl Topology {
+impl Graph {
     #[new]
-    #[pyo3(signature = (edges, *, columns = None))]
-    pub fn new(edges: &Bound<'_, PyAny>, columns: Option<[usize; 2]>) -> PyResult<Self> {
-        let py = edges.py();
-        let (keys, names): (PyReadonlyArray2<'_, u64>, Option<[String; 2]>) =
-            import_cached!(py, "seqmail._edges", "convert_edges")?.call1((edges,))?.extract()?;
-        let [source, target] = choose_columns(columns, names)?;
-        let keys = keys.to_vec()?;
-        let pairs = keys.as_chunks::<2>().0.iter().map(|row| (row[source], row[target]));
-        convert_result(py.detach(|| seqmail::Topology::from_edges(pairs)))
+    fn new(sources: PyReadonlyArray1<i64>, targets: PyReadonlyArray1<i64>) -> PyResult<Self> {
+        let edges = sources.as_slice()?.iter().zip(targets.as_slice()?);
+        let edges = edges.map(|(source, target)| (*source as u64, *target as u64));
+        sources.py().detach(|| Topology::from_edges(edges)).map(Self).map_err(convert_error)
     }
 
-    /// Reads a text file with one edge on each line. `columns` are the indexes of the source and
-    /// the target, if the file leaves them ambiguous. `has_numeric_header` says whether a first row
-    /// of numbers is a header, such as pandas' `0,1`.
-    #[staticmethod]
-    #[pyo3(signature = (path, *, columns = None, skipped_line_count = 0, has_numeric_header = None))]
-    fn load(
-        py: Python<'_>,
-        path: PathBuf,
-        columns: Option<[usize; 2]>,
-        skipped_line_count: u64,
-        has_numeric_header: Option<bool>,
-    ) -> PyResult<Self> {
-        let options = EdgeListOptions { columns, skipped_line_count, has_numeric_header };
-        convert_result(py.detach(|| seqmail::Topology::load_with_options(path, &options)))
-    }
-
-    /// The keys that have an edge, ascending.
     #[getter]
     fn keys<'py>(&self, py: Python<'py>) -> Bound<'py, PyArray1<i64>> {
         build_key_array(py, self.0.iter_keys())
     }
 
-    /// One `(source, target)` row for each edge, ascending.
     #[getter]
     fn edges<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyArray2<i64>>> {
         let keys = self.0.iter_edges().flat_map(|(source, target)| [source, target]);
         build_key_array(py, keys).reshape([self.0.get_edge_count(), 2])
     }
 
-    /// Returns the keys that send to `key`, ascending.
     fn get_in_neighbors<'py>(&self, py: Python<'py>, key: u64) -> Bound<'py, PyArray1<i64>> {
         build_key_array(py, self.0.iter_in_neighbors(key))
     }
 
-    /// Returns the keys to which `key` sends, ascending.
     fn get_out_neighbors<'py>(&self, py: Python<'py>, key: u64) -> Bound<'py, PyArray1<i64>> {
         build_key_array(py, self.0.iter_out_neighbors(key))
     }
+}
 
-    /// Returns the graph with each edge in both directions.
-    fn to_symmetric(&self, py: Python<'_>) -> PyResult<Self> {
-        convert_result(py.detach(|| self.0.to_symmetric()))
+/// Returns the indexes of the source and the target, if `names` tell them.
+#[pyfunction]
+pub fn find_edge_columns(names: Vec<String>) -> Option<[usize; 2]> {
+    Topology::find_columns(&names)
+}
+
+#[derive(IntoPyObject)]
+pub enum EdgeList<'py> {
+    /// One `(source, target)` row for each edge, and the weights.
+    Rows((Bound<'py, PyArray2<u64>>, Option<Bound<'py, PyArray1<f64>>>)),
+    /// The description of a file that has no integer ids.
+    Text(String),
+}
+
+/// `find_weight_index` takes the names in the header.
+#[pyfunction]
+pub fn read_edge_list<'py>(
+    stream: Bound<'py, PyAny>,
+    columns: Option<[usize; 2]>,
+    skipped_line_count: u64,
+    has_numeric_header: Option<bool>,
+    find_weight_index: Bound<'py, PyAny>,
+) -> PyResult<EdgeList<'py>> {
+    let (py, options) =
+        (stream.py(), EdgeListOptions { columns, skipped_line_count, has_numeric_header });
+    let mut rows = Rows { find_weight_index, ids: Vec::new(), weights: Vec::new() };
+    match Topology::read_rows(Stream(stream), &options, &mut rows) {
+        Err(error @ TopologyError::NoIntegerEdge { .. }) => Ok(EdgeList::Text(error.to_string())),
+        Err(error) => Err(convert_error(error)),
+        Ok(()) => {
+            let shape = [rows.ids.len() / 2, 2];
+            let weights = (!rows.weights.is_empty()).then(|| PyArray1::from_vec(py, rows.weights));
+            Ok(EdgeList::Rows((PyArray1::from_vec(py, rows.ids).reshape(shape)?, weights)))
+        }
     }
 }
 
-fn choose_columns(columns: Option<[usize; 2]>, names: Option<[String; 2]>) -> PyResult<[usize; 2]> {
-    let columns = match (columns, names) {
-        (None, None) => Ok([0, 1]),
-        (Some(columns @ ([0, 1] | [1, 0])), _) => Ok(columns),
-        (Some(columns), _) => Err(format!("columns must be (0, 1) or (1, 0), not {columns:?}")),
-        (None, Some([first, second])) => seqmail::Topology::find_direction([&first, &second])
-            .ok_or_else(|| {
-                format!(
-                    "cannot tell the source and the target among the columns {first:?} and \
-                 {second:?}; pass columns=(0, 1) if {first:?} is the source, or columns=(1, 0)"
-                )
-            }),
-    };
-    columns.map_err(PyValueError::new_err)
+struct Rows<'py> {
+    find_weight_index: Bound<'py, PyAny>,
+    ids: Vec<u64>,
+    weights: Vec<f64>,
+}
+
+impl EdgeSink for Rows<'_> {
+    fn choose_weight_index(&mut self, names: &[String]) -> Result<Option<usize>, TopologyError> {
+        Ok(self
+            .find_weight_index
+            .call1((names,))
+            .and_then(|index| index.extract())
+            .map_err(io::Error::from)?)
+    }
+
+    #[inline]
+    fn add_row(&mut self, edge: [u64; 2], weight: Option<f64>) -> Result<(), GraphError> {
+        self.ids.extend(edge);
+        self.weights.extend(weight);
+        Ok(())
+    }
+}
+
+/// A binary file object.
+struct Stream<'py>(Bound<'py, PyAny>);
+
+impl Read for Stream<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.0.call_method1("read", (buffer.len(),))?;
+        bytes.extract::<PyBackedBytes>().map_err(PyErr::from)?.as_ref().read(buffer)
+    }
 }
 
 /// A graph's keys are small, and NumPy turns arithmetic on mixed signedness into floats.
@@ -97,14 +115,10 @@ fn build_key_array(py: Python<'_>, keys: impl Iterator<Item = u64>) -> Bound<'_,
     PyArray1::from_iter(py, keys.map(|key| key as i64))
 }
 
-fn convert_result(result: Result<seqmail::Topology, TopologyError>) -> PyResult<Topology> {
-    result.map(Topology).map_err(|error| {
-        let cause = if let TopologyError::File { error, .. } = &error { error } else { &error };
-        match cause {
-            TopologyError::Read(cause) => {
-                std::io::Error::new(cause.kind(), error.to_string()).into()
-            }
-            _ => PyValueError::new_err(error.to_string()),
-        }
-    })
+fn convert_error(error: TopologyError) -> PyErr {
+    match error {
+        // This restores an exception of the stream.
+        TopologyError::Read(cause) => cause.into(),
+        _ => PyValueError::new_err(error.to_string()),
+    }
 }

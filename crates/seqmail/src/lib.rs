@@ -69,7 +69,7 @@ pub use random::Random;
 pub use reply::ReplyTo;
 pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
-pub use topology::{EdgeListOptions, Topology, TopologyError};
+pub use topology::{EdgeListOptions, EdgeSink, Topology, TopologyError};
 
 /// Private decoders, for `fuzz/`.
 #[cfg(feature = "fuzzing")]

@@ -19,8 +19,10 @@ const TARGET_WORDS: &[&str] = &[
     "postsynaptic",
     "sink",
 ];
-const KEY_SUFFIXES: [&str; 9] =
-    ["", "id", "key", "index", "idx", "node", "nodeid", "actor", "module"];
+/// The other words in the name of a column of keys, as in `pre_pt_root_id`.
+const KEY_WORDS: &[&str] =
+    &["id", "key", "index", "idx", "node", "actor", "module", "neuron", "root", "pt", "body"];
+const MAX_KEY_NAME_BYTES: usize = 64;
 /// Names that only count the columns. `i,j` is not among them: in a weight matrix, `j` is the source.
 const ORDINALS: [[&str; 2]; 4] = [["0", "1"], ["1", "2"], ["a", "b"], ["u", "v"]];
 
@@ -71,10 +73,18 @@ pub fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).collect::<String>().to_lowercase()
 }
 
-fn is_key_name(name: &str, words: &[&str]) -> bool {
-    let name = normalize_name(name);
-    let mut suffixes = words.iter().filter_map(|word| name.strip_prefix(word));
-    suffixes.any(|suffix| KEY_SUFFIXES.contains(&suffix))
+/// Whether `name` consists of one of `direction_words` and any key words, with or without separators.
+fn is_key_name(name: &str, direction_words: &[&str]) -> bool {
+    fn has_only_words(text: &str, direction_words: &[&str]) -> bool {
+        let has_rest = |words: &[&str], rest_words| {
+            let mut rests = words.iter().filter_map(|word| text.strip_prefix(word));
+            rests.any(|rest| has_only_words(rest, rest_words))
+        };
+        (text.is_empty() && direction_words.is_empty())
+            || has_rest(direction_words, &[])
+            || has_rest(KEY_WORDS, direction_words)
+    }
+    name.len() <= MAX_KEY_NAME_BYTES && has_only_words(&normalize_name(name), direction_words)
 }
 
 fn is_among(word: &str, words: &[&str]) -> bool {

@@ -2,11 +2,11 @@
 
 use std::io::Read;
 
-use super::fields::{WHITESPACE, parse_key};
+use super::fields::{WHITESPACE, parse_key, parse_number};
 use super::layout::{Layout, detect_layout};
 use super::lines::{Line, LineReader, quote_text};
-use super::numeric_header::build_checked_topology;
-use super::{Builder, EdgeListOptions, Topology, TopologyError};
+use super::numeric_header::FirstEdge;
+use super::{EdgeListOptions, EdgeSink, TopologyError};
 
 /// The lines from which the layout is detected.
 const SAMPLE_LINE_COUNT: usize = 1000;
@@ -15,7 +15,8 @@ const MAX_COMMENT_COUNT: usize = 100;
 pub(super) fn read_edges(
     reader: impl Read,
     options: &EdgeListOptions,
-) -> Result<Topology, TopologyError> {
+    sink: &mut impl EdgeSink,
+) -> Result<(), TopologyError> {
     if let Some(columns) = options.columns.filter(|[source, target]| source == target) {
         return Err(TopologyError::Format(format!("columns {columns:?} must differ")));
     }
@@ -37,29 +38,41 @@ pub(super) fn read_edges(
     let is_settled = options.has_numeric_header.is_some()
         || options.skipped_line_count > 0
         || layout.header.is_some();
-    let first_row = rows.iter().find(|row| row.get_comment().is_none()).filter(|_| !is_settled);
+    let first_row = rows.iter().find(|row| row.get_comment().is_none());
     let first_row = first_row.map(|row| (row, layout.splitter.split_to_strings(&row.text)));
-    let mut parser = RowParser { layout, builder: Builder::default() };
-    rows.iter().try_for_each(|line| parser.add_row(line))?;
+    let is_text = |field: &String| !field.is_empty() && parse_number(field).is_none();
+    let has_text_ids = first_row.as_ref().is_some_and(|(_, fields)| {
+        layout.columns.iter().all(|column| fields.get(*column).is_some_and(is_text))
+    });
+    let weight_index = sink.choose_weight_index(&layout.names)?;
+    let mut parser = RowParser { layout, sink, weight_index, first_edge: FirstEdge::default() };
+    rows.iter().try_for_each(|line| parser.add_row(line)).map_err(|error| match error {
+        TopologyError::Line { line_number, reason } if has_text_ids => {
+            TopologyError::NoIntegerEdge { line_number, reason }
+        }
+        error => error,
+    })?;
     while reader.read_row(&mut line)? {
         parser.add_row(&line)?;
     }
-    let Some((row, fields)) = first_row else { return Ok(parser.builder.build()) };
-    build_checked_topology(parser.builder, &fields).map_err(|header| {
-        row.build_error(format!(
+    let Some((row, fields)) = first_row.filter(|_| !is_settled) else { return Ok(()) };
+    parser.first_edge.find_header(&row.text, &fields).map_or(Ok(()), |header| {
+        Err(row.build_error(format!(
             "{} may be an edge, or {header}; start the file with the header `source,target`, in \
              place of that line if it is not an edge, or set `has_numeric_header`",
             quote_text(&row.text)
-        ))
+        )))
     })
 }
 
-struct RowParser {
+struct RowParser<'a, S> {
     layout: Layout,
-    builder: Builder,
+    sink: &'a mut S,
+    weight_index: Option<usize>,
+    first_edge: FirstEdge,
 }
 
-impl RowParser {
+impl<S: EdgeSink> RowParser<'_, S> {
     fn add_row(&mut self, row: &Line) -> Result<(), TopologyError> {
         if row.is_blank() || row.get_comment().is_some() {
             return Ok(());
@@ -67,14 +80,22 @@ impl RowParser {
             return Err(row.build_quote_error());
         }
         match self.parse_edge() {
-            Ok([source, target]) => (self.builder.add_edge(source, target))
-                .map_err(|error| row.build_error(error.to_string())),
+            Ok(edge) => {
+                self.first_edge.add_edge(edge);
+                let weight = self.weight_index.map(|index| self.parse_weight(index));
+                self.sink.add_row(edge, weight).map_err(|error| row.build_error(error.to_string()))
+            }
             // Concatenated files repeat their header.
             Err(_) if self.layout.header.as_ref().is_some_and(|header| header.text == row.text) => {
                 Ok(())
             }
             Err(reason) => Err(row.build_error(format!("{reason}, in {}", quote_text(&row.text)))),
         }
+    }
+
+    fn parse_weight(&self, index: usize) -> f64 {
+        let text = String::from_utf8_lossy(self.layout.splitter.get_field(index));
+        text.parse().or_else(|_| text.replace(',', ".").parse()).unwrap_or(f64::NAN)
     }
 
     fn parse_edge(&self) -> Result<[u64; 2], String> {

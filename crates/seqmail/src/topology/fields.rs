@@ -9,6 +9,9 @@ use super::lines::quote_text;
 /// As a delimiter, it stands for any run of spaces and tabs.
 pub const WHITESPACE: u8 = b' ';
 
+/// From here on, one float stands for several integers.
+const MAX_EXACT_FLOAT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
+
 /// Holds the trimmed, unquoted fields of the last line that it split.
 pub struct Splitter {
     pub delimiter: u8,
@@ -84,12 +87,17 @@ pub fn parse_key(field: &[u8]) -> Result<u64, String> {
         return Ok(field.iter().fold(0, |key, digit| key * 10 + u64::from(digit - b'0')));
     }
     let text = str::from_utf8(field).unwrap_or_default();
+    if let Ok(key) = text.parse() {
+        return Ok(key);
+    }
     let reason = match parse_number(text) {
         _ if field.is_empty() => return Err("is missing".to_owned()),
         None => "is not a number; keys are integers from 0",
         Some(value) if value < 0.0 => "is negative",
         Some(value) if value != (value as u64) as f64 => "is not a 64-bit integer",
-        Some(_) if is_rounded(text) => "has lost its last digits; save the keys as integers",
+        Some(value) if is_rounded(text) || value >= MAX_EXACT_FLOAT => {
+            "has lost its last digits; save the keys as integers"
+        }
         Some(value) => return Ok(value as u64),
     };
     Err(format!("{} {reason}", quote_text(field)))

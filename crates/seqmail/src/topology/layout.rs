@@ -16,6 +16,8 @@ pub struct Layout {
     /// The index in the sample of the first line after the titles and the header.
     pub first_index: usize,
     pub header: Option<Line>,
+    /// Empty without a header.
+    pub names: Vec<String>,
     pub field_count: usize,
     /// Whether a shorter row would lack a number that may be a key.
     pub is_last_field_required: bool,
@@ -63,6 +65,7 @@ pub fn detect_layout(sample: &[Line], options: &EdgeListOptions) -> Result<Layou
         field_count: names.len().max(rows[0].len()),
         is_last_field_required: names.is_empty()
             && rows[0].last().is_some_and(|field| is_key(field)),
+        names,
     })
 }
 
@@ -95,11 +98,12 @@ fn find_first_row(
     // The first line may be a header.
     let content = sample.iter().filter(|line| line.get_comment().is_none());
     let line = content.take(2).last().expect("the sample has a line that is not a comment");
-    Err(line.build_error(format!(
+    let reason = format!(
         "expected a source and a target, as integers from 0 that a comma, a semicolon, a tab or \
          spaces separate, not {}",
         quote_text(&line.text)
-    )))
+    );
+    Err(TopologyError::NoIntegerEdge { line_number: line.number, reason })
 }
 
 /// pandas names unnamed columns by number, after an empty name for its index: `,0,1`.

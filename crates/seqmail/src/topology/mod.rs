@@ -37,6 +37,17 @@ pub struct EdgeListOptions {
     pub has_numeric_header: Option<bool>,
 }
 
+/// Takes the rows of an edge list.
+pub trait EdgeSink {
+    /// Returns the index of the column with the weights. `names` is empty without a header.
+    fn choose_weight_index(&mut self, _names: &[String]) -> Result<Option<usize>, TopologyError> {
+        Ok(None)
+    }
+
+    /// `edge` is the source and the target. A weight that is not a number is NaN.
+    fn add_row(&mut self, edge: [u64; 2], weight: Option<f64>) -> Result<(), GraphError>;
+}
+
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
 pub enum TopologyError {
@@ -46,6 +57,9 @@ pub enum TopologyError {
     Read(#[from] io::Error),
     #[error("line {line_number}: {reason}")]
     Line { line_number: u64, reason: String },
+    /// The file may have text ids.
+    #[error("line {line_number}: {reason}")]
+    NoIntegerEdge { line_number: u64, reason: String },
     #[error("{0}")]
     Format(String),
     #[error("there are {source_count} sources and {target_count} targets")]
@@ -55,6 +69,8 @@ pub enum TopologyError {
 }
 
 impl Topology {
+    pub const MAX_KEY: u64 = MAX_KEY;
+
     /// Takes `(source, target)` pairs.
     pub fn from_edges(edges: impl IntoIterator<Item = (u64, u64)>) -> Result<Self, TopologyError> {
         let mut builder = Builder::default();
@@ -86,13 +102,26 @@ impl Topology {
 
     /// Like [`Topology::load_with_options`], for any stream, such as a decompressor.
     pub fn read(reader: impl Read, options: &EdgeListOptions) -> Result<Self, TopologyError> {
-        edge_list::read_edges(reader, options)
+        let mut builder = Builder::default();
+        Self::read_rows(reader, options, &mut builder).map(|()| builder.build())
     }
 
-    /// Returns the indexes of the source and the target among the two columns of a table, by the
-    /// rule for an edge list's header. `None` if `names` leave the direction uncertain.
-    pub fn find_direction(names: [&str; 2]) -> Option<[usize; 2]> {
-        direction::find_direction(names)
+    /// Like [`Topology::read`], for the rows as they are: with their weights and any 64-bit ids.
+    pub fn read_rows(
+        reader: impl Read,
+        options: &EdgeListOptions,
+        sink: &mut impl EdgeSink,
+    ) -> Result<(), TopologyError> {
+        edge_list::read_edges(reader, options, sink)
+    }
+
+    /// Returns the indexes of the source and the target among the columns of a table, by the rule
+    /// for an edge list's header. `None` if `names` leave them or the direction uncertain.
+    pub fn find_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
+        match names {
+            [first, second] => direction::find_direction([first.as_ref(), second.as_ref()]),
+            _ => direction::find_named_columns(names),
+        }
     }
 
     /// Returns the graph with each edge in both directions.
@@ -140,6 +169,13 @@ struct Builder {
     edges: Vec<(u32, u32)>,
     /// One more than the largest key.
     row_count: usize,
+}
+
+impl EdgeSink for Builder {
+    #[inline]
+    fn add_row(&mut self, [source, target]: [u64; 2], _: Option<f64>) -> Result<(), GraphError> {
+        self.add_edge(source, target)
+    }
 }
 
 impl Builder {

@@ -4,28 +4,41 @@
 //! No property of the graph proves that such a row is an edge, so it is refused.
 //! `journal/edge-lists.md` has the other rules that were considered.
 
-use super::{Builder, Topology};
+/// The first edge, and a summary of the others.
+#[derive(Default)]
+pub(super) struct FirstEdge {
+    edge: Option<[u64; 2]>,
+    other_count: u64,
+    max_other_key: u64,
+    /// The index of its first repetition among the others.
+    repetition_index: Option<u64>,
+}
 
-/// Builds the graph, or returns why its first edge may be a header. `fields` are that edge's row.
-pub(super) fn build_checked_topology(
-    builder: Builder,
-    fields: &[String],
-) -> Result<Topology, &'static str> {
-    let Some((&first, others)) = builder.edges.split_first() else { return Ok(builder.build()) };
-    // Both readings give the same graph. A later repeat may be a concatenated file's header.
-    if others.first() == Some(&first) {
-        return Ok(builder.build());
+impl FirstEdge {
+    #[inline]
+    pub fn add_edge(&mut self, edge: [u64; 2]) {
+        let Some(first) = self.edge else { return self.edge = Some(edge) };
+        if edge == first {
+            self.repetition_index.get_or_insert(self.other_count);
+        }
+        self.other_count += 1;
+        self.max_other_key = self.max_other_key.max(edge[0]).max(edge[1]);
     }
-    if fields.iter().enumerate().all(|(index, field)| *field == index.to_string()) {
-        return Err("the header that pandas writes for unnamed columns");
+
+    /// Returns the header that the edge may be. `text` is its line, and `fields` are its fields.
+    pub fn find_header(&self, text: &[u8], fields: &[String]) -> Option<&'static str> {
+        let [key_count, edge_count] = self.edge?;
+        // pandas separates with commas or tabs, and NetworkX with one space.
+        let is_from_pandas = text != fields.join(" ").as_bytes()
+            && fields.iter().enumerate().all(|(index, field)| *field == index.to_string());
+        let has_counts =
+            edge_count == self.other_count && edge_count > 1 && self.max_other_key <= key_count;
+        match self.repetition_index {
+            // Both readings give the same graph. A later repeat may be a concatenated file's header.
+            Some(0) => None,
+            _ if is_from_pandas => Some("the header that pandas writes for unnamed columns"),
+            None if has_counts => Some("the numbers of keys and edges"),
+            _ => None,
+        }
     }
-    let (key_count, edge_count) = first;
-    if edge_count as usize == others.len()
-        && edge_count > 1
-        && others.iter().all(|&(source, target)| source.max(target) <= key_count)
-        && !others.contains(&first)
-    {
-        return Err("the numbers of keys and edges");
-    }
-    Ok(builder.build())
 }

@@ -128,10 +128,10 @@ fn header_gives_the_direction_or_an_error_that_names_the_setting() {
         }
     }
     for [source, target] in directed {
-        assert_eq!(Topology::find_direction([source, target]), Some([0, 1]));
-        assert_eq!(Topology::find_direction([target, source]), Some([1, 0]));
+        assert_eq!(Topology::find_columns(&[source, target]), Some([0, 1]));
+        assert_eq!(Topology::find_columns(&[target, source]), Some([1, 0]));
     }
-    assert_eq!(uncertain.map(Topology::find_direction), [None; 6]);
+    assert_eq!(uncertain.map(|names| Topology::find_columns(&names)), [None; 6]);
 }
 
 #[test]
@@ -213,7 +213,7 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
         // As an edge, the header would make these graphs balanced or regular.
         ("0,1\n", "1,2\n2,0\n", "pandas"),
         ("0,1\n", "1,0\n1,2\n2,1\n", "pandas"),
-        ("0 1\n", "0 2\n0 3\n1 2\n1 3\n2 3\n", "pandas"),
+        ("0;1\n", "0;2\n0;3\n1;2\n1;3\n2;3\n", "pandas"),
         ("0,1\n", "0,2\n1,0\n1,2\n2,0\n2,1\n3,0\n3,1\n", "pandas"),
         ("0,1,2\n", "4,5,0.5\n4,6,0.5\n", "pandas"),
         ("4 3\n", "0 1\n1 2\n2 3\n", "the numbers of keys and edges"),
@@ -230,6 +230,11 @@ fn first_row_that_may_be_a_header_needs_a_setting() {
         let row_count = rows.lines().count();
         assert_eq!([count_edges(true), count_edges(false)], [row_count, row_count + 1]);
     }
+}
+
+#[test]
+fn first_row_of_a_networkx_edge_list_is_an_edge() {
+    assert_eq!(parse("0 1\n0 2\n1 2\n"), Ok(vec![(0, 1), (0, 2), (1, 2)]));
 }
 
 #[test]
