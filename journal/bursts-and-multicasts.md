@@ -56,6 +56,9 @@ Seconds of CPU, and MiB. An idle node has about 48 MiB.
 | The same to the actor in a 6 s turn, with retries | 10,000 | 0.15 | 0.25 | 4.6 |
 | A client's pending requests (the client's CPU) | 10,000 | 0.07 | 0.41 | 4.8 |
 
+`crates/seqmail/tests/collections` checks eleven of them at 1, 10 and 100 times a usual size. It counts allocated, transmitted and written
+bytes, and so misses a search that allocates nothing. Instruction counters would see that, but virtual machines rarely have them.
+
 Four costs were quadratic:
 
 | Cost | Evidence | Fix |
@@ -71,8 +74,12 @@ What remains:
   sender read its whole lane. `actor_collections voters 250000` (a development build) took 39 s of CPU. Counting held bytes
   only near a full outbox, and testing only a rewind's new holds, made that 28 s. Keeping a lane's window when it reopens,
   so that a rewind covers more pairs, made it 18 to 19 s. 25,000 voters take 0.5 s.
-- The million new actors cost 5 to 14 s in six runs, and a node was evicted in three. In a profile, 54% of the time was the
-  kernel's first touch of new pages, which is slow on this machine, and no function of the runtime had more than 3%.
+- Early votes of a few voters are superlinear beyond about 10,000 steps. `early-votes 1000000` took 16 to 20 s of CPU, and at
+  600,000, 73% was in `find_oldest_votes` and `mark_handled`. Parked and unparked votes are sorted separately, so a voter whose oldest
+  vote is unparked is as deep as the unparked part is long, in every step. A queue for each voter would end that.
+- The million new actors cost 5 to 14 s in six runs, and a node was evicted in three. The cost is linear, but two calls held the node's
+  lock for about half of the 800 ms failure timeout each: the tick that delivered the arrivals of all shards (340 to 430 ms, nearly half of it
+  the kernel's first touch of new pages), and the end of the sender's turn (360 ms). A busy host doubles them.
 - A node copies its paused pairs and holds whenever one changes, at most once for each flush. That and its
   other work on them were under a fifth of the profile with 100,000 paused senders.
 - A client reads its whole queue, of at most 8 MiB, for each refusal.

@@ -28,7 +28,7 @@ pub struct Timer {
 }
 
 /// The recipients of a multicast that were refused. The others get the message.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[derive(Clone, PartialEq, Eq, thiserror::Error)]
 #[must_use = "a refused message is never delivered"]
 pub struct Refusals(pub Vec<(ActorId, SendError)>);
 
@@ -267,6 +267,13 @@ impl From<seqmail_core::turn::Timer> for Timer {
     #[inline]
     fn from(timer: seqmail_core::turn::Timer) -> Self {
         Self { id: timer.id, due: SystemTime::UNIX_EPOCH + Duration::from_micros(timer.due) }
+    }
+}
+
+/// `unwrap` puts this in the log and the suspension's error, so it does not list every recipient.
+impl fmt::Debug for Refusals {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Refusals({self})")
     }
 }
 

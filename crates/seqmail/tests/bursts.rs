@@ -1,7 +1,9 @@
 //! Bursts that are far larger than the default buffers, on in-process nodes.
 
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Client, Context, StepActor, Votes};
+use seqmail::{
+    Actor, ActorId, Address, App, Client, Context, Refusals, SendError, StepActor, Votes,
+};
 use serde::{Deserialize, Serialize};
 
 const READER_NAME: &str = "reader";
@@ -137,6 +139,13 @@ fn large_multicast_is_not_transmitted_once_for_each_recipient() {
     assert_eq!(states, vec![Sink { lengths: vec![LENGTH] }; COUNT as usize]);
     let copy_count = get_link_bytes(&client) / LENGTH as u64;
     assert!(copy_count < 50, "{copy_count} copies were transmitted");
+}
+
+#[test]
+fn refusals_of_a_large_multicast_have_a_short_description() {
+    let refusal = (Address::<Sink>::new(5).into(), SendError::OutboxFull);
+    let text = format!("{:?}", Refusals(vec![refusal; 100_000]));
+    assert!(text.len() < 200 && text.contains("100000 sends were refused, the first to actor 2/5"));
 }
 
 #[test]
