@@ -6,12 +6,13 @@ import signal
 import socket
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 import pytest
+
+from process_support import wait_until
 
 # Each handler's process and the hook's process start a forked child and a program. When those
 # run, their ids and what they have inherited are in `PARENT.json`.
@@ -102,13 +103,6 @@ def is_running(process_id: int) -> bool:
         return Path(f"/proc/{process_id}/cwd").samefile(".")
     except OSError:
         return False
-
-
-def wait_until(condition: Callable[[], bool]) -> None:
-    deadline = time.monotonic() + 60
-    while not condition():
-        assert time.monotonic() < deadline, "timed out"
-        time.sleep(0.05)
 
 
 @pytest.fixture

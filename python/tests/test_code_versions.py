@@ -4,15 +4,15 @@ import json
 import os
 import re
 import shutil
-import signal
 import subprocess
 import sys
-import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+
+from process_support import kill_children, wait_until
 
 ACTOR_COUNT = 24
 
@@ -77,21 +77,16 @@ def write_files(directory: Path, files: dict[str, str], value: int = 1) -> None:
         (directory / name).write_text(text.replace("VALUE = 1", f"VALUE = {value}"))
 
 
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.02)
-
-
 def run_python(directory: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
     command = [sys.executable, *arguments]
     return subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=120)
 
 
 @contextmanager
-def start_held_launch(directory: Path, *target: str) -> Iterator[subprocess.Popen[bytes]]:
-    write_files(directory, FILES | {"hold": ""})
+def start_held_launch(
+    directory: Path, *target: str, files: dict[str, str] = FILES
+) -> Iterator[subprocess.Popen[bytes]]:
+    write_files(directory, files | {"hold": ""})
     with subprocess.Popen([sys.executable, *target, *LAUNCH], cwd=directory) as launcher:
         try:
             wait_until(lambda: (directory / "waiting").exists() or launcher.poll() is not None)
@@ -124,9 +119,7 @@ def test_restarted_nodes_and_driver_run_the_original_files(tmp_path: Path, targe
     with start_held_launch(tmp_path, *target.split()) as launcher:
         write_files(tmp_path, FILES, value=1000)
         shutil.rmtree(tmp_path / "namespace")
-        for path in Path(f"/proc/{launcher.pid}/task").glob("*/children"):
-            for child in path.read_text().split():
-                os.kill(int(child), signal.SIGKILL)
+        kill_children(launcher)
         (tmp_path / "hold").unlink()
         assert launcher.wait(120) == 0
     assert read_values(tmp_path) == [[1] * 6] * ACTOR_COUNT

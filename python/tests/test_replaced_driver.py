@@ -6,13 +6,13 @@ import os
 import signal
 import subprocess
 import sys
-import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
 
 import seqmail
+from process_support import wait_until
 from seqmail import Address, Context, Run
 
 app = seqmail.App("replaced-driver")
@@ -28,13 +28,6 @@ class Counter:
 
     def handle(self, context: Context, sender: Address, value: int) -> None:
         self.total += value
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
 
 
 def pause_host() -> None:

@@ -1,17 +1,12 @@
 """A run keeps the configuration files that its script reads as it starts."""
 
-import os
 import re
-import signal
-import subprocess
-import sys
-from collections.abc import Iterator
-from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
-from test_code_versions import LAUNCH, read_values, run_python, wait_until, write_files
+from process_support import kill_children
+from test_code_versions import LAUNCH, read_values, run_python, start_held_launch, write_files
 
 SCRIPT = """
 import importlib.util, json, multiprocessing, os, pathlib, runpy, sys, tempfile, tomllib, warnings
@@ -76,28 +71,16 @@ if __name__ == "__main__":
 """
 MODULE_NAMES = [f"experiments/{name}.py" for name in ("executed", "loaded", "registered")]
 FILES = dict.fromkeys(["../outside.toml", "beside.toml", *MODULE_NAMES], "VALUE = 1")
+PROJECT_FILES = {"model.py": SCRIPT} | FILES
 ROW_COUNT = 26
-
-
-@contextmanager
-def start_held_launch(directory: Path, *target: str) -> Iterator[subprocess.Popen[bytes]]:
-    write_files(directory, {"model.py": SCRIPT, "hold": ""} | FILES)
-    with subprocess.Popen([sys.executable, *target, *LAUNCH], cwd=directory) as launcher:
-        try:
-            wait_until(lambda: (directory / "waiting").exists() or launcher.poll() is not None)
-            yield launcher
-        finally:
-            launcher.kill()
 
 
 @pytest.mark.parametrize("target", ["model.py", "-m model"])
 def test_restarted_nodes_and_driver_read_the_original_files(tmp_path: Path, target: str) -> None:
     directory = tmp_path / "project"
-    with start_held_launch(directory, *target.split()) as launcher:
+    with start_held_launch(directory, *target.split(), files=PROJECT_FILES) as launcher:
         write_files(directory, FILES, value=1000)
-        for path in Path(f"/proc/{launcher.pid}/task").glob("*/children"):
-            for child in path.read_text().split():
-                os.kill(int(child), signal.SIGKILL)
+        kill_children(launcher)
         (directory / "hold").unlink()
         assert launcher.wait(120) == 0
     assert read_values(directory) == [[1] * 5] * ROW_COUNT
@@ -105,7 +88,7 @@ def test_restarted_nodes_and_driver_read_the_original_files(tmp_path: Path, targ
 
 def test_interrupted_run_takes_a_changed_file_only_on_request(tmp_path: Path) -> None:
     directory = tmp_path / "project"
-    with start_held_launch(directory, "model.py") as launcher:
+    with start_held_launch(directory, "model.py", files=PROJECT_FILES) as launcher:
         launcher.terminate()
         assert launcher.wait(120) == 75
     (directory / "hold").unlink()

@@ -1,13 +1,14 @@
 //! Handlers that end their node's process, on nodes that a supervisor restarts. This program is
 //! also the application, so it has its own `main`.
 
+mod trials;
+
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::process::{self, ExitCode};
 use std::time::Duration;
 use std::{fs, hint, thread};
 
-use libtest_mimic::{Arguments, Trial};
 use nix::sys::signal::{Signal, raise};
 use seqmail::testing::{TIMEOUT, wait_until};
 use seqmail::{Actor, ActorFault, ActorId, Address, App, Client, Context};
@@ -74,19 +75,20 @@ fn main() -> ExitCode {
         nix::sys::prctl::set_dumpable(false).unwrap();
         return seqmail_cli::run(build_app());
     }
-    let tests: [(_, fn()); 4] = [
-        ("stack_overflow_suspends_only_its_actor", || check_signal(Action::OverflowStack)),
-        ("abort_suspends_only_its_actor", || check_signal(Action::Abort)),
-        ("killing_handler_is_suspended_and_retried", check_kill),
-        ("innocent_actor_finishes_after_repeated_kills", check_innocent_actor),
-    ];
-    let trials = tests.map(|(name, test)| {
-        Trial::test(name, move || {
-            test();
-            Ok(())
-        })
-    });
-    libtest_mimic::run(&Arguments::from_args(), trials.into()).exit_code()
+    trials::run_tests![
+        stack_overflow_suspends_only_its_actor,
+        abort_suspends_only_its_actor,
+        killing_handler_is_suspended_and_retried,
+        innocent_actor_finishes_after_repeated_kills,
+    ]
+}
+
+fn stack_overflow_suspends_only_its_actor() {
+    check_signal(Action::OverflowStack);
+}
+
+fn abort_suspends_only_its_actor() {
+    check_signal(Action::Abort);
 }
 
 fn check_signal(action: Action) {
@@ -129,7 +131,7 @@ fn check_signal(action: Action) {
     run.wait_for_count(GUILTY_KEY, 4);
 }
 
-fn check_kill() {
+fn killing_handler_is_suspended_and_retried() {
     let mut run = Run::start();
     for action in [Action::Count, Action::Kill, Action::Count] {
         run.send(GUILTY_KEY, action);
@@ -143,7 +145,7 @@ fn check_kill() {
     run.wait_for_count(GUILTY_KEY, 3);
 }
 
-fn check_innocent_actor() {
+fn innocent_actor_finishes_after_repeated_kills() {
     let mut run = Run::start();
     run.send(1, Action::Block);
     let mut process_id = None;

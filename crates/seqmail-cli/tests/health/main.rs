@@ -8,27 +8,19 @@ mod browser;
 mod harness;
 mod partition;
 mod recovery;
+#[path = "../trials/mod.rs"]
+mod trials;
 mod verdicts;
 
 use std::process::ExitCode;
 
-use libtest_mimic::{Arguments, Trial};
 use seqmail_cli::local_cluster::reserve_ports;
-
-macro_rules! list_tests {
-    ($($module:ident::$name:ident),* $(,)?) => {
-        vec![$(Trial::test(stringify!($name), || {
-            $module::$name();
-            Ok(())
-        })),*]
-    };
-}
 
 fn main() -> ExitCode {
     if std::env::var_os(harness::APPLICATION_VARIABLE).is_some() {
         return seqmail_cli::run(application::build_program());
     }
-    let tests = list_tests![
+    trials::run_tests![
         verdicts::overdue_timers_and_old_messages_are_behind,
         verdicts::stall_names_its_actor_and_machine,
         verdicts::history_outlasts_restarts_without_a_monitor,
@@ -39,6 +31,5 @@ fn main() -> ExitCode {
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
         recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
         recovery::old_disk_is_reported_and_repaired,
-    ];
-    libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
+    ]
 }

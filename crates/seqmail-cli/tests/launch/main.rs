@@ -9,20 +9,11 @@ mod file_systems;
 mod harness;
 mod refusals;
 mod slurm;
+#[path = "../trials/mod.rs"]
+mod trials;
 mod tutorial;
 
 use std::process::ExitCode;
-
-use libtest_mimic::{Arguments, Trial};
-
-macro_rules! list_tests {
-    ($($module:ident::$name:ident),* $(,)?) => {
-        vec![$(Trial::test(stringify!($name), || {
-            $module::$name();
-            Ok(())
-        })),*]
-    };
-}
 
 fn main() -> ExitCode {
     match std::env::var(harness::APPLICATION_VARIABLE).as_deref() {
@@ -30,7 +21,7 @@ fn main() -> ExitCode {
         Ok(_) => return seqmail_cli::run(application::build_program()),
         Err(_) => {}
     }
-    let tests = list_tests![
+    trials::run_tests![
         code_versions::rebuilt_executable_reaches_no_node_driver_or_host_of_a_running_launch,
         code_versions::interrupted_run_refuses_other_code_and_keeps_its_own_when_requeued,
         code_versions::killed_run_is_upgraded_on_its_own_disks,
@@ -54,6 +45,5 @@ fn main() -> ExitCode {
         refusals::bad_arguments_are_named,
         slurm::hosts_come_from_the_step,
         tutorial::commands_of_the_tutorial_give_its_results,
-    ];
-    libtest_mimic::run(&Arguments::from_args(), tests).exit_code()
+    ]
 }

@@ -34,13 +34,13 @@ fn restart_all_machines(world: &mut World) -> Outcome {
     faults.iter().try_for_each(|fault| world.lift(fault))
 }
 
-#[test]
-fn suspension_survives_restarts_of_its_primary_and_of_all_nodes() {
+/// Calls `disturb` with each original replica, and restarts all machines after each call.
+fn assert_no_further_crash(disturb: impl Fn(&mut World, Subject, usize) -> Outcome) {
     assert_scenario(build_five_machines, |world| {
         let subject = suspend_subject(world)?;
         let crash_count = world.get_handler_crash_count();
-        for _ in 0..3 {
-            world.restart_machine(world.get_primary(subject.actor))?;
+        for node in subject.list_replicas() {
+            disturb(world, subject, node)?;
             wait_for_suspension(world, subject.shard)?;
             restart_all_machines(world)?;
             wait_for_suspension(world, subject.shard)?;
@@ -52,21 +52,18 @@ fn suspension_survives_restarts_of_its_primary_and_of_all_nodes() {
 }
 
 #[test]
+fn suspension_survives_restarts_of_its_primary_and_of_all_nodes() {
+    assert_no_further_crash(|world, subject, _| {
+        world.restart_machine(world.get_primary(subject.actor))
+    });
+}
+
+#[test]
 fn suspension_survives_the_loss_of_every_original_replica() {
-    assert_scenario(build_five_machines, |world| {
-        let subject = suspend_subject(world)?;
-        let crash_count = world.get_handler_crash_count();
-        for node in subject.list_replicas() {
-            world.inject(Fault::Kill(node))?;
-            world.wipe_disk(node);
-            world.lift(&Fault::Kill(node))?;
-            wait_for_suspension(world, subject.shard)?;
-            restart_all_machines(world)?;
-            wait_for_suspension(world, subject.shard)?;
-            assert_eq!(world.get_handler_crash_count(), crash_count);
-        }
-        world.lift_all()?;
-        world.check_convergence()
+    assert_no_further_crash(|world, _, node| {
+        world.inject(Fault::Kill(node))?;
+        world.wipe_disk(node);
+        world.lift(&Fault::Kill(node))
     });
 }
 

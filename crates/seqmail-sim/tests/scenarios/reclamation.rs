@@ -1,7 +1,7 @@
 //! Idle pairs are forgotten at both ends, and nothing of their earlier life is delivered again.
 
 use seqmail_core::format::peer::LaneMessage;
-use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+use seqmail_sim::{Fault, MessageId, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -68,6 +68,29 @@ fn pair_that_is_closed_while_its_message_waits_is_reclaimed_after_a_takeover() {
     });
 }
 
+/// Holds a message on its link while `fault` moves the sender's shard, and runs until the next primary
+/// has delivered it and the pair is reclaimed. Returns the message and the fault that holds it.
+fn reclaim_pair_with_copy_in_flight(
+    world: &mut World,
+    sender: Subject,
+    recipient: Subject,
+    fault: Fault,
+) -> Outcome<(MessageId, Fault)> {
+    world.start_capture();
+    let request = world.send(0, &[sender.actor, recipient.actor]);
+    let message = world.wait_for_attempt(request)?.unwrap();
+    let block = world.build_block(&[sender.primary], &[recipient.primary]);
+    world.inject(block.clone())?;
+    world.run_until("the message is sent", |world| {
+        world.count_transmissions(sender.primary, recipient.primary, message) == 1
+    })?;
+    world.inject(fault)?;
+    world.wait_for_takeover(sender)?;
+    world.wait_for_attempt(message)?;
+    world.run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+    Ok((message, block))
+}
+
 #[test]
 fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
     assert_scenario(build_config, |world| {
@@ -76,19 +99,12 @@ fn replaced_primary_resends_a_message_of_a_reclaimed_pair() {
         let sender = world.add_subject(|[primary, ..]| primary != leader);
         let recipient = world.add_subject_apart(&[sender.primary]);
         // The old primary gets no acknowledgement and no table, and so keeps the message.
-        world.start_capture();
-        let request = world.send(0, &[sender.actor, recipient.actor]);
-        let message = world.wait_for_attempt(request)?.unwrap();
-        let block = world.build_block(&[sender.primary], &[recipient.primary]);
-        world.inject(block.clone())?;
-        let count_transmissions =
-            |world: &World| world.count_transmissions(sender.primary, recipient.primary, message);
-        world.run_until("the message is sent", |world| count_transmissions(world) == 1)?;
-        world.inject(Fault::Pause(sender.primary))?;
-        world.wait_for_takeover(sender)?;
-        world.wait_for_attempt(message)?;
-        world
-            .run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+        let (message, block) = reclaim_pair_with_copy_in_flight(
+            world,
+            sender,
+            recipient,
+            Fault::Pause(sender.primary),
+        )?;
         assert!(world.get_subject_status(sender).outbox_bytes > 0);
         world.start_capture();
         world.lift(&block)?;
@@ -120,19 +136,12 @@ fn frame_of_a_moved_primary_arrives_after_its_pair_is_reclaimed() {
                 && nodes[0] != leader
                 && !sender.list_replicas().contains(&nodes[0])
         });
-        world.start_capture();
-        let request = world.send(0, &[sender.actor, recipient.actor]);
-        let message = world.wait_for_attempt(request)?.unwrap();
-        let block = world.build_block(&[sender.primary], &[recipient.primary]);
-        world.inject(block.clone())?;
-        let count_transmissions =
-            |world: &World| world.count_transmissions(sender.primary, recipient.primary, message);
-        world.run_until("the message is sent", |world| count_transmissions(world) == 1)?;
-        world.inject(Fault::Drain(sender.primary))?;
-        world.wait_for_takeover(sender)?;
-        world.wait_for_attempt(message)?;
-        world
-            .run_until("the pair is reclaimed", |world| count_pairs(world, recipient) == Some(0))?;
+        let (message, block) = reclaim_pair_with_copy_in_flight(
+            world,
+            sender,
+            recipient,
+            Fault::Drain(sender.primary),
+        )?;
         world.start_capture();
         world.lift(&block)?;
         world.run_for(millis(500))?;
