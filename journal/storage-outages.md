@@ -28,6 +28,14 @@ covers a lost mount. Digests and outputs are retried in place, because a new dri
 
 There is no timeout for an outage. The actors may be making progress throughout, and the scheduler has a time limit.
 
+That was wrong for a hook that writes to another file system, such as a home directory over its quota: the run held its
+allocation and repeated its input without end. Failing at once would make a short outage fatal, and the error has no path that
+tells the file systems apart. So after 30 minutes of retries the driver tries a final checkpoint. If that fits, the run ends and
+loses nothing. If not, it keeps waiting.
+
+The verdict came from a file, which a quota or `EIO` prevents, and only after a driver had exited. A heartbeat file that stops would
+need the reader's clock. The driver and its launcher now tell five nodes, which repeat the error to monitors for 5 s.
+
 ## Signals
 
 Giving up 20 s after any signal was the first design. But `--signal=USR1@300` leaves five minutes, and the local disks

@@ -8,13 +8,13 @@ import signal
 import struct
 import subprocess
 import sys
-import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import pytest
 
 import seqmail
+from process_support import list_children, wait_until
 from seqmail import Address, Context, Run
 
 app = seqmail.App("outages")
@@ -32,13 +32,6 @@ class Counter:
         # Together, more than a pipe holds.
         print(f"value {value}", "." * 20_000)
         self.total += value
-
-
-def wait_until(condition: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 120
-    while not condition():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
 
 
 @app.on_start
@@ -124,12 +117,6 @@ def workspace(tmp_path: Path) -> Iterator[Workspace]:
         launcher.wait()
 
 
-def list_children(launcher: subprocess.Popen[bytes], subcommand: str) -> list[int]:
-    paths = Path(f"/proc/{launcher.pid}/task").glob("*/children")
-    ids = [int(word) for path in paths for word in path.read_text().split()]
-    return [id for id in ids if f"\0{subcommand}\0" in Path(f"/proc/{id}/cmdline").read_text()]
-
-
 def open_full_fifo(path: Path) -> int:
     """Writes to it block, as on a hard NFS mount without its server."""
     os.mkfifo(path)
@@ -193,6 +180,35 @@ def test_status_is_stalled_while_a_hook_cannot_write(tmp_path: Path, workspace: 
     workspace.expect_complete_run()
 
 
+def test_hook_that_never_fits_ends_the_launch_with_a_checkpoint(
+    tmp_path: Path, workspace: Workspace
+) -> None:
+    (tmp_path / "config.toml").write_text(f"{CONFIG}launch.storage_timeout = 1")
+    (tmp_path / "always-full").touch()
+    assert workspace.start_launcher().wait(120) == 1
+    log = workspace.read_log()
+    message = log[log.index("a storage error has lasted for launch.storage_timeout (1s)") :]
+    assert "No space left on device" in message and "The same command resumes the run" in message
+    (tmp_path / "always-full").unlink()
+    workspace.start_launcher()
+    workspace.expect_complete_run()
+
+
+def test_status_is_stalled_while_the_launcher_cannot_write(
+    tmp_path: Path, workspace: Workspace
+) -> None:
+    (tmp_path / "hold-1").touch()
+    workspace.start_launcher()
+    workspace.wait_for_file("waiting-1")
+    (tmp_path / "link").symlink_to("/dev/full")
+    path = (tmp_path / "link").rename(tmp_path / "storage/run/launch-1/drivers/1.heartbeat")
+    workspace.wait_for_status(1, "1.heartbeat: No space left on device")
+    path.unlink()
+    workspace.wait_for_status(0, "healthy")
+    (tmp_path / "hold-1").unlink()
+    workspace.expect_complete_run()
+
+
 def test_status_is_stalled_while_the_run_directory_is_full(
     tmp_path: Path, workspace: Workspace
 ) -> None:
@@ -224,6 +240,7 @@ def test_input_waits_in_the_same_driver_while_the_disk_is_full(
     path.symlink_to("/dev/full")
     (tmp_path / "hold-1").unlink()
     wait_until(lambda: "No space left on device" in workspace.read_log())
+    workspace.wait_for_status(1, "the driver waits after a storage error")
     (tmp_path / "digests").rename(path)
     workspace.expect_complete_run()
     assert (tmp_path / "starts").read_text() == "x"

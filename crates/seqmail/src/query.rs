@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::events::EventCursor;
 
+pub(crate) const OUTAGE_RETENTION: Duration = Duration::from_secs(5);
+
 /// The resources that a node has used since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
@@ -36,8 +38,11 @@ pub(crate) enum Query {
     /// Answered by the bytes that the `App::on_query` function returns: none if there is no such
     /// function or if it panics.
     Application(Vec<u8>),
-    /// Answered by a `Usage` and then the `EventUpdate` since the cursor, as `postcard`.
+    /// Answered by a `Usage`, the `EventUpdate` since the cursor, and the message of a recent
+    /// `StorageOutage`, as `postcard`.
     UsageAndEvents(Option<EventCursor>),
     /// Answered by the result of the `App::set_process_check` function, as `postcard`.
     ProcessCheck,
+    /// Answered by no bytes. The node repeats the message for `OUTAGE_RETENTION`.
+    StorageOutage(String),
 }

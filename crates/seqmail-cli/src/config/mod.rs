@@ -102,6 +102,7 @@ pub(crate) struct LaunchSettings {
     pub client_timeout: Interval,
     pub driver_timeout: Interval,
     pub suspension_timeout: Interval,
+    pub storage_timeout: Interval,
     pub checkpoint_interval: Interval,
     #[serde(rename = "export")]
     pub should_export: bool,
@@ -129,6 +130,7 @@ impl Default for LaunchSettings {
             client_timeout: Interval(Duration::from_secs(60)),
             driver_timeout: Interval(Duration::from_secs(10)),
             suspension_timeout: Interval(Duration::from_secs(10)),
+            storage_timeout: Interval(Duration::from_secs(1800)),
             checkpoint_interval: Interval(Duration::MAX),
             should_export: true,
             should_verify_input: true,

@@ -24,7 +24,9 @@ use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
-use super::outage::{exit_after_outage, is_storage_error, retry_storage_errors};
+use super::outage::{
+    exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
+};
 use super::output_log::OutputStore;
 use super::parameters::record_parameters;
 use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
@@ -71,6 +73,7 @@ impl DriveArguments {
         let launch =
             Launch { config: Config::load(&directory.get_config_path())?, directory, plan };
         let cluster = ClusterFile::load(&launch.get_cluster_launch().get_cluster_path())?;
+        start_outage_reporter(cluster.clone())?;
         install_client_fence(launch.get_cluster_launch(), &cluster)?;
         let client = Client::connect_anonymous(&cluster)?;
         client.set_timeout(launch.config.get_launch_settings().client_timeout.0);
@@ -107,7 +110,7 @@ impl Driver {
     /// Returns `error`, unless the launch has ended: a hook fails once the cluster has stopped.
     /// Exits the process if the cause may be an outage of the run directory.
     pub fn record_failure(&self, error: anyhow::Error) -> Result<()> {
-        let _guard = self.lock_ending();
+        let guard = self.lock_ending();
         if let Ok(Some(Outcome { .. })) = self.launch.directory.read() {
             return Ok(());
         }
@@ -117,11 +120,28 @@ impl Driver {
             || self.launch.directory.check_storage().is_err()
         {
             self.terms.record_outage(self.term, &format!("{error:#}"));
-            exit_after_outage(&error);
+            drop(guard);
+            return self.stop_after_outage(error).or_else(|error| {
+                let _guard = self.lock_ending();
+                exit_after_outage(&error)
+            });
         }
         // Otherwise the launcher records the exit status.
         let _ = self.terms.record_failure(self.term, &format!("{error:#}"));
         Err(error)
+    }
+
+    /// Ends the launch if `error` has lasted for `launch.storage_timeout` and a checkpoint can be
+    /// written. Otherwise it returns `error`.
+    fn stop_after_outage(&self, error: anyhow::Error) -> Result<()> {
+        let timeout = self.launch.config.get_launch_settings().storage_timeout.0;
+        if self.terms.measure_outage(self.term) < timeout {
+            return Err(error);
+        }
+        let reason = format!(
+            "a storage error has lasted for launch.storage_timeout ({timeout:?}): {error:#}"
+        );
+        self.stop(StopRequest { status: Status::Failed, reason }).or(Err(error))
     }
 
     pub fn stop(&self, StopRequest { status, reason }: StopRequest) -> Result<()> {

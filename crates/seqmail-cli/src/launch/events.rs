@@ -54,8 +54,6 @@ pub struct LaunchState {
     /// Whether its cluster exists, and is the one in the cluster file.
     pub is_cluster_created: bool,
     pub outcome: Option<Outcome>,
-    /// The storage error that has ended the latest driver, until the next one starts.
-    pub outage: Option<String>,
     pub is_run_directory_full: bool,
     directory: LaunchDirectory,
 }
@@ -110,7 +108,6 @@ impl RunRecord {
             is_cluster_created: plan.cluster_launch == cluster_launch.number
                 && directory.is_cluster_created(&plan)?,
             outcome: directory.read()?,
-            outage: Terms::read_outage(&directory)?,
             is_run_directory_full: is_file_system_full(&directory.run_directory),
             directory,
         };

@@ -65,18 +65,24 @@ impl Terms {
         Ok(())
     }
 
-    /// Tells `status` why the term's driver has exited. Even a full disk may take the empty file.
+    /// Tells the launcher why the term's driver has exited. Even a full disk may take the empty file.
     pub fn record_outage(&self, term: u32, message: &str) {
         let _ = fs::write(self.get_path(term, "outage"), message);
     }
 
-    /// Returns the message of the outage that has ended the latest term. It creates no file.
-    pub fn read_outage(launch: &LaunchDirectory) -> Result<Option<String>> {
-        let terms = Self(launch.get_path().join(DIRECTORY_NAME));
-        if !terms.0.exists() {
-            return Ok(None);
-        }
-        read_text(&terms.get_path(terms.read_latest()?, "outage"))
+    pub fn read_outage(&self, term: u32) -> Result<Option<String>> {
+        read_text(&self.get_path(term, "outage"))
+    }
+
+    /// Returns for how long the drivers up to `term` have been ending with storage errors. The time
+    /// in which one worked counts little, so separate short outages do not add up.
+    pub fn measure_outage(&self, term: u32) -> Duration {
+        let get_time = |term| fs::metadata(self.get_path(term, "outage")).ok()?.modified().ok();
+        let times: Vec<_> = (1..=term).rev().map_while(get_time).collect();
+        (times.windows(2).map(|pair| pair[0].duration_since(pair[1]).unwrap_or_default()))
+            .take_while(|interval| *interval < MIN_RECOVERED_INTERVAL)
+            .map(|interval| interval.min(MAX_COUNTED_INTERVAL))
+            .sum()
     }
 
     /// Returns the messages, oldest first.
@@ -149,3 +155,27 @@ impl Lease {
 const DIRECTORY_NAME: &str = "drivers";
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 const MAX_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Between two storage errors. It is twice the longest delay before a driver's restart.
+const MAX_COUNTED_INTERVAL: Duration = Duration::from_secs(60);
+const MIN_RECOVERED_INTERVAL: Duration = Duration::from_secs(3600);
+
+#[cfg(test)]
+mod tests {
+    use std::time::UNIX_EPOCH;
+
+    use super::*;
+
+    #[test]
+    fn only_consecutive_storage_errors_add_up() {
+        let directory = tempfile::tempdir().unwrap();
+        let terms = Terms(directory.path().into());
+        // Term 6 has ended in another way.
+        let rows =
+            [(1, 0, 0), (2, 30, 30), (3, 1000, 90), (4, 9000, 0), (5, 9010, 10), (7, 9020, 0)];
+        for (term, end_seconds, expected_seconds) in rows {
+            let file = fs::File::create(terms.get_path(term, "outage")).unwrap();
+            file.set_modified(UNIX_EPOCH + Duration::from_secs(end_seconds)).unwrap();
+            assert_eq!(terms.measure_outage(term), Duration::from_secs(expected_seconds));
+        }
+    }
+}

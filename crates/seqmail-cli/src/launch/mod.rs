@@ -43,7 +43,7 @@ pub use self::driver::DriveArguments;
 pub(crate) use self::events::{LaunchState, RunRecord};
 use self::hosts::{HostArguments, Hosts};
 use self::nodes::Nodes;
-use self::outage::is_storage_error;
+use self::outage::{is_storage_error, start_outage_reporter};
 pub use self::outcome::OutcomeArguments;
 use self::records::{LaunchDirectory, Outcome, Plan, Status};
 use self::rendezvous::{Registration, poll_cluster_file};
@@ -143,7 +143,9 @@ impl LaunchArguments {
             Ok((code, (registration, _ports))) => match launch.wait_for_cluster_file(signals)? {
                 Ok(cluster) => {
                     let nodes = Nodes::new(&launch, &code, &registration, &cluster)?;
-                    Supervisor::new(&launch, code, &hosts)?.run(nodes, signals)
+                    let supervisor = Supervisor::new(&launch, code, &hosts)?;
+                    start_outage_reporter(cluster)?;
+                    supervisor.run(nodes, signals)
                 }
                 Err(outcome) => outcome,
             },

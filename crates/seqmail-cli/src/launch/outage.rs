@@ -1,17 +1,21 @@
 //! Tells an outage of the shared storage, which a run waits out, from a failure of the run.
 
 use std::io::{self, ErrorKind};
+use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 use std::{process, thread};
 
 use anyhow::Result;
 use nix::errno::Errno;
-use seqmail::{CheckpointError, ClusterFileError, FileError};
+use seqmail::{CheckpointError, Client, ClusterFile, ClusterFileError, FileError};
 
 use crate::background_log::get_standard_error;
 
 /// The exit status of a driver that an outage has ended: `EX_IOERR` of `sysexits.h`.
 pub const OUTAGE_EXIT_STATUS: i32 = 74;
+
+/// What this process has waited for since its last report.
+static UNREPORTED_OUTAGE: Mutex<Option<String>> = Mutex::new(None);
 
 /// Whether a file system was full or failed. Other errors, such as a wrong path, need a fix.
 pub fn is_storage_error(error: &anyhow::Error) -> bool {
@@ -41,6 +45,7 @@ pub fn retry_storage_errors<T>(mut operation: impl FnMut() -> Result<T>) -> Resu
                 if !std::mem::replace(&mut has_warned, true) {
                     tracing::warn!("{error:#}; retrying");
                 }
+                report_outage(format!("{error:#}"));
                 thread::sleep(RETRY_DELAY);
             }
             result => return result,
@@ -48,9 +53,27 @@ pub fn retry_storage_errors<T>(mut operation: impl FnMut() -> Result<T>) -> Resu
     }
 }
 
+/// Makes the verdict `stalled` for a few seconds, so repeat it while the outage lasts.
+pub fn report_outage(message: String) {
+    *UNREPORTED_OUTAGE.lock().unwrap_or_else(PoisonError::into_inner) = Some(message);
+}
+
+/// The reports go through the nodes, since no file may be writable.
+pub fn start_outage_reporter(cluster: ClusterFile) -> io::Result<()> {
+    let mut client = None;
+    let send_reports = move || loop {
+        thread::sleep(REPORT_INTERVAL);
+        let message = UNREPORTED_OUTAGE.lock().unwrap_or_else(PoisonError::into_inner).take();
+        let Some(message) = message else { continue };
+        client = client.take().or_else(|| Client::connect_anonymous(&cluster).ok());
+        client.iter().for_each(|client| client.report_storage_outage(&message));
+    };
+    thread::Builder::new().name("seqmail-outages".to_owned()).spawn(send_reports).map(drop)
+}
+
 /// Ends a driver in a way that its launcher does not count as a failure.
 pub fn exit_after_outage(error: &anyhow::Error) -> ! {
-    tracing::warn!("{error:#}; the next driver continues once it can write the run directory");
+    tracing::warn!("{error:#}; another driver will retry");
     get_standard_error().wait_until_written();
     process::exit(OUTAGE_EXIT_STATUS)
 }
@@ -58,3 +81,4 @@ pub fn exit_after_outage(error: &anyhow::Error) -> ! {
 const OUTAGE_KINDS: [ErrorKind; 3] =
     [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::StaleNetworkFileHandle];
 const RETRY_DELAY: Duration = Duration::from_millis(250);
+const REPORT_INTERVAL: Duration = Duration::from_secs(1);

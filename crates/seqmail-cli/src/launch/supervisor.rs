@@ -12,7 +12,7 @@ use super::Launch;
 use super::hosts::Hosts;
 use super::lease::{Lease, Terms};
 use super::nodes::Nodes;
-use super::outage::OUTAGE_EXIT_STATUS;
+use super::outage::{OUTAGE_EXIT_STATUS, report_outage};
 use super::records::{Outcome, Status, StopRequest};
 use super::saved_code::RunCode;
 use super::signals::{StopSignals, ignore_stop_signals};
@@ -33,6 +33,8 @@ pub struct Supervisor<'a> {
     start_time: Instant,
     restart_time: Option<Instant>,
     restart_delay: Duration,
+    /// The storage error of this host's last driver, until its successor has run for a while.
+    driver_outage: Option<String>,
 }
 
 impl<'a> Supervisor<'a> {
@@ -49,6 +51,7 @@ impl<'a> Supervisor<'a> {
             start_time: Instant::now(),
             restart_time: None,
             restart_delay: MIN_RESTART_DELAY,
+            driver_outage: None,
         })
     }
 
@@ -99,10 +102,14 @@ impl<'a> Supervisor<'a> {
                         warning_time = Some(Instant::now());
                         tracing::warn!("{error:#}; retrying while the nodes keep running");
                     }
+                    if self.driver.is_some() {
+                        report_outage(format!("{error:#}"));
+                    }
                     self.error_time = Some(Instant::now());
                     self.lease.discount_outage(Duration::MAX);
                 }
             }
+            self.driver_outage.iter().cloned().for_each(report_outage);
             thread::sleep(self.launch.get_poll_interval());
         }
     }
@@ -150,6 +157,8 @@ impl<'a> Supervisor<'a> {
             let term = *term;
             if status.code() == Some(OUTAGE_EXIT_STATUS) || self.is_in_outage() {
                 self.delay_restart();
+                let message = self.lease.terms.read_outage(term)?.filter(|text| !text.is_empty());
+                self.driver_outage = message.or(Some("the run directory cannot be written".into()));
             }
             let directory = &self.launch.directory;
             if let Some(time) = self.restart_time {
@@ -161,6 +170,7 @@ impl<'a> Supervisor<'a> {
                 self.lease.terms.record_failure(term, &format!("the driver ended ({status})"))?;
             }
         } else {
+            self.driver_outage.take_if(|_| self.start_time.elapsed() >= RECOVERY_TIME);
             return Ok(());
         }
         (self.driver, self.restart_time) = (None, None);
@@ -180,7 +190,10 @@ impl<'a> Supervisor<'a> {
 
     fn poll_lease(&mut self) -> Result<()> {
         let Launch { directory, plan, .. } = self.launch;
-        let Some(term) = self.lease.find_vacant_term()? else { return Ok(()) };
+        let Some(term) = self.lease.find_vacant_term()? else {
+            self.driver_outage = None;
+            return Ok(());
+        };
         let failures = self.lease.terms.read_failures()?;
         if let Some(failure) = failures.get(MAX_DRIVER_FAILURES - 1) {
             let reason = format!("the driver failed {MAX_DRIVER_FAILURES} times: {failure}");
@@ -234,4 +247,6 @@ const OUTAGE_MARGIN: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const MIN_RESTART_DELAY: Duration = Duration::from_millis(100);
 const MAX_RESTART_DELAY: Duration = Duration::from_secs(30);
+/// A driver that has run this long is no longer only repeating the hook that failed.
+const RECOVERY_TIME: Duration = Duration::from_secs(10);
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -37,19 +37,19 @@ pub(super) fn assess_cluster(
         Some(finding) => vec![finding],
         None => {
             let findings = CHECKS.iter().flat_map(|check| check(report, cluster));
-            launch.and_then(check_storage).into_iter().chain(findings).collect()
+            check_storage(cluster, launch).into_iter().chain(findings).collect()
         }
     })
 }
 
-/// The driver waits without a timeout, and idle actors would show no delay.
-fn check_storage(launch: &LaunchState) -> Option<Finding> {
-    let cause = match &launch.outage {
-        _ if launch.is_run_directory_full => "the run directory's file system is full".to_owned(),
-        Some(error) => {
-            format!("the driver waits after a storage error: {}", summarize_error(error))
-        }
-        None => return None,
+/// Idle actors would show no delay while the driver waits.
+fn check_storage(cluster: &ClusterStatus, launch: Option<&LaunchState>) -> Option<Finding> {
+    let cause = if launch.is_some_and(|launch| launch.is_run_directory_full) {
+        "the run directory's file system is full".to_owned()
+    } else {
+        let error = cluster.nodes.iter().find_map(|node| node.storage_outage.as_ref())?;
+        // A summary would cut off the cause after a long path.
+        format!("the driver waits after a storage error: {}", error.trim_end().lines().last()?)
     };
     let detail = "input, stored outputs, checkpoints and the end of the run wait for it".to_owned();
     Some(Finding::new(Health::Stalled, cause).with_details([detail].into_iter()))

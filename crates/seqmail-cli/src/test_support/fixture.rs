@@ -48,6 +48,7 @@ impl Fixture {
     pub fn build_cluster(&self) -> ClusterStatus {
         let disk_space = Some(DiskSpace { total_bytes: 100 << 30, free_bytes: 40 << 30 });
         let build_node = |(id, status): (u64, &Option<NodeStatus>)| NodeReport {
+            storage_outage: None,
             address: build_hello(id).address,
             status: status.clone(),
             usage: status.as_ref().map(|_| Usage { disk_space, ..Usage::default() }),

@@ -25,6 +25,7 @@ pub(super) const QUERIED_NODE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Added to each of these durations for each node of the cluster file, because all requests and
 /// answers pass through one machine.
 const TIME_PER_NODE: Duration = Duration::from_millis(1);
+const MAX_OUTAGE_RECIPIENT_COUNT: usize = 5;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
@@ -40,6 +41,8 @@ pub struct NodeReport {
     pub address: String,
     pub status: Option<NodeStatus>,
     pub usage: Option<Usage>,
+    /// From [`Client::report_storage_outage`]. Only [`Client::get_status_with_history`] reads it.
+    pub storage_outage: Option<String>,
     /// Why `status` is `None`.
     pub failure: Option<NodeFailure>,
 }
@@ -57,7 +60,7 @@ impl Client {
     /// Asks all nodes in parallel, and waits about a second for silent ones. An unreachable node is
     /// not an error; a mismatch of key or handshake is one if no node accepts this client.
     pub fn get_status(&self) -> Result<ClusterStatus, ClientError> {
-        self.fetch_reports(|_| Query::Usage, |_, body| decode_value(body).ok())
+        self.fetch_reports(|_| Query::Usage, |_, body| Some((decode_value(body).ok()?, None)))
     }
 
     /// Like [`Client::get_status`], and adds the events of the nodes that answer to `history`. Only
@@ -70,13 +73,26 @@ impl Client {
         let status = self.fetch_reports(
             |address| Query::UsageAndEvents(history.get_cursor(address)),
             |address, body| {
-                let (usage, update) = decode_value(body).ok()?;
+                let (usage, update, storage_outage) = decode_value(body).ok()?;
                 updates.push((address.to_owned(), update));
-                Some(usage)
+                Some((usage, storage_outage))
             },
         )?;
         history.apply_updates(updates);
         Ok(status)
+    }
+
+    /// Makes a few nodes show `message` to monitors for the next 5 s. It is for a supervisor that
+    /// waits for its own storage, and so cannot write the cause there. A node may miss it.
+    pub fn report_storage_outage(&self, message: &str) {
+        let (addresses, query) =
+            (&self.shared.seed_addresses, Query::StorageOutage(message.into()));
+        let body = Bytes::from(encode_value(&query));
+        let calls: Vec<_> = (addresses.iter())
+            .step_by(addresses.len().div_ceil(MAX_OUTAGE_RECIPIENT_COUNT))
+            .map(|address| self.start_call(address, false, Some(body.clone()), NODE_TIMEOUT))
+            .collect();
+        calls.into_iter().for_each(|call| drop(call.wait()));
     }
 
     /// Passes `body` to the `App::on_query` function of every node, and returns the answers of the
@@ -175,15 +191,20 @@ impl Client {
     fn fetch_reports(
         &self,
         build_query: impl Fn(&str) -> Query,
-        mut decode_usage: impl FnMut(&str, &Bytes) -> Option<Usage>,
+        mut decode_body: impl FnMut(&str, &Bytes) -> Option<(Usage, Option<String>)>,
     ) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
         let (table, answers) = self.ask_nodes(|address| Some(build_query(address)), timeout)?;
-        let nodes = answers.into_iter().map(|answer| NodeReport {
-            usage: answer.body.and_then(|body| decode_usage(&answer.address, &body)),
-            address: answer.address,
-            failure: answer.status.as_ref().err().cloned(),
-            status: answer.status.ok(),
+        let nodes = answers.into_iter().map(|answer| {
+            let body = answer.body.and_then(|body| decode_body(&answer.address, &body));
+            let (usage, storage_outage) = body.unzip();
+            NodeReport {
+                usage,
+                storage_outage: storage_outage.flatten(),
+                address: answer.address,
+                failure: answer.status.as_ref().err().cloned(),
+                status: answer.status.ok(),
+            }
         });
         Ok(ClusterStatus { table: table.as_deref().cloned(), nodes: nodes.collect() })
     }

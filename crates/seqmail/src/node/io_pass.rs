@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seqmail_core::format::client::RequestId;
@@ -17,7 +17,7 @@ use super::runtime::{Runtime, StateGuard, Stopped};
 use crate::Usage;
 use crate::disk::Disk;
 use crate::events::TableFeed;
-use crate::query::Query;
+use crate::query::{OUTAGE_RETENTION, Query};
 use crate::transport::Transport;
 
 /// Timers are due by the wall clock, which can step during a poll.
@@ -30,6 +30,7 @@ pub(super) struct Io {
     data_directory: PathBuf,
     queries: QueryQueue,
     table_feed: TableFeed,
+    storage_outage: Option<(Instant, String)>,
     outputs: Vec<Output>,
     events: Vec<NetworkEvent>,
     answers: Vec<(ConnectionId, RequestId, Bytes)>,
@@ -49,6 +50,7 @@ impl Io {
             data_directory,
             queries,
             table_feed,
+            storage_outage: None,
             outputs: vec![],
             events: vec![],
             answers: vec![],
@@ -147,7 +149,9 @@ impl Io {
                 self.answers.push((connection, request_id, encode_value(&usage).into()));
             }
             Ok(Query::UsageAndEvents(cursor)) => {
-                let answer = (self.measure_usage(), self.table_feed.read_events(cursor));
+                self.storage_outage.take_if(|(time, _)| time.elapsed() >= OUTAGE_RETENTION);
+                let outage = self.storage_outage.as_ref().map(|(_, message)| message);
+                let answer = (self.measure_usage(), self.table_feed.read_events(cursor), outage);
                 self.answers.push((connection, request_id, encode_value(&answer).into()));
             }
             Ok(Query::Application(body)) => {
@@ -161,6 +165,10 @@ impl Io {
                 if self.queries.process_checks.try_send(query).is_err() {
                     tracing::warn!("dropped a process check, because earlier ones have not ended");
                 }
+            }
+            Ok(Query::StorageOutage(message)) => {
+                self.storage_outage = Some((Instant::now(), message));
+                self.answers.push((connection, request_id, Bytes::new()));
             }
             Err(error) => tracing::warn!(%error, "dropped a query"),
         }
