@@ -1,16 +1,17 @@
 //! The encoding of one batch, which is one write. See `docs/journal-format.md`.
 
 use std::fmt;
+use std::io::IoSlice;
 
 use bytes::{Buf, BufMut, Bytes};
-use crc_fast::{CrcAlgorithm, Digest, crc32_iscsi};
+use crc_fast::crc32_iscsi;
 
+use super::body::{Body, BodyEncoder, compute_body_checksum};
 use super::high_water_mark::{HIGH_WATER_MARK_BYTES, encode_mark};
 use super::{BLOCK_BYTES, Lsn, MAX_WRITE_BYTES};
 use crate::id::NodeId;
 
 pub(super) const HEADER_BYTES: usize = 76;
-pub(super) const FRAGMENT_PREFIX_BYTES: usize = 4;
 
 const MAGIC: [u8; 4] = *b"SQMJ";
 const HEADER_CHECKSUM_OFFSET: usize = HEADER_BYTES - 4;
@@ -31,14 +32,23 @@ impl JournalWrite {
         self.header.get_batch_bytes()
     }
 
-    /// Overwrites the first [`get_length`](Self::get_length) bytes of `buffer`. This is the only
-    /// copy and the only checksum pass over the entries, so call it off the event loop.
+    /// Overwrites the first [`get_length`](Self::get_length) bytes of `buffer` with the batch.
     pub fn encode_into(&self, buffer: &mut [u8]) {
-        let (header, remainder) = buffer[..self.get_length()].split_at_mut(HEADER_BYTES);
-        let (body, padding) = remainder.split_at_mut(self.body.length);
-        let body_checksum = self.body.encode_into(body);
-        padding.fill(0);
-        Header { body_checksum, ..self.header }.encode_into(header);
+        self.encode(buffer, false);
+    }
+
+    /// Returns the batch as slices of `buffer` and of its long entries, which are not copied.
+    /// `buffer` has at least [`get_length`](Self::get_length) bytes. If its address is a multiple of
+    /// 512, so are the address and length of each slice.
+    pub fn encode_slices<'a>(&'a self, buffer: &'a mut [u8]) -> Vec<IoSlice<'a>> {
+        let (length, borrowed) = self.encode(buffer, true);
+        let (mut slices, mut start) = (Vec::with_capacity(2 * borrowed.len() + 1), 0);
+        for (end, sectors) in borrowed {
+            slices.extend([&buffer[start..end], sectors].map(IoSlice::new));
+            start = end;
+        }
+        slices.push(IoSlice::new(&buffer[start..length]));
+        slices
     }
 
     /// Returns what may replace the high-water mark once this write is durable.
@@ -48,6 +58,19 @@ impl JournalWrite {
 
     pub(super) fn new(header: Header, body: Body) -> Self {
         Self { segment: header.segment, offset: header.get_offset(), header, body }
+    }
+
+    /// Returns the length of the result in `buffer`, and the sectors to insert into it.
+    fn encode(&self, buffer: &mut [u8], can_borrow: bool) -> (usize, Vec<(usize, &[u8])>) {
+        let mut encoder = BodyEncoder::new(buffer, HEADER_BYTES, can_borrow);
+        let body_checksum = encoder.encode_body(&self.body);
+        let BodyEncoder { end, borrowed, .. } = encoder;
+        let borrowed_bytes: usize = borrowed.iter().map(|(_, sectors)| sectors.len()).sum();
+        assert_eq!(end + borrowed_bytes, HEADER_BYTES + self.body.length, "wrong batch length");
+        let length = self.get_length() - borrowed_bytes;
+        buffer[end..length].fill(0);
+        Header { body_checksum, ..self.header }.encode_into(buffer);
+        (length, borrowed)
     }
 }
 
@@ -157,62 +180,7 @@ impl Header {
     /// Returns this header's body, from the content of its file, if the checksum matches.
     pub fn read_body(&self, segment: &Bytes) -> Option<Bytes> {
         let start = self.get_offset() as usize + HEADER_BYTES;
-        let body = segment.get(start..start + self.body_bytes as usize)?;
-        (crc32_iscsi(body) == self.body_checksum).then(|| segment.slice_ref(body))
-    }
-}
-
-/// The part of one entry that is in one batch.
-#[derive(Clone, Copy)]
-pub(super) struct Fragment {
-    pub length: usize,
-    /// Whether the entry ends with this fragment.
-    pub is_last: bool,
-}
-
-impl Fragment {
-    /// Removes one fragment from the front of `body`. Returns `None` if it is truncated.
-    pub fn read(body: &mut Bytes) -> Option<(Self, Bytes)> {
-        let prefix = body.try_get_u32_le().ok()?;
-        let fragment = Self { length: (prefix >> 1) as usize, is_last: prefix & 1 == 1 };
-        (fragment.length <= body.len()).then(|| (fragment, body.split_to(fragment.length)))
-    }
-}
-
-/// The body of a batch before encoding. It shares the caller's buffers.
-#[derive(Default)]
-pub(super) struct Body {
-    pub fragments: Vec<Fragment>,
-    /// The content of the fragments. None is empty, and none spans two fragments.
-    pub parts: Vec<Bytes>,
-    /// The encoded length.
-    pub length: usize,
-}
-
-impl Body {
-    /// Returns the checksum. Computing it also loads each block into the cache for its copy.
-    fn encode_into(&self, buffer: &mut [u8]) -> u32 {
-        const CHECKSUM_BLOCK_BYTES: usize = 32 << 10;
-        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
-        let mut end = 0;
-        let mut append = |bytes: &[u8]| {
-            for block in bytes.chunks(CHECKSUM_BLOCK_BYTES) {
-                digest.update(block);
-                buffer[end..][..block.len()].copy_from_slice(block);
-                end += block.len();
-            }
-        };
-        let mut parts = self.parts.iter();
-        for fragment in &self.fragments {
-            append(&((fragment.length as u32) << 1 | u32::from(fragment.is_last)).to_le_bytes());
-            let mut remaining_bytes = fragment.length;
-            while remaining_bytes > 0 {
-                let part = parts.next().expect("the parts cover every fragment");
-                append(part);
-                remaining_bytes -= part.len();
-            }
-        }
-        assert_eq!(end, buffer.len(), "part of the batch body is unwritten");
-        digest.finalize() as u32
+        let body = segment.slice_ref(segment.get(start..start + self.body_bytes as usize)?);
+        (compute_body_checksum(&body)? == self.body_checksum).then_some(body)
     }
 }

@@ -5,6 +5,7 @@
 //! damage. `docs/journal-format.md` has the layout and `journal/journal-format.md` the reasons.
 
 mod batch;
+mod body;
 mod error;
 mod high_water_mark;
 mod queue;
@@ -105,8 +106,18 @@ impl Journal {
     /// Queues one entry, the concatenation of `parts`, without copying it. Recovery returns all of
     /// it or none of it, whatever its size.
     pub fn append(&mut self, parts: impl IntoIterator<Item = Bytes>) -> Lsn {
+        self.append_with_checksum(parts, None)
+    }
+
+    /// Like [`append`](Self::append). `checksum` is the entry's CRC32C, which spares the write a pass
+    /// over a long entry.
+    pub fn append_with_checksum(
+        &mut self,
+        parts: impl IntoIterator<Item = Bytes>,
+        checksum: Option<u32>,
+    ) -> Lsn {
         let lsn = self.get_next_lsn();
-        self.queue.push_entry(parts);
+        self.queue.push_entry(parts, checksum);
         lsn
     }
 

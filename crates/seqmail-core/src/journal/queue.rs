@@ -5,24 +5,30 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use super::Lsn;
-use super::batch::{Body, FRAGMENT_PREFIX_BYTES, Fragment};
+use super::body::{Body, FRAGMENT_PREFIX_BYTES, Fragment, MIN_PADDED_BYTES, PADDED_OVERHEAD_BYTES};
 
 /// Positions count each entry's length plus one fragment prefix, from the creation of the queue.
 pub(super) struct EntryQueue {
     parts: VecDeque<Bytes>,
-    /// The position after each entry.
-    entry_ends: VecDeque<u64>,
+    entries: VecDeque<Entry>,
     first_lsn: Lsn,
     /// Whether a write already holds a fragment of the first entry.
     is_first_started: bool,
     start_position: u64,
 }
 
+#[derive(Clone, Copy)]
+struct Entry {
+    /// The position after it.
+    end: u64,
+    checksum: Option<u32>,
+}
+
 impl EntryQueue {
     pub fn new(first_lsn: Lsn) -> Self {
         Self {
             parts: VecDeque::new(),
-            entry_ends: VecDeque::new(),
+            entries: VecDeque::new(),
             first_lsn,
             is_first_started: false,
             start_position: 0,
@@ -30,7 +36,7 @@ impl EntryQueue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entry_ends.is_empty()
+        self.entries.is_empty()
     }
 
     pub fn get_first_lsn(&self) -> Lsn {
@@ -42,7 +48,7 @@ impl EntryQueue {
     }
 
     pub fn get_next_lsn(&self) -> Lsn {
-        Lsn(self.first_lsn.0 + self.entry_ends.len() as u64)
+        Lsn(self.first_lsn.0 + self.entries.len() as u64)
     }
 
     pub fn get_bytes(&self) -> u64 {
@@ -53,34 +59,39 @@ impl EntryQueue {
     pub fn get_bytes_from(&self, lsn: Lsn) -> Option<u64> {
         match lsn.0.checked_sub(self.first_lsn.0)? as usize {
             0 => (!self.is_first_started).then(|| self.get_bytes()),
-            index => Some(self.get_end_position() - self.entry_ends[index - 1]),
+            index => Some(self.get_end_position() - self.entries[index - 1].end),
         }
     }
 
-    pub fn push_entry(&mut self, parts: impl IntoIterator<Item = Bytes>) {
+    pub fn push_entry(&mut self, parts: impl IntoIterator<Item = Bytes>, checksum: Option<u32>) {
         let mut end = self.get_end_position() + FRAGMENT_PREFIX_BYTES as u64;
         for part in parts.into_iter().filter(|part| !part.is_empty()) {
             end += part.len() as u64;
             self.parts.push_back(part);
         }
-        self.entry_ends.push_back(end);
+        self.entries.push_back(Entry { end, checksum });
     }
 
     /// Removes as much as encodes into `capacity` bytes, splitting the last entry if necessary.
     pub fn pop_body(&mut self, capacity: usize) -> Body {
         let mut body = Body::default();
-        while let Some(&end) = self.entry_ends.front()
+        while let Some(&Entry { end, checksum }) = self.entries.front()
             && body.length + FRAGMENT_PREFIX_BYTES < capacity
         {
             let entry_bytes = (end - self.start_position) as usize - FRAGMENT_PREFIX_BYTES;
-            let length = entry_bytes.min(capacity - body.length - FRAGMENT_PREFIX_BYTES);
+            let free_bytes = capacity - body.length - FRAGMENT_PREFIX_BYTES;
+            let is_padded = entry_bytes >= MIN_PADDED_BYTES
+                && free_bytes >= MIN_PADDED_BYTES + PADDED_OVERHEAD_BYTES;
+            let overhead_bytes = if is_padded { PADDED_OVERHEAD_BYTES } else { 0 };
+            let length = entry_bytes.min(free_bytes - overhead_bytes);
             let is_last = length == entry_bytes;
-            body.fragments.push(Fragment { length, is_last });
-            body.length += FRAGMENT_PREFIX_BYTES + length;
+            let checksum = checksum.filter(|_| is_last && !self.is_first_started);
+            body.fragments.push(Fragment { length, is_last, is_padded, checksum });
+            body.length += FRAGMENT_PREFIX_BYTES + overhead_bytes + length;
             self.move_parts(length, &mut body.parts);
             self.is_first_started = !is_last;
             if is_last {
-                self.entry_ends.pop_front();
+                self.entries.pop_front();
                 self.first_lsn.0 += 1;
                 self.start_position = end;
             } else {
@@ -91,7 +102,7 @@ impl EntryQueue {
     }
 
     fn get_end_position(&self) -> u64 {
-        self.entry_ends.back().copied().unwrap_or(self.start_position)
+        self.entries.back().map_or(self.start_position, |entry| entry.end)
     }
 
     fn move_parts(&mut self, mut length: usize, destination: &mut Vec<Bytes>) {

@@ -2,7 +2,8 @@
 
 use bytes::Bytes;
 
-use super::batch::{Fragment, Header, ReleaseMark};
+use super::batch::{Header, ReleaseMark};
+use super::body::Fragment;
 use super::segments::Segment;
 use super::{BLOCK_BYTES, Damage, JournalError, Lsn};
 use crate::format::READABLE_FORMAT_VERSIONS;

@@ -6,7 +6,7 @@ mod segment_files;
 mod tests;
 
 use std::fs::File;
-use std::io;
+use std::io::{self, IoSlice};
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::panic::{self, AssertUnwindSafe};
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
 use std::thread::{self, JoinHandle};
 
 use rustix::fs::OFlags;
-use rustix::io::Errno;
+use rustix::io::{Errno, pwritev, retry_on_intr};
 use seqmail_core::journal::{BLOCK_BYTES, JournalWrite, MAX_WRITE_BYTES};
 
 use self::high_water_mark::HighWaterMark;
@@ -49,6 +49,7 @@ impl Disk {
             segment: None,
             mark: None,
             buffer: vec![0; MAX_WRITE_BYTES + BLOCK_BYTES],
+            accepts_slices: true,
             bytes_written: Arc::clone(&bytes_written),
         };
         let thread = thread::Builder::new().name("seqmail-disk".into()).spawn(move || {
@@ -107,6 +108,8 @@ struct SegmentWriter {
     mark: Option<HighWaterMark>,
     /// One block longer than the largest write, so that it contains an aligned range of that size.
     buffer: Vec<u8>,
+    /// False once the disk has refused buffers that are aligned only to 512 bytes.
+    accepts_slices: bool,
     bytes_written: Arc<AtomicU64>,
 }
 
@@ -123,9 +126,16 @@ impl SegmentWriter {
         let address = self.buffer.as_ptr().addr();
         let start = address.next_multiple_of(BLOCK_BYTES) - address;
         let batch = &mut self.buffer[start..start + write.get_length()];
-        write.encode_into(batch);
-        // `write_all_at` continues after a short or interrupted write.
-        segment.file.write_all_at(batch, write.offset).with_path("write", &segment.path)?;
+        if self.accepts_slices {
+            match write_slices(&segment.file, &mut write.encode_slices(batch), write.offset) {
+                Err(Errno::INVAL) => self.accepts_slices = false,
+                result => result.map_err(io::Error::from).with_path("write", &segment.path)?,
+            }
+        }
+        if !self.accepts_slices {
+            write.encode_into(batch);
+            segment.file.write_all_at(batch, write.offset).with_path("write", &segment.path)?;
+        }
         segment.file.sync_data().with_path("fdatasync", &segment.path)?;
         let mark = match &mut self.mark {
             Some(mark) => mark,
@@ -142,6 +152,19 @@ struct OpenSegment {
     index: u32,
     path: PathBuf,
     file: File,
+}
+
+/// Continues after a short or interrupted write.
+fn write_slices(file: &File, mut slices: &mut [IoSlice<'_>], mut offset: u64) -> Result<(), Errno> {
+    while !slices.is_empty() {
+        let length = retry_on_intr(|| pwritev(file, slices, offset))?;
+        if length == 0 {
+            return Err(Errno::IO);
+        }
+        IoSlice::advance_slices(&mut slices, length);
+        offset += length as u64;
+    }
+    Ok(())
 }
 
 /// Opens `path` for writes that bypass the page cache, if its file system supports them.

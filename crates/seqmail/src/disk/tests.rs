@@ -43,6 +43,20 @@ fn the_largest_write_is_stored_and_counted() {
 }
 
 #[test]
+fn long_entries_are_stored_from_any_address() {
+    let root = tempdir().unwrap();
+    let (mut fixture, _) = Fixture::open(root.path(), MAX_WRITE_BYTES);
+    let source: Bytes = (0..30_000).map(|offset| (offset % 251) as u8).collect();
+    // More than the number of buffers that one system call takes.
+    let entries = (0..1100).map(|index| source.slice(index..17_000 + 2 * index));
+    let expected: Vec<_> =
+        entries.map(|entry| (fixture.journal.append([entry.clone()]), entry)).collect();
+    fixture.sync_journal().unwrap();
+    drop(fixture);
+    assert!(Fixture::open(root.path(), MAX_WRITE_BYTES).1 == expected);
+}
+
+#[test]
 fn the_next_segment_is_created_before_a_write_needs_it() {
     let root = tempdir().unwrap();
     let segment_bytes = 4 * BLOCK_BYTES;

@@ -2,6 +2,7 @@
 
 mod crashes;
 mod damage;
+mod padding;
 mod writing;
 
 use bytes::Bytes;

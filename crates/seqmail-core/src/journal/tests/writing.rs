@@ -1,7 +1,8 @@
 //! Batching, release and recycling without faults.
 
 use super::*;
-use crate::journal::batch::{FRAGMENT_PREFIX_BYTES, HEADER_BYTES};
+use crate::journal::batch::HEADER_BYTES;
+use crate::journal::body::FRAGMENT_PREFIX_BYTES;
 use crate::journal::{JournalSummary, MAX_SEGMENT_BYTES, MAX_WRITE_BYTES, summarize_journal};
 
 #[test]
