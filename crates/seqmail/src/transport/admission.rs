@@ -37,7 +37,8 @@ impl Transport {
         }
         // Its peer dials again when it needs the connection.
         let established = self.connections.iter().filter_map(|(index, connection)| {
-            Some((connection.inbound_read_time? + min_age, index))
+            let is_lent = matches!(connection.state, State::Lent { .. });
+            Some((connection.inbound_read_time.filter(|_| !is_lent)? + min_age, index))
         });
         established.chain(handshake).min()
     }

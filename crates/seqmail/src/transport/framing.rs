@@ -16,14 +16,28 @@ const MAX_RESERVATION_BYTES: usize = 1 << 20;
 #[derive(Default)]
 pub struct FrameQueue {
     pieces: VecDeque<Piece>,
+    /// The sum over the parts.
+    length: usize,
     drained_bytes: usize,
 }
 
 impl FrameQueue {
     pub fn push_frame(&mut self, frame: Frame) {
-        self.pieces.push_back(Piece::Header { frame_bytes: frame.get_length() });
+        let frame_bytes = frame.get_length();
+        self.length += frame_bytes;
+        self.pieces.push_back(Piece::Header { frame_bytes });
         self.pieces
             .extend(frame.parts.into_iter().filter(|part| part.get_length() > 0).map(Piece::Part));
+    }
+
+    /// No byte of `newer` has been popped.
+    pub fn append(&mut self, mut newer: Self) {
+        self.length += newer.length;
+        self.pieces.append(&mut newer.pieces);
+    }
+
+    pub fn get_length(&self) -> usize {
+        self.length
     }
 
     pub fn is_empty(&self) -> bool {
@@ -49,6 +63,7 @@ impl FrameQueue {
                         output[offset..][..bytes.len()].copy_from_slice(bytes);
                         offset += bytes.len();
                     });
+                    self.length -= offset - start;
                     self.drained_bytes += offset - start;
                     if part.get_length() == 0 {
                         self.pieces.pop_front();

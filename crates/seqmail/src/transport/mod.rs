@@ -9,16 +9,25 @@ pub(crate) mod buffered_session;
 mod close_on_fork;
 mod dialer;
 pub(crate) mod framing;
+mod job_pool;
 mod listener;
+mod offload;
 mod records;
 mod redirects;
 pub(crate) mod resolver;
+mod saturation;
 mod session;
 mod setup;
 mod stream;
 #[cfg(test)]
 mod tests;
 pub mod tls;
+
+/// What `job_pool` is built on. Its concurrency tests substitute their own.
+mod sync {
+    pub use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+    pub use std::thread;
+}
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -35,12 +44,15 @@ use slab::Slab;
 pub(crate) use self::close_on_fork::CloseOnFork;
 use self::dialer::Dialer;
 use self::framing::FrameQueue;
+use self::job_pool::JobPool;
 use self::listener::Listener;
 pub use self::listener::bind_listener;
+use self::offload::{Exchange, read_cpu_time};
 pub(crate) use self::redirects::Redirects;
 use self::resolver::{Resolver, prefetch_addresses};
+use self::saturation::Saturation;
 use self::setup::Limits;
-use self::stream::{Scratch, Stream};
+use self::stream::{Readiness, Scratch, Stream};
 use self::tls::TlsConfig;
 use crate::cluster_file::ClusterFile;
 
@@ -76,6 +88,9 @@ pub struct Transport {
     unadopted: Vec<usize>,
     scratch: Scratch,
     bytes_sent: u64,
+    saturation: Saturation,
+    /// Exists while connections may be lent, or are.
+    pool: Option<JobPool<Exchange>>,
 }
 
 impl Transport {
@@ -92,6 +107,7 @@ impl Transport {
             listener.map(|socket| Listener::new(socket, poll.registry(), LISTENER_TOKEN));
         let listener = listener.transpose()?;
         prefetch_addresses(cluster.iter_current_addresses());
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             poll,
             readiness_events: Events::with_capacity(1024),
@@ -108,8 +124,10 @@ impl Transport {
             outbound_deadlines: BTreeSet::new(),
             inbound_deadlines: BTreeSet::new(),
             unadopted: Vec::new(),
-            scratch: Scratch::new(),
+            scratch: Scratch::default(),
             bytes_sent: 0,
+            saturation: Saturation::new(core_count, Instant::now(), read_cpu_time()),
+            pool: None,
         })
     }
 
@@ -136,15 +154,8 @@ impl Transport {
                 }
             }
             NetworkCommand::Close { connection } => {
-                if let Some(&index) = self.indexes.get(&connection) {
-                    let Connection { state, outgoing, .. } = &mut self.connections[index];
-                    while let State::Connected(stream) = state
-                        && stream.can_write(outgoing)
-                        && let Ok(byte_count) = stream.write_batch(outgoing, &mut self.scratch)
-                    {
-                        self.bytes_sent += byte_count as u64;
-                    }
-                    self.remove_connection(index);
+                if let Some(index) = self.indexes.remove(&connection) {
+                    self.close_connection(index);
                 }
             }
         }
@@ -172,12 +183,16 @@ impl Transport {
         events: &mut Vec<NetworkEvent>,
     ) -> io::Result<()> {
         let timeout = timeout.into_iter().chain(self.get_max_wait()).min();
+        let wait_start = (timeout != Some(Duration::ZERO)).then(Instant::now);
         match self.poll.poll(&mut self.readiness_events, timeout) {
             Err(error) if error.kind() != io::ErrorKind::Interrupted => return Err(error),
             _ => {}
         }
         let start = Instant::now();
+        self.saturation.blocked_time += start - wait_start.unwrap_or(start);
         self.handle_readiness(start);
+        self.take_back_connections(start, events);
+        self.update_pool(start);
         while let Some(resolution) = self.resolver.poll_resolution() {
             self.handle_resolution(resolution, events);
         }
@@ -239,11 +254,13 @@ impl Transport {
             if let (LISTENER_TOKEN, Some(listener)) = (event.token(), &mut self.listener) {
                 listener.handle_event(now);
             } else if let Some(connection) = self.connections.get_mut(index) {
-                if let State::Connected(stream) = &mut connection.state {
-                    stream.handle_event(event);
-                    self.schedule_connection(index);
-                } else {
-                    self.schedule_dial(index);
+                match &mut connection.state {
+                    State::Connected(stream) => {
+                        stream.add_readiness(event.into());
+                        self.schedule_connection(index);
+                    }
+                    State::Lent { readiness, .. } => readiness.merge(event.into()),
+                    State::Resolving { .. } | State::Dialing(_) => self.schedule_dial(index),
                 }
             }
         }
@@ -252,10 +269,23 @@ impl Transport {
 
     fn read_next(&mut self, now: Instant, events: &mut Vec<NetworkEvent>) {
         let Some(index) = self.read_queue.pop_front() else { return };
+        self.connections[index].is_read_queued = false;
+        self.try_lend_connection(index);
         let connection = &mut self.connections[index];
-        connection.is_read_queued = false;
         let State::Connected(stream) = &mut connection.state else { return };
         let result = stream.read_batch(&mut self.scratch, &mut connection.incoming);
+        self.finish_read(index, result, now, events);
+    }
+
+    /// Reports the frames that reads have completed, and their `result`.
+    fn finish_read(
+        &mut self,
+        index: usize,
+        result: Result<bool, CloseReason>,
+        now: Instant,
+        events: &mut Vec<NetworkEvent>,
+    ) {
+        let connection = &mut self.connections[index];
         if let Some(id) = connection.id {
             let frames = connection.incoming.drain(..);
             events.extend(frames.map(|frame| NetworkEvent::Received { connection: id, frame }));
@@ -269,7 +299,9 @@ impl Transport {
         if let Some(read_time) = &mut connection.inbound_read_time {
             *read_time = now;
         }
-        if connection.deadline.is_some() && !stream.is_handshaking() {
+        if connection.deadline.is_some()
+            && matches!(&connection.state, State::Connected(stream) if !stream.is_handshaking())
+        {
             if connection.id.is_none() {
                 connection.inbound_read_time = Some(now);
                 self.unadopted.push(index);
@@ -282,6 +314,7 @@ impl Transport {
     fn write_next(&mut self, events: &mut Vec<NetworkEvent>) {
         let Some(index) = self.write_queue.pop_front() else { return };
         self.connections[index].is_write_queued = false;
+        self.try_lend_connection(index);
         match self.advance_dial(index).and_then(|()| self.write_connection(index, events)) {
             Ok(()) => self.schedule_connection(index),
             Err(reason) => self.fail_connection(index, reason, events),
@@ -293,16 +326,30 @@ impl Transport {
         index: usize,
         events: &mut Vec<NetworkEvent>,
     ) -> Result<(), CloseReason> {
-        let Connection { id, state, outgoing, .. } = &mut self.connections[index];
-        if let State::Connected(stream) = state
+        let connection = &mut self.connections[index];
+        if let Connection { state: State::Connected(stream), outgoing, .. } = connection
             && stream.can_write(outgoing)
         {
             self.bytes_sent += stream.write_batch(outgoing, &mut self.scratch)? as u64;
-            if let (Some(connection), byte_count @ 1..) = (*id, outgoing.take_drained_bytes()) {
-                events.push(NetworkEvent::Drained { connection, byte_count });
-            }
+            connection.report_drained(events);
         }
         Ok(())
+    }
+
+    /// Writes what the socket takes without blocking, and closes it. A lent one must return first.
+    fn close_connection(&mut self, index: usize) {
+        let Connection { state, outgoing, .. } = &mut self.connections[index];
+        if let State::Lent { is_closed, .. } = state {
+            *is_closed = true;
+            return;
+        }
+        while let State::Connected(stream) = state
+            && stream.can_write(outgoing)
+            && let Ok(byte_count) = stream.write_batch(outgoing, &mut self.scratch)
+        {
+            self.bytes_sent += byte_count as u64;
+        }
+        self.remove_connection(index);
     }
 
     /// Queues the connection for each direction in which it can make progress.
@@ -381,10 +428,24 @@ impl Connection {
             is_write_queued: false,
         }
     }
+
+    fn report_drained(&mut self, events: &mut Vec<NetworkEvent>) {
+        if let (Some(connection), byte_count @ 1..) = (self.id, self.outgoing.take_drained_bytes())
+        {
+            events.push(NetworkEvent::Drained { connection, byte_count });
+        }
+    }
 }
 
 enum State {
-    Resolving { address: String },
+    Resolving {
+        address: String,
+    },
     Dialing(Dialer),
     Connected(Box<Stream>),
+    /// Another thread has the stream. The fields are what has happened since.
+    Lent {
+        readiness: Readiness,
+        is_closed: bool,
+    },
 }

@@ -152,7 +152,9 @@ impl Transport {
                     continue;
                 }
                 State::Resolving { address } => format!("cannot resolve {address}: timed out"),
-                State::Connected(_) => "the TLS handshake timed out".to_owned(),
+                State::Connected(_) | State::Lent { .. } => {
+                    "the TLS handshake timed out".to_owned()
+                }
             };
             self.fail_connection(index, CloseReason::Failed(message), events);
         }

@@ -21,14 +21,37 @@ const MAX_UNSENT_BYTES: u32 = 256 << 10;
 /// Holds an incomplete record. Only an oversized handshake message needs more.
 const MAX_REMAINDER_BYTES: usize = 2 * RECORD_BYTES;
 
-/// The buffer that all streams share. It holds nothing between calls.
+/// The buffer that one thread's streams share. It holds nothing between calls.
 pub struct Scratch {
     ciphertext: Box<[u8]>,
 }
 
-impl Scratch {
-    pub fn new() -> Self {
+impl Default for Scratch {
+    fn default() -> Self {
         Self { ciphertext: vec![0; MAX_REMAINDER_BYTES + BATCH_BYTES].into() }
+    }
+}
+
+/// What the kernel has reported about a socket.
+#[derive(Clone, Copy, Default)]
+pub struct Readiness {
+    is_readable: bool,
+    is_writable: bool,
+    has_ended: bool,
+}
+
+impl Readiness {
+    pub fn merge(&mut self, other: Self) {
+        self.is_readable |= other.is_readable;
+        self.is_writable |= other.is_writable;
+        self.has_ended |= other.has_ended;
+    }
+}
+
+impl From<&Event> for Readiness {
+    fn from(event: &Event) -> Self {
+        let has_ended = event.is_read_closed() || event.is_error();
+        Self { is_readable: event.is_readable(), is_writable: event.is_writable(), has_ended }
     }
 }
 
@@ -90,10 +113,19 @@ impl Stream {
             && (!self.backlog.is_empty() || !(queue.is_empty() || self.is_handshaking()))
     }
 
-    pub fn handle_event(&mut self, event: &Event) {
-        self.is_end_pending |= event.is_read_closed() || event.is_error();
-        self.is_readable |= event.is_readable() || self.is_end_pending;
-        self.is_writable |= event.is_writable();
+    pub fn get_unsent_bytes(&self, queue: &FrameQueue) -> usize {
+        self.backlog.len() + queue.get_length()
+    }
+
+    /// Returns the bytes that wait in the kernel.
+    pub fn get_unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&*self.socket).unwrap_or(0) as usize
+    }
+
+    pub fn add_readiness(&mut self, readiness: Readiness) {
+        self.is_end_pending |= readiness.has_ended;
+        self.is_readable |= readiness.is_readable || self.is_end_pending;
+        self.is_writable |= readiness.is_writable;
     }
 
     /// Reads once, and appends the completed frames to `frames`, also ahead of an error. Returns

@@ -2,7 +2,9 @@
 
 mod authentication;
 mod delivery;
+// mod job_pool;
 mod node;
+mod offload;
 mod records;
 mod setup;
 
@@ -20,6 +22,8 @@ const TEST_TIMEOUT: Duration = Duration::from_secs(120);
 struct Endpoint {
     transport: Transport,
     address: SocketAddr,
+    /// Decides whether connections are lent, in place of the load.
+    is_saturated: bool,
     next_id: u64,
     adopted: Vec<ConnectionId>,
     received: Vec<(ConnectionId, Bytes)>,
@@ -34,6 +38,7 @@ impl Endpoint {
         Self {
             address: listener.local_addr().unwrap(),
             transport: Transport::new(cluster, Some(listener)).unwrap(),
+            is_saturated: false,
             next_id: 0,
             adopted: Vec::new(),
             received: Vec::new(),
@@ -57,6 +62,9 @@ impl Endpoint {
 
     fn run_step(&mut self) {
         let mut events = Vec::new();
+        self.transport.saturation =
+            Saturation::new(4, Instant::now() + TEST_TIMEOUT, Duration::ZERO);
+        self.transport.saturation.should_offload = self.is_saturated;
         self.transport.flush(&mut events);
         self.transport.poll(Some(Duration::ZERO), &mut events).unwrap();
         for event in events {
