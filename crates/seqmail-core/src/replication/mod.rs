@@ -4,7 +4,6 @@
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
 
-mod deferred;
 mod disk_marks;
 mod evidence;
 mod feed;
@@ -21,7 +20,6 @@ use bytes::Bytes;
 
 pub(crate) use self::evidence::Evidence;
 
-use self::deferred::DeferredRecords;
 use self::floors::Scope;
 use self::primary::Primary;
 use self::takeover::Takeover;
@@ -61,9 +59,7 @@ pub(crate) struct Replica {
 /// The replica's data, and how much of it is on disk.
 pub(crate) struct LocalCopy {
     pub shard: ShardId,
-    /// On a backup, it lacks `deferred`.
     pub log: ShardLog,
-    deferred: DeferredRecords,
     /// `None` while the node is not an admitted member.
     assignment: Option<Assignment>,
     durable: Position,
@@ -95,7 +91,6 @@ impl Replica {
             shard,
             durable: image.position,
             log: ShardLog::new(image),
-            deferred: DeferredRecords::default(),
             assignment: None,
             unsynced: VecDeque::new(),
             assembler: FragmentAssembler::default(),
@@ -159,7 +154,6 @@ impl Replica {
 
     /// Takes the role that `table` gives this node. `None` means that the node is not admitted.
     pub fn handle_table(&mut self, table: Option<&Table>, environment: &mut Environment) {
-        self.copy.apply_deferred();
         let next = table.and_then(|table| table.get_assignment(self.copy.shard));
         let get_epoch = |assignment: Option<&Assignment>| assignment.map(|entry| entry.epoch);
         let is_new_epoch = get_epoch(next) != get_epoch(self.copy.assignment.as_ref());
@@ -200,7 +194,6 @@ impl Replica {
     /// Answers the primary's probe. The caller has checked that the table is durable.
     pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
-            self.copy.apply_deferred();
             let LocalCopy { durable, next_fragment, .. } = self.copy;
             let applied = self.copy.log.image.position;
             self.copy.send(
@@ -235,13 +228,12 @@ impl Replica {
             (Role::Follower { fetched }, ReplicationMessage::Probe { .. }) => fetched.interrupt(),
             (Role::Follower { fetched }, ReplicationMessage::Fetch { base, next_fragment }) => {
                 if fetched.resume(next_fragment).is_none() {
-                    copy.apply_deferred();
                     fetched.push(copy.log.build_transfer(base));
                 }
             }
             (Role::Follower { fetched }, ReplicationMessage::Update(header, id)) => {
                 fetched.confirm(header.end);
-                if header.base.is_none_or(|base| base == copy.get_position()) {
+                if copy.log.image.is_base(header.base) {
                     copy.apply_fragment(&header, id, body, environment)?;
                 } else {
                     copy.send(peer, ReplicationMessage::Mismatch, environment);
@@ -288,7 +280,6 @@ impl Replica {
 
     pub fn prepare_checkpoint(&mut self, environment: &mut Environment) {
         self.seal_record(environment);
-        self.copy.apply_deferred();
         let transfer = self.copy.log.start_transfer(Position::default());
         environment.storage.prepare_checkpoint(self.copy.shard, transfer);
     }
@@ -296,7 +287,6 @@ impl Replica {
     /// Writes a checkpoint now, with the outbox chunks that have not been released.
     pub fn force_checkpoint(&mut self, environment: &mut Environment) {
         self.seal_record(environment);
-        self.copy.apply_deferred();
         if !environment.storage.has_checkpoint_in_progress(self.copy.shard) {
             self.prepare_checkpoint(environment);
         }
@@ -319,9 +309,6 @@ impl Replica {
     /// Advances the takeover or the commit index, and sends what the links have room for.
     pub fn flush(&mut self, environment: &mut Environment) {
         let copy = &mut self.copy;
-        if copy.deferred.is_due(environment.now, &environment.config) {
-            copy.apply_deferred();
-        }
         if let Role::Candidate(takeover) = &mut self.role
             && takeover.advance(copy, environment)
         {
@@ -358,18 +345,6 @@ impl LocalCopy {
                 && assignment.is_standby_ready
                 && assignment.is_active()
         })
-    }
-
-    /// Returns the end of the last update in the journal.
-    fn get_position(&self) -> Position {
-        self.deferred.get_end().unwrap_or(self.log.image.position)
-    }
-
-    /// After an error the copy is empty, so its primary replaces it.
-    fn apply_deferred(&mut self) {
-        if let Err(error) = self.deferred.apply_to(&mut self.log.image) {
-            tracing::error!(shard = %self.shard, %error, "the primary has sent a malformed record");
-        }
     }
 
     fn get_assignment(&self) -> &Assignment {
@@ -439,10 +414,7 @@ impl LocalCopy {
         if header.base.is_none() {
             self.stage_fragment(header, body, environment)?;
         } else if let Some(operations) = self.assembler.push(header, body) {
-            self.deferred.push(environment.now, header.end, operations.clone());
-            if self.get_assignment().backup != Some(environment.config.node_id) {
-                self.deferred.apply_to(&mut self.log.image)?;
-            }
+            self.log.image.apply_update(header.base, header.end, &operations)?;
             self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
         }
         self.next_fragment = (!header.is_last).then(|| id.get_next());
@@ -466,7 +438,7 @@ impl LocalCopy {
         };
         staged.push(&body)?;
         if header.is_last {
-            (self.log.image, self.deferred) = (staged.finish()?, DeferredRecords::default());
+            self.log.image = staged.finish()?;
         } else {
             self.staged_copy = Some(staged);
         }
