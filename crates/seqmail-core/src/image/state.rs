@@ -16,6 +16,8 @@ use crate::prefetch::{prefetch, prefetch_range};
 
 /// A smaller state is patched at once, and is copied whole into a delta.
 pub(super) const MIN_LOGGED_STATE_BYTES: usize = 4 << 10;
+/// How far ahead of a patch its record is loaded: a few actors.
+const RECORD_PREFETCH_BYTES: usize = 3 << 10;
 
 pub(crate) enum SavedState {
     Small(Vec<u8>),
@@ -126,6 +128,10 @@ impl SavedState {
             Self::Small(bytes) => bytes,
             Self::Logged(state) => return state.log_patches(range, jitter, reader),
         };
+        // The hardware does not stream a record fast enough for the copies of its later patches.
+        if let Some(later) = reader.get_remainder().get(RECORD_PREFETCH_BYTES..) {
+            prefetch(&later[..later.len().min(bytes.len() + 64)]);
+        }
         apply_patches(bytes, reader)?;
         if bytes.len() >= MIN_LOGGED_STATE_BYTES {
             *self = Self::Logged(Box::new(LoggedState {
