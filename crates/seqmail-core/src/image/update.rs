@@ -63,8 +63,8 @@ impl Update {
 /// Joins the fragments of one update at a time.
 #[derive(Default)]
 pub(crate) struct FragmentAssembler {
-    /// The update's end position and its bytes so far.
-    partial: Option<(Position, Vec<u8>)>,
+    /// The update's end position and its fragments so far.
+    partial: Option<(Position, Vec<Bytes>)>,
 }
 
 impl FragmentAssembler {
@@ -74,15 +74,15 @@ impl FragmentAssembler {
         if header.is_first && header.is_last {
             return Some(body);
         }
-        let (end, mut buffer) = match header.is_first {
+        let (end, mut fragments) = match header.is_first {
             true => (header.end, Vec::new()),
             false => partial.filter(|(end, _)| *end == header.end)?,
         };
-        buffer.extend_from_slice(&body);
+        fragments.push(body);
         if header.is_last {
-            return Some(buffer.into());
+            return Some(fragments.concat().into());
         }
-        self.partial = Some((end, buffer));
+        self.partial = Some((end, fragments));
         None
     }
 }
