@@ -43,7 +43,9 @@ pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
     std::thread::scope(|scope| {
         let _stop_guard = StopGuard(monitor);
         scope.spawn(|| {
-            monitor.watch_status(&mesh.client, &window, build_eviction_printer(run, &window))
+            let expects_faults = !run.options.faults.is_empty() || run.options.connect.is_some();
+            let print_evictions = build_eviction_printer(run, &window);
+            monitor.watch_status(&mesh.client, &window, expects_faults, print_evictions)
         });
         scope.spawn(|| {
             monitor.watch_latency(&mesh.client, &window, build_progress_printer(run, &window))

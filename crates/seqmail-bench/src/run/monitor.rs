@@ -68,6 +68,7 @@ impl Monitor {
         &self,
         client: &Client,
         window: &Range<u64>,
+        expects_faults: bool,
         on_evictions: impl Fn(&[String]),
     ) {
         while !self.should_stop.load(Ordering::Relaxed) {
@@ -75,8 +76,11 @@ impl Monitor {
             if !evicted.is_empty() {
                 on_evictions(&evicted);
             }
-            let is_small = self.lock_metrics().cluster.node_count <= SMALL_CLUSTER_NODES;
-            sleep_until_poll(window, if is_small { 100_000 } else { self.get_round_interval() });
+            // A node visits every actor to answer, so frequent polls are only for timing a recovery.
+            let ClusterSummary { node_count, is_redundant, .. } = self.lock_metrics().cluster;
+            let is_steady = !expects_faults && is_redundant && window.contains(&read_clock());
+            let is_frequent = node_count <= SMALL_CLUSTER_NODES && !is_steady;
+            sleep_until_poll(window, if is_frequent { 100_000 } else { self.get_round_interval() });
         }
     }
 
