@@ -14,15 +14,17 @@ use std::{io, mem, thread};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The reserve is what the node journals in this time: about the backlog of one failover.
-const RESERVE_DURATION: Duration = Duration::from_secs(2);
-const MAX_RESERVE_BYTES: usize = 96 << 20;
+/// The reserve is what the node journals in this time: a tick's buffers and a failover's backlog.
+const RESERVE_DURATION: Duration = Duration::from_secs(4);
+const MAX_RESERVE_BYTES: usize = 128 << 20;
 /// Four fit one of the allocator's 32 MiB chunks, with their headers.
 const BLOCK_BYTES: usize = (8 << 20) - (128 << 10);
 /// A purge keeps this many more blocks, for the buffers that are free between two ticks.
 const SPARE_BLOCK_COUNT: usize = 4;
 const PAGE_BYTES: usize = 4096;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// After it has doubled, the reserve follows any higher demand for this many samples.
+const SETTLING_SAMPLE_COUNT: u32 = 3;
 const SAMPLES_PER_PURGE: u32 = 160;
 
 /// Sizes the reserve from the journal's rate. A quiet node has none.
@@ -32,6 +34,7 @@ struct Reserve {
     /// The highest demand since the last purge.
     peak_block_count: usize,
     last_sample_bytes: u64,
+    settling_count: u32,
 }
 
 /// Keeps freed memory for longer than mimalloc's 1 s, because each burst of traffic would otherwise
@@ -68,11 +71,16 @@ impl Reserve {
         let demand = sustained_bytes as f64 * RESERVE_DURATION.div_duration_f64(SAMPLE_INTERVAL);
         let block_count = (demand as usize).min(MAX_RESERVE_BYTES) / BLOCK_BYTES;
         self.peak_block_count = self.peak_block_count.max(block_count);
-        // Samples of a steady load differ by up to a half, with the phase of its ticks.
-        if 2 * block_count <= 3 * self.block_count {
-            return 0..0;
+        // Samples of a steady load differ with the phase of its ticks and checkpoints.
+        if block_count > 2 * self.block_count {
+            self.settling_count = SETTLING_SAMPLE_COUNT;
         }
-        mem::replace(&mut self.block_count, block_count)..block_count
+        let previous_count = self.block_count;
+        if self.settling_count > 0 {
+            self.settling_count -= 1;
+            self.block_count = previous_count.max(block_count);
+        }
+        previous_count..self.block_count
     }
 
     /// Returns how many blocks a purge must keep, and gives up those without recent demand.
@@ -114,17 +122,20 @@ mod tests {
     #[test]
     fn a_quiet_node_and_a_single_large_write_get_no_reserve() {
         let mut reserve = Reserve::default();
-        assert_eq!(add_samples(&mut reserve, [MIB / 2, MIB / 2, 64 * MIB, 0]), [0; 4]);
+        assert_eq!(add_samples(&mut reserve, [MIB / 4, MIB / 4, 64 * MIB, 0]), [0; 4]);
         assert_eq!(reserve.take_retained_count(), 0);
     }
 
     #[test]
     fn the_reserve_follows_a_sustained_rate_up_to_its_limit() {
         let mut reserve = Reserve::default();
-        assert_eq!(add_samples(&mut reserve, [4, 4, 6, 6].map(|size| size * MIB)), [0, 4, 0, 0]);
-        assert_eq!(add_samples(&mut reserve, [900 * MIB; 3]), [0, 8, 0]);
-        assert_eq!(reserve.take_retained_count(), 12 + SPARE_BLOCK_COUNT);
-        add_samples(&mut reserve, [2 * MIB; 2]);
+        assert_eq!(
+            add_samples(&mut reserve, [1, 2, 2, 2, 2, 3, 3].map(|size| size * MIB)),
+            [0, 2, 2, 0, 0, 0, 0]
+        );
+        assert_eq!(add_samples(&mut reserve, [900 * MIB; 3]), [0, 12, 0]);
+        assert_eq!(reserve.take_retained_count(), 16 + SPARE_BLOCK_COUNT);
+        add_samples(&mut reserve, [MIB; 2]);
         assert_eq!(reserve.take_retained_count(), 2 + SPARE_BLOCK_COUNT);
         add_samples(&mut reserve, [0; 2]);
         assert_eq!(reserve.take_retained_count(), 0);

@@ -4,6 +4,8 @@
 
 mod address_list;
 mod administration;
+#[cfg(feature = "mimalloc")]
+mod allocator;
 mod arguments;
 mod background_log;
 mod checkpoint;
@@ -45,12 +47,6 @@ pub mod fuzzing {
     pub use crate::launch::input_log::InputLog;
     pub use crate::launch::output_log::{decode_file, encode_file};
 }
-
-/// It keeps the heap in huge pages and reuses large buffers. An application with its own global
-/// allocator turns off this crate's default features.
-#[cfg(feature = "mimalloc")]
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs the subcommand on the command line, for an `App` or a [`Program`].
 ///
@@ -116,7 +112,7 @@ impl Command {
 
     fn run_subcommand(self, program: Program) -> Result<u8> {
         #[cfg(feature = "mimalloc")]
-        configure_allocator();
+        allocator::configure_allocator();
         if matches!(self, Self::Node(_) | Self::Drive(_)) {
             launch::signals::restore_signals_in_children()
                 .and_then(|()| process::lifeline::bind_forked_children())
@@ -170,15 +166,5 @@ fn write_output(text: impl Display) -> Result<()> {
     match write!(io::stdout(), "{text}") {
         Err(error) if error.kind() == ErrorKind::BrokenPipe => Ok(()),
         result => result.context("cannot write to standard output"),
-    }
-}
-
-/// Keeps freed memory for longer than mimalloc's 1 s, because each burst of traffic would otherwise
-/// fault it in again. `journal/wake-ups.md` has the measurements.
-#[cfg(feature = "mimalloc")]
-fn configure_allocator() {
-    const PURGE_DELAY_MILLIS: std::ffi::c_long = 10_000;
-    if std::env::var_os("MIMALLOC_PURGE_DELAY").is_none() {
-        mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
     }
 }

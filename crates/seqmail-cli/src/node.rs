@@ -80,7 +80,10 @@ impl NodeArguments {
         for (name, bytes) in &self.limits {
             options.set_limit(name, *bytes)?;
         }
-        Ok(Node::start(app, &self.cluster.load()?, options)?.wait()?)
+        let node = Node::start(app, &self.cluster.load()?, options)?;
+        #[cfg(feature = "mimalloc")]
+        crate::allocator::start_reserve(node.watch_journal_bytes())?;
+        Ok(node.wait()?)
     }
 }
 

@@ -86,6 +86,11 @@ impl Disk {
         }
     }
 
+    /// Returns the counter behind `get_bytes_written`.
+    pub fn share_bytes_written(&self) -> Arc<AtomicU64> {
+        Arc::clone(&self.bytes_written)
+    }
+
     /// Returns the size of all durable writes since the start, with headers and padding.
     pub fn get_bytes_written(&self) -> u64 {
         self.bytes_written.load(Ordering::Relaxed)

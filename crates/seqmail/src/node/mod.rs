@@ -19,6 +19,7 @@ mod worker;
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, JoinHandle};
 
 use seqmail_core::config::NodeConfig;
@@ -52,6 +53,7 @@ pub struct Node {
     watchdog: Option<JoinHandle<()>>,
     /// Ends after the watchdog, once it has saved the last events.
     recorder: Option<JoinHandle<()>>,
+    journal_bytes: Arc<AtomicU64>,
 }
 
 /// Why a node did not start, or stopped by itself.
@@ -157,13 +159,15 @@ impl Node {
         let wake = move || drop(waker.wake());
         let disk = Disk::start(directory, options.limits.journal_segment_bytes, wake)
             .map_err(NodeError::Start)?;
+        let journal_bytes = disk.share_bytes_written();
         let (query_queue, queries) = create_query_queue();
         let io = Io::new(transport, disk, options.data_directory, query_queue, table_feed);
         let runtime = Runtime::new(core, application, io, markers, clock, app);
         let runtime = Arc::new(runtime.map_err(NodeError::Start)?);
 
         // From here on, an error drops `node`, which ends the threads that have started.
-        let mut node = Self { runtime: runtime.clone(), watchdog: None, recorder: None };
+        let mut node =
+            Self { runtime: runtime.clone(), watchdog: None, recorder: None, journal_bytes };
         let handler = app.query_handler.clone();
         (runtime.spawn_thread("seqmail-query", |runtime| serve_queries(runtime, queries, handler)))
             .map_err(NodeError::Start)?;
@@ -180,6 +184,12 @@ impl Node {
             runtime.spawn_worker(&mut state).map_err(NodeError::Start)?;
         }
         Ok(node)
+    }
+
+    /// Returns a function that reads how many bytes the node has written to its journal.
+    pub fn watch_journal_bytes(&self) -> impl Fn() -> u64 + Send + 'static {
+        let journal_bytes = Arc::clone(&self.journal_bytes);
+        move || journal_bytes.load(Ordering::Relaxed)
     }
 
     /// Blocks until an error stops the node.
