@@ -23,7 +23,7 @@ mod stream;
 mod tests;
 pub mod tls;
 
-/// What `job_pool` is built on. Its concurrency tests substitute their own.
+/// What `job_pool` is built on. Its tests in `seqmail-model` substitute their own.
 mod sync {
     pub use std::sync::{Arc, Condvar, Mutex, MutexGuard};
     pub use std::thread;

@@ -2,7 +2,6 @@
 
 mod authentication;
 mod delivery;
-// mod job_pool;
 mod node;
 mod offload;
 mod records;

@@ -1,7 +1,6 @@
-//! The job pool under `shuttle`, which explores its threads' interleavings and reports deadlocks.
+//! The transport's job pool under `shuttle`, which explores its threads' interleavings and reports deadlocks.
 
-#[allow(clippy::duplicate_mod)]
-#[path = "../job_pool.rs"]
+#[path = "../../seqmail/src/transport/job_pool.rs"]
 mod pool;
 mod sync {
     pub use shuttle::sync::{Arc, Condvar, Mutex, MutexGuard};
