@@ -87,22 +87,22 @@ the returning machine again at each admission, in 5 of 3,000 seeds. It is now a 
 | Seeds | Cause | Change |
 |-|-|-|
 | 2 | A drain on three machines shrank the controller to two voters, and one of them then stayed away | A draining member that is up stays as the third |
-| 1 | Seed 1060519 was still delivering an output burst through a 440-byte client backlog when the 90 s timeout ended | None. It is slow, not stuck. |
+| 1 | Seed 1060519 was still delivering an output burst through a 440-byte client backlog when the 90 s timeout ended | Each consumed message extends the timeout by one round trip and one fsync, up to twice its length. The receipt delay was a wrong guess: with 5 ms the run takes as long. |
 
 The next 102,400 seeds failed that check twice:
 
 | Seeds | Cause | Change |
 |-|-|-|
 | 1 | Of two machines, one had a new disk. The other dialed the old disk's address for each poll, which displaced the new disk's link before any tick saw it. | The answer to that dial is evidence too |
-| 1 | The availability check cut off a machine while two evictions from earlier faults were still being committed, and the controller shrank onto that machine | The check first waits one failure timeout. The cluster does stall in that case, until the machine returns or is declared lost. |
+| 1 | The availability check cut off a machine while two evictions from earlier faults were still being committed, and the controller shrank onto that machine | A removal waits until the remaining voters hold an entry that was appended after it became desired. The latest entry is not enough: they may have acknowledged it just before the cut. The check's first remedy, a wait of one failure timeout, hid the stall and is gone. |
 
-After both changes, 3 of another 102,400 seeds failed, again without a loss. They are not diagnosed:
+3 of another 102,400 seeds failed, again without a loss:
 
-| Seed | Failure |
-|-|-|
-| 3021700 | Three machines, one destroyed and declared lost. The survivors never get the new generation's first table. |
-| 3091949 | An administrative operation is outstanding at the final check, 0.1 s after a declaration |
-| 3017227 | An idle journal has 3.17 MB, against a bound of 2.86 MB |
+| Seed | Cause | Change |
+|-|-|-|
+| 3021700 | Two survivors committed a declaration, told the client, and lost power before the commit index or the table was durable. Their declarations were in memory, and the client's table showed no need to repeat it. | A loss in an unapplied entry counts as declared |
+| 3091949 | A member that had missed its removal kept polling former voters. `status` named a destroyed one as awaited in a healthy cluster, and the operator declared it. | A member awaits nobody if the table omits it and its log is behind that table |
+| 3017227 | A drained backlog counted as live data until the next estimate, a second later | An idle journal is estimated at once |
 
 The planted bugs `confirmation-without-witness` and `floor-reports-ignored` survived 5,000 seeds and every recovery
 scenario, probably because other rules cover most of their cases. Unit tests now catch them.

@@ -31,7 +31,7 @@ pub(crate) struct ClientProcess {
     accepted_count: u64,
     unresolved_count: u64,
     /// The bounds on the name's removed incoming messages.
-    consumed_count: u64,
+    pub consumed_count: u64,
     requested_consumed_count: u64,
     /// The actors that had a timer set when this client last read them.
     pub timer_actor_count: usize,

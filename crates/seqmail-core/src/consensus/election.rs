@@ -374,7 +374,7 @@ impl<S: StateMachine> Consensus<S> {
             }
             _ => self.get_potential_support(voter),
         });
-        if !is_supported || !self.get_log().covers_version(self.observed_version) {
+        if !is_supported || !self.has_current_log() {
             return false;
         }
         let terms = self.election.responses.values().map(|response| response.report.term);

@@ -75,6 +75,7 @@ impl<S: StateMachine> Consensus<S> {
         } else if self.leadership.is_none() {
             tracing::info!(node = %self.node_id, term, "controller leadership started");
             self.overruled_voters.clear();
+            self.removal_barrier_index = None;
             self.leadership = Some(Leadership {
                 term,
                 first_index: self.get_last_position().index,
@@ -102,7 +103,7 @@ impl<S: StateMachine> Consensus<S> {
             }
         }
         let is_isolated = self.now - leadership.elected_at >= self.timeouts.election
-            && !self.has_active_quorum(&self.build_quorum());
+            && !self.has_active_quorum(&self.build_quorum(), 0);
         // If the followers cannot commit without this disk, no other leader would do better.
         let raft_log = &self.node.raft.raft_log;
         let is_disk_slow = self.get_write_delay() >= self.timeouts.leader_write
@@ -191,9 +192,11 @@ impl<S: StateMachine> Consensus<S> {
             || responded_at.is_some_and(|time| self.now - time < self.timeouts.election)
     }
 
-    pub(super) fn has_active_quorum(&self, quorum: &Quorum) -> bool {
+    /// Counts only the voters that hold the log up to `required_index`.
+    pub(super) fn has_active_quorum(&self, quorum: &Quorum, required_index: u64) -> bool {
         quorum.is_reached(|voter| {
-            if self.is_active(voter) { self.get_support(voter) } else { Support::Absent }
+            let is_counted = self.is_active(voter) && self.get_match_index(voter) >= required_index;
+            if is_counted { self.get_support(voter) } else { Support::Absent }
         })
     }
 

@@ -117,12 +117,15 @@ impl<S: StateMachine> Log<S> {
         }
         // A command may raise the version by any amount, so only applying it to a copy can tell.
         let mut copy = S::decode(&state.encode()).expect("a state decodes its own encoding");
-        for entry in entries {
-            if let Ok(Payload::Command(command)) = Payload::decode(&entry.data) {
-                copy.apply(&command);
-            }
-        }
+        self.iter_unapplied_commands().for_each(|command| copy.apply(&command));
         copy.get_version() >= version
+    }
+
+    pub fn iter_unapplied_commands(&self) -> impl Iterator<Item = Bytes> {
+        self.get_unapplied_entries().iter().filter_map(|entry| match Payload::decode(&entry.data) {
+            Ok(Payload::Command(command)) => Some(command),
+            _ => None,
+        })
     }
 
     pub fn build_quorum(&self, lost_members: impl IntoIterator<Item = NodeId>) -> Quorum {

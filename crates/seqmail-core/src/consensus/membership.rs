@@ -130,6 +130,9 @@ impl<S: StateMachine> Consensus<S> {
             self.resign(Some(successor));
         } else if let Some(change) = self.select_membership_change() {
             self.append_payload(&Payload::Membership(change));
+        } else if self.removal_barrier_index.is_none() && self.has_surplus_voter() {
+            self.append_payload(&Payload::Barrier);
+            self.removal_barrier_index = Some(self.get_last_position().index);
         } else {
             return false;
         }
@@ -194,15 +197,12 @@ impl<S: StateMachine> Consensus<S> {
         if let Some(&node) = desired.iter().find(|node| !is_member(node)) {
             return Some(MembershipChange::AddLearner(node));
         }
-        // A voter stays until its replacement has been promoted. Inactive voters leave first, and
-        // none leaves if the remaining ones could not commit.
+        // A voter stays until its replacement has been promoted. Inactive voters leave first.
         let removable_voter = voters
             .iter()
             .copied()
-            .filter(|voter| voters.len() > desired.len() && !desired.contains(voter))
-            .filter(|&voter| {
-                voter != self.node_id && self.can_commit(MembershipChange::Remove(voter))
-            })
+            .filter(|voter| self.has_surplus_voter() && !desired.contains(voter))
+            .filter(|&voter| voter != self.node_id && self.can_remove_voter(voter))
             .min_by_key(|&voter| self.is_active(voter));
         if let Some(voter) = removable_voter {
             return Some(MembershipChange::Remove(voter));
@@ -210,7 +210,7 @@ impl<S: StateMachine> Consensus<S> {
         let required_index = self.get_last_position().index.saturating_sub(MAX_PROMOTION_LAG);
         (learners.iter().filter(|&&learner| self.is_caught_up(learner, required_index)))
             .filter_map(|&learner| self.select_promotion(learner))
-            .find(|&change| self.can_commit(change))
+            .find(|&change| self.can_commit(change, 0))
     }
 
     /// Returns `None` if `learner` replaces this leader, which must hand over first.
@@ -230,9 +230,22 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    fn can_commit(&self, change: MembershipChange) -> bool {
+    fn has_surplus_voter(&self) -> bool {
+        self.get_voters().len() > self.desired_voters.len()
+    }
+
+    /// A proposed removal blocks the log until the remaining voters hold it. They must therefore
+    /// have answered since the removal became desired, and not merely recently.
+    fn can_remove_voter(&self, voter: NodeId) -> bool {
+        let change = MembershipChange::Remove(voter);
+        self.removal_barrier_index.is_some_and(|index| self.can_commit(change, index))
+    }
+
+    /// Counts the active voters that hold the log up to `required_index`.
+    fn can_commit(&self, change: MembershipChange, required_index: u64) -> bool {
         let lost_members = self.iter_silent_lost_members();
-        self.has_active_quorum(&Quorum::new(&self.get_log().membership, Some(change), lost_members))
+        let quorum = Quorum::new(&self.get_log().membership, Some(change), lost_members);
+        self.has_active_quorum(&quorum, required_index)
     }
 }
 

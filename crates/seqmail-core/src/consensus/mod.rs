@@ -21,7 +21,7 @@ mod tests;
 mod timeouts;
 mod translation;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::MessageType;
@@ -82,6 +82,8 @@ pub struct Consensus<S: StateMachine> {
     observed_version: u64,
     /// Sorted. Empty until the caller sets it, which leaves the membership as it is.
     desired_voters: Vec<NodeId>,
+    /// An entry that this leader has appended since `desired_voters` changed.
+    removal_barrier_index: Option<u64>,
     election: Election,
     /// Present while this member is the leader.
     leadership: Option<Leadership>,
@@ -211,11 +213,10 @@ impl<S: StateMachine> Consensus<S> {
     /// Sets the voters that a leader converges to, starting at its next heartbeat. A leader that is
     /// not among `voters` hands over to one that is. An empty list leaves the membership as it is.
     pub fn set_desired_voters(&mut self, voters: &[NodeId]) {
+        let voters = voters.iter().copied().filter(|voter| voter.0 != INVALID_ID);
+        let voters = Vec::from_iter(BTreeSet::from_iter(voters));
         if self.desired_voters != voters {
-            self.desired_voters.clear();
-            self.desired_voters.extend(voters.iter().filter(|voter| voter.0 != INVALID_ID));
-            self.desired_voters.sort_unstable();
-            self.desired_voters.dedup();
+            (self.desired_voters, self.removal_barrier_index) = (voters, None);
         }
     }
 
@@ -269,6 +270,16 @@ impl<S: StateMachine> Consensus<S> {
         self.get_log().state.as_ref()
     }
 
+    /// Iterates over the commands in the log that the state does not include. They may never commit.
+    pub fn iter_unapplied_commands(&self) -> impl Iterator<Item = Bytes> {
+        self.get_log().iter_unapplied_commands()
+    }
+
+    /// Returns whether applying the whole log would reach every observed version.
+    pub fn has_current_log(&self) -> bool {
+        self.get_log().covers_version(self.observed_version)
+    }
+
     /// Emits a [`Output::Persist`] that is a checkpoint.
     pub fn request_checkpoint(&mut self) {
         self.write_checkpoint();
@@ -315,6 +326,7 @@ impl<S: StateMachine> Consensus<S> {
             overruled_voters: Vec::new(),
             observed_version: 0,
             desired_voters: Vec::new(),
+            removal_barrier_index: None,
             election: Election::default(),
             leadership: None,
             pending_writes: VecDeque::new(),

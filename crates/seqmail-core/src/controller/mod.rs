@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use self::eviction::Evictions;
-use self::lost_nodes::{LostNodes, is_replaced_by};
+use self::lost_nodes::LostNodes;
 use crate::consensus::{Consensus, Output, StateMachine};
 use crate::failure_detector::NON_PARTNER_TIMEOUT_FACTOR;
 use crate::format::DecodeError;
@@ -61,6 +61,8 @@ const MAX_ADMINISTRATION_REQUESTS: usize = 64;
 pub(crate) struct Controller {
     /// `None` until the node founds the group or a leader contacts it.
     consensus: Option<Consensus<Table>>,
+    /// The node's table lists it among the controllers.
+    is_listed: bool,
     unsynced: VecDeque<Lsn>,
     is_checkpoint_requested: bool,
     reports: BTreeMap<NodeId, (ControlReport, Instant)>,
@@ -122,8 +124,11 @@ impl Controller {
         consensus.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
     }
 
+    /// A member that has missed its removal polls former voters, for which nothing waits.
     pub fn list_awaited_voters(&self) -> Vec<NodeId> {
-        self.consensus.as_ref().map_or_else(Vec::new, Consensus::list_awaited_members)
+        let consensus = self.consensus.as_ref();
+        let member = consensus.filter(|member| self.is_listed || member.has_current_log());
+        member.map_or_else(Vec::new, Consensus::list_awaited_members)
     }
 
     pub fn get_deadline(&self) -> Instant {
@@ -145,8 +150,9 @@ impl Controller {
             blank.request_checkpoint();
             (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
         }
+        self.is_listed = table.controllers.contains(&config.node_id);
         let is_blank = self.consensus.as_ref().is_none_or(|member| member.get_state().is_none());
-        if table.version == 1 && is_blank && table.controllers.contains(&config.node_id) {
+        if table.version == 1 && is_blank && self.is_listed {
             let seed = config.incarnation.0;
             let mut consensus =
                 Consensus::found(config.node_id, &table.controllers, table.clone(), seed, *now);
@@ -182,13 +188,12 @@ impl Controller {
         }
     }
 
-    /// Each dial of `peer` displaces the new disk's own link, so no tick may ever see that link.
+    /// Each dial of a replaced disk displaces the new disk's own link, so no tick may ever see that
+    /// link. `hello` has answered such a dial.
     pub fn handle_peer_replacement(&mut self, table: &Table, peer: NodeId, hello: &NodeHello) {
-        if self.consensus.is_some()
-            && !table.members.contains_key(&hello.node_id)
-            && table.members.get(&peer).is_some_and(|member| is_replaced_by(member, hello))
-        {
-            self.lost_nodes.declare(peer);
+        tracing::debug!(%peer, answering_node = %hello.node_id, "another node has answered a dial");
+        if self.consensus.is_some() {
+            self.lost_nodes.declare_replaced(table, hello);
         }
     }
 
@@ -245,12 +250,7 @@ impl Controller {
     pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>, links: &Links) {
         if let Some((consensus, table)) = self.consensus.as_mut().zip(table) {
             consensus.handle_time(now);
-            let mut lost_nodes = self.lost_nodes.list_lost_nodes(table, links);
-            // The table forgets a replaced disk before Raft has removed it.
-            let is_forgotten = |id: &&NodeId| {
-                consensus.get_state().is_some_and(|state| !state.members.contains_key(id))
-            };
-            lost_nodes.extend(consensus.get_voters().iter().filter(is_forgotten));
+            let lost_nodes = self.lost_nodes.list_lost_nodes(table, consensus, links);
             consensus.set_lost_members(&lost_nodes);
         }
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
@@ -282,7 +282,9 @@ impl Controller {
     fn process_outputs(&mut self, tables: &mut TableCopy, environment: &mut Environment) {
         let Some(consensus) = &mut self.consensus else { return };
         let Environment { now, config, links, storage, .. } = environment;
+        let mut is_state_changed = false;
         while let Some(output) = consensus.poll_output() {
+            is_state_changed |= matches!(output, Output::Applied { .. } | Output::Restored);
             match output {
                 Output::Send { recipient, message } => {
                     links.send(recipient, PeerMessage::Consensus, vec![message.into()])
@@ -309,6 +311,9 @@ impl Controller {
                 }
                 Output::Restored => {}
             }
+        }
+        if is_state_changed && let Some(table) = consensus.get_state() {
+            consensus.set_desired_voters(&table.controllers.clone());
         }
         if let Some(table) =
             consensus.get_state().filter(|table| table.version > tables.get_version())
@@ -366,14 +371,13 @@ impl Controller {
             current_voters,
             may_rebalance,
         );
-        let (delta, voters) = (table.compute_delta(&next), table.controllers.clone());
-        self.is_settled = delta.is_none() && may_rebalance && current_voters == voters;
+        let delta = table.compute_delta(&next);
+        self.is_settled = delta.is_none() && may_rebalance && current_voters == table.controllers;
         if let Some(delta) = delta {
             let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
             self.next_plan_at = self.next_plan_at.max(*now + interval.min(MAX_CHANGE_INTERVAL));
             consensus.propose(delta.encode_stored());
         }
-        consensus.set_desired_voters(&voters);
     }
 }
 

@@ -249,6 +249,8 @@ impl Storage {
             self.journal.append([encode_value(&EntryHeader::SyncMarker).into()]);
             self.raise_priority(Priority::Background);
             self.marked_end = self.journal.get_next_lsn();
+            // A backlog that has drained must not keep an idle journal long.
+            self.next_estimate_at = Instant::default();
         }
     }
 

@@ -56,3 +56,17 @@ fn the_write_size_follows_the_rate_of_the_disk() {
     });
     assert_eq!(mebibytes, [4, 16, 8, 4]);
 }
+
+#[test]
+fn live_bytes_are_estimated_again_once_the_journal_is_idle() {
+    let mut storage = build_storage();
+    storage.target_bytes = 0;
+    append_record(&mut storage, 100, Priority::Commit);
+    assert!(storage.poll_write(Instant(0)).is_some());
+    storage.handle_synced(Instant(1));
+    let is_due = [2, 3, 4].map(|time| {
+        storage.append_sync_marker_if_idle();
+        storage.poll_estimate_due(Instant(time))
+    });
+    assert_eq!(is_due, [true, true, false]);
+}

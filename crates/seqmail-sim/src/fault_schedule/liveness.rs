@@ -16,9 +16,6 @@ impl FaultSchedule<'_> {
     /// another machine has restarted meanwhile.
     pub(super) fn check_availability(&mut self, node: usize) -> Result<(), Violation> {
         self.heal()?;
-        // An eviction that the lifted faults have already caused would be a second fault.
-        self.world.run_for(self.world.get_config().timeouts.failure)?;
-        self.world.wait_until_redundant()?;
         let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
         let peer = self.draw_peer(node);
         // Either end of a bad link may be evicted.

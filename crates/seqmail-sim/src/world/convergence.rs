@@ -10,6 +10,7 @@ use super::{WAIT_TIMEOUT, World};
 use crate::checker::tables::{describe_assignment, describe_node, describe_nodes};
 use crate::checker::{Violation, ensure, violation};
 use crate::client_process::ClientProcess;
+use crate::config::WorldConfig;
 use crate::random::millis;
 
 /// The conditions below read every node's status, so they are not tested after each event.
@@ -110,13 +111,22 @@ impl World {
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
+    ///
+    /// A tiny client backlog admits about one message for each acknowledgement, so a stream takes
+    /// time in proportion to its length. Each consumed message therefore extends the timeout.
     pub(super) fn wait_until_none(
         &mut self,
         find_obstacle: impl Fn(&Self) -> Option<String>,
     ) -> Result<(), Violation> {
-        let end = self.get_time() + WAIT_TIMEOUT;
+        let count_consumed =
+            |world: &Self| world.clients.iter().map(|client| client.consumed_count).sum::<u64>();
+        let (start, initial_count) = (self.get_time(), count_consumed(self));
+        let WorldConfig { network, process, .. } = self.get_config();
+        let acknowledgement_time = 2 * network.max_delay + process.max_sync_time;
         while let Some(obstacle) = find_obstacle(self) {
-            ensure!(self.get_time() < end, Liveness, "after {WAIT_TIMEOUT:?}, {obstacle}");
+            let consumed_count = (count_consumed(self) - initial_count) as u32;
+            let timeout = WAIT_TIMEOUT + (acknowledgement_time * consumed_count).min(WAIT_TIMEOUT);
+            ensure!(self.get_time() - start < timeout, Liveness, "after {timeout:?}, {obstacle}");
             self.run_for(SAMPLE_INTERVAL)?;
         }
         Ok(())

@@ -406,3 +406,48 @@ fn partners_report_a_disk_that_has_lost_synced_writes() {
         });
     }
 }
+
+/// The administrator has seen the loss in a table, and so does not declare it again.
+#[test]
+fn declaration_survives_a_power_loss_just_after_its_commit() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 3),
+        |world| {
+            world.create_cluster()?;
+            world.inject_all(list_machines(world).map(Fault::PowerLoss))?;
+            world.destroy_machine(0)?;
+            world.lift_all()?;
+            world.declare_lost(world.get_node_id(0));
+            world.run_until("the loss commits", |world| world.get_table().get_generation() > 0)?;
+            world.cancel_declarations();
+            world.inject_all([1, 2].map(Fault::PowerLoss))?;
+            world.check_convergence()
+        },
+    );
+}
+
+/// The former member has missed its removal, and most of the voters that it knows are gone.
+#[test]
+fn former_controller_member_awaits_no_machine() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 8),
+        |world| {
+            world.create_cluster()?;
+            let members = world.get_table().controllers.iter();
+            let members: Vec<_> = members.filter_map(|id| world.find_node(*id)).collect();
+            for (rank, &member) in members[..3].iter().enumerate() {
+                world.inject(Fault::Kill(member))?;
+                world.run_for(seconds(3))?;
+                if rank > 0 {
+                    world.destroy_machine(member)?;
+                }
+            }
+            world.lift_all()?;
+            world.wait_until_redundant()?;
+            world.run_for(seconds(1))?;
+            assert!(!world.get_table().controllers.contains(&world.get_node_id(members[0])));
+            assert_eq!(world.list_awaited_nodes(), [].into());
+            world.check_convergence()
+        },
+    );
+}

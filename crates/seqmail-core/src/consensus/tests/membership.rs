@@ -218,3 +218,21 @@ fn learner_with_the_longest_log_completes_its_own_promotion() {
         cluster.wait_for_convergence(to_duration(200), &voters);
     });
 }
+
+/// The leader has heard from the silent voter recently, and that voter has the whole log.
+#[test]
+fn group_does_not_shrink_onto_a_voter_that_has_just_gone_silent() {
+    run_scenario(&[3], |mut cluster| {
+        let (leader, silent) = (cluster.get_leader(), cluster.get_followers()[0]);
+        let mut voters = [leader, silent];
+        voters.sort_unstable();
+        cluster.commit_commands(1);
+        cluster.run_for(to_duration(200));
+        cluster.partition(&[silent]);
+        cluster.set_desired_voters(&voters);
+        cluster.run_for(to_duration(2000));
+        cluster.commit_commands(1);
+        cluster.blocked_links.clear();
+        cluster.wait_for_convergence(to_duration(1000), &voters);
+    });
+}
