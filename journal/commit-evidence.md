@@ -104,6 +104,11 @@ The next 102,400 seeds failed that check twice:
 | 3091949 | A member that had missed its removal kept polling former voters. `status` named a destroyed one as awaited in a healthy cluster, and the operator declared it. | A member awaits nobody if the table omits it and its log is behind that table |
 | 3017227 | A drained backlog counted as live data until the next estimate, a second later | An idle journal is estimated at once |
 
+Seed 4001902 then broke safety with two disk faults in sequence. The old disk of the second was a copy from the repair of
+the first, when its member was the survivor of two. That member elected itself again and reused table versions. A restarted
+member now relies on a recorded loss only after a frame from another machine, which shows it any newer table. Alone it could
+commit no record anyway. A new generation at each such election was rejected: it would supersede the true history.
+
 The planted bugs `confirmation-without-witness` and `floor-reports-ignored` survived 5,000 seeds and every recovery
 scenario, probably because other rules cover most of their cases. Unit tests now catch them.
 

@@ -14,7 +14,8 @@ use crate::placement::{RunPhase, ShardMap, Table, build_genesis_table};
 use crate::status::NodeStatus;
 use crate::time::Instant;
 
-const REPEAT_DELAY: Duration = Duration::from_millis(250);
+/// Longer than the probe interval, so that a node which got the table from a peer has shown it.
+const REPEAT_DELAY: Duration = Duration::from_millis(400);
 /// The nodes that get the table in one round. They pass it on, so most nodes never need a turn.
 const MAX_RECIPIENTS_PER_ROUND: usize = 8;
 /// A step reads the state of every seed, so with many seeds the steps are spaced.

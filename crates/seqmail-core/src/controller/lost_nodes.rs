@@ -2,18 +2,22 @@
 //! there is a leader to record it in the table.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use crate::consensus::Consensus;
 use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::{Member, Stored, Table, TableDelta};
+use crate::replication::Environment;
 
 #[derive(Default)]
 pub(super) struct LostNodes {
     /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
     /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
+    /// This run has seen the table version of a node on another machine.
+    has_heard_other_machine: bool,
 }
 
 impl LostNodes {
@@ -29,6 +33,15 @@ impl LostNodes {
         }
     }
 
+    pub fn observe_links(&mut self, environment: &Environment) {
+        let Environment { now, config, links, .. } = environment;
+        self.has_heard_other_machine = self.has_heard_other_machine
+            || links.iter_links().any(|(_, link)| {
+                link.is_working(*now, Duration::MAX)
+                    && link.get_hello().is_some_and(|hello| hello.machine != config.machine)
+            });
+    }
+
     pub fn list_lost_nodes(
         &mut self,
         table: &Table,
@@ -38,18 +51,20 @@ impl LostNodes {
         let get_hello = |node_id| links.get_link(node_id).and_then(|link| link.get_hello());
         let hellos = links.iter_links().filter_map(|(_, link)| link.get_hello());
         hellos.for_each(|hello| self.declare_replaced(table, hello));
-        if consensus.get_leader().is_none() {
-            self.declared.extend(iter_logged_losses(consensus));
-        }
         self.declared.retain(|node_id| !table.is_lost(*node_id) && get_hello(*node_id).is_none());
-        let lost = (table.members.iter())
-            .filter(|(node_id, member)| member.is_lost || self.declared.contains(node_id));
+        let declared = self.declared.iter().copied();
+        // An old disk can show a loss that has long been repaired, and its member would then elect
+        // itself as the survivor of two. A frame from another machine tells it of newer tables.
+        if consensus.is_recovering() && !self.has_heard_other_machine {
+            return declared.collect();
+        }
+        let lost = table.members.iter().filter(|(_, member)| member.is_lost).map(|(id, _)| id);
         // The table forgets a replaced disk before Raft has removed it.
         let is_forgotten = |id: &&NodeId| {
             consensus.get_state().is_some_and(|state| !state.members.contains_key(id))
         };
-        let forgotten = consensus.get_voters().iter().filter(is_forgotten);
-        lost.map(|(node_id, _)| node_id).chain(forgotten).copied().collect()
+        let recorded = lost.chain(consensus.get_voters().iter().filter(is_forgotten)).copied();
+        declared.chain(recorded).chain(iter_logged_losses(consensus)).collect()
     }
 }
 

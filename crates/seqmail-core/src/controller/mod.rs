@@ -273,6 +273,7 @@ impl Controller {
             consensus.handle_persisted();
         }
         consensus.observe_version(tables.get_version());
+        self.lost_nodes.observe_links(environment);
         consensus.handle_time(environment.now);
         self.process_outputs(tables, environment);
         self.propose_change(environment);

@@ -360,6 +360,9 @@ fn bad_link_to_the_leader_is_reported_through_another_member() {
 fn entry_that_only_a_hung_disk_is_writing_does_not_block_an_election() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
+        // An entry that the hung disk alone has already synced looks like a commit that the
+        // restarted leader has forgotten, and rightly blocks the election.
+        world.run_for(millis(100))?;
         let leader = world.find_leader().unwrap();
         let (hung, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
         let temporary = [

@@ -282,3 +282,29 @@ fn old_disk_without_its_partner_loses_nothing_under_random_restarts() {
         world.check_convergence()
     });
 }
+
+/// The copy shows its node as the survivor of two controller members.
+#[test]
+fn old_disk_from_the_repair_of_an_earlier_loss_does_not_elect_itself() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            world.inject(Fault::PowerLoss(1))?;
+            world.declare_lost(world.get_node_id(1));
+            world.run_until("the loss commits", |world| world.get_table().get_generation() > 0)?;
+            world.run_for(seconds(1))?;
+            let copy = world.copy_disk(0);
+            world.wipe_disk(1);
+            world.lift_all()?;
+            world.wait_until_redundant()?;
+            world.run_load(seconds(1))?;
+            world.inject_all([0, 1].map(Fault::PowerLoss))?;
+            world.restore_disk(0, copy);
+            world.lift(&Fault::PowerLoss(0))?;
+            world.run_for(seconds(5))?;
+            assert_eq!(world.find_leader(), None);
+            world.check_convergence()
+        },
+    );
+}
