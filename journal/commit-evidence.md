@@ -109,6 +109,10 @@ the first, when its member was the survivor of two. That member elected itself a
 member now relies on a recorded loss only after a frame from another machine, which shows it any newer table. Alone it could
 commit no record anyway. A new generation at each such election was rejected: it would supersede the true history.
 
+The scenario with a hung disk and a restarted leader hung with one timing in ten. The first guess, an entry still in flight from
+the creation, was wrong. A member that a poll had confirmed became recovering again whenever it *considered* a campaign with its
+shorter log, so it never supported the longer one. It now does so only when it starts one.
+
 The planted bugs `confirmation-without-witness` and `floor-reports-ignored` survived 5,000 seeds and every recovery
 scenario, probably because other rules cover most of their cases. Unit tests now catch them.
 

@@ -367,8 +367,9 @@ impl<S: StateMachine> Consensus<S> {
         {
             return false;
         }
-        self.prepare_vote(own_report.last);
+        let lacks_entries = own_report.last < self.required_position;
         let is_supported = self.build_quorum().is_reached(|voter| match self.get_response(voter) {
+            _ if voter == self.node_id && lacks_entries => Support::Recovering,
             Some(Response { report, .. }) if !report.can_vote || report.last > own_report.last => {
                 Support::Absent
             }
@@ -377,6 +378,8 @@ impl<S: StateMachine> Consensus<S> {
         if !is_supported || !self.has_current_log() {
             return false;
         }
+        // Not before, or this member could never give a better log its confirmed support.
+        self.prepare_vote(own_report.last);
         let terms = self.election.responses.values().map(|response| response.report.term);
         let round = terms.fold(own_report.term, u64::max) >> TERM_RANDOM_BITS;
         let has_lost_voter = !self.list_silent_lost_voters().is_empty();

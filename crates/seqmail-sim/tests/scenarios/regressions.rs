@@ -360,9 +360,6 @@ fn bad_link_to_the_leader_is_reported_through_another_member() {
 fn entry_that_only_a_hung_disk_is_writing_does_not_block_an_election() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
-        // An entry that the hung disk alone has already synced looks like a commit that the
-        // restarted leader has forgotten, and rightly blocks the election.
-        world.run_for(millis(100))?;
         let leader = world.find_leader().unwrap();
         let (hung, lagging) = ((leader + 1) % 3, (leader + 2) % 3);
         let temporary = [
@@ -463,5 +460,23 @@ fn leader_that_has_evicted_its_own_node_gets_the_reports_of_a_follower_that_cann
         })?;
         assert!(!is_up(world, leader));
         world.check_convergence()
+    });
+}
+
+/// The restarted leader polls too, with a log that lacks its own last entry.
+#[test]
+fn follower_with_the_last_entry_is_elected_beside_a_hung_disk_and_a_restarted_leader() {
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.run_for(millis(100))?;
+        let leader = world.find_leader().unwrap();
+        world.inject(Fault::Disk((leader + 1) % 3, DiskCondition::Hung))?;
+        let temporary = [Fault::Disk(leader, DiskCondition::Hung), Fault::PowerLoss(leader)];
+        world.inject(temporary[0].clone())?;
+        world.place_graph();
+        world.run_for(millis(200))?;
+        world.inject(temporary[1].clone())?;
+        temporary.iter().try_for_each(|fault| world.lift(fault))?;
+        world.run_until("the graph is placed", has_graph)
     });
 }
