@@ -71,3 +71,20 @@ cohorts, a step is a round like one of timers. On 14 machines:
 
 A sweep starts at the node's successor and leaves in slices of 32 frames, after the frames that commits wait for. Those two
 were not measured by themselves.
+
+## Bursts to one actor
+
+Senders were paused as soon as an actor had 4 MiB parked, however fast it was. The threshold has a purpose: a stuck actor must
+be paused pair by pair before it reaches its quota of 16 MiB, where light senders are refused too. So it now applies, as does
+the quota, only if the backlog would take over 10 s at the actor's rate since it was first parked (`shard/drain_rate.rs`). With
+2 s, 8 of 14 runs of the third row still refused messages at a load average of 50: parking 10 MB took the node 100 ms, in which
+the actor did not run. A message that has waited 1 s still pauses its senders.
+
+`cargo run --release -p seqmail --example flow_control -- burst COUNT MICROSECONDS` sends 200-byte messages for 0.3 s.
+
+| Messages | Handler, µs | Work, s | Refused before | After |
+|-:|-:|-:|-:|-:|
+| 50,000 | 10 | 0.5 | 0 | 0 |
+| 100,000 | 5 | 0.5 | 26% | 0 |
+| 200,000 | 3 | 0.6 | 58% | 0 |
+| 200,000 | 20 | 4 | 73% | 19% |

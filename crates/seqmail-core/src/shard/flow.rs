@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use super::ShardHost;
+use super::drain_rate::DrainRate;
 use super::inbox::Origin;
 use super::requests::MAX_UNACKNOWLEDGED_BYTES;
 use super::scheduler::TurnState;
@@ -22,12 +23,20 @@ use crate::time::Instant;
 
 /// A pair with no more pending messages than this is never paused.
 pub(super) const PAIR_ALLOWANCE: u32 = 2;
+/// An actor that does not work off its backlog is paused beyond this fraction of the inbox, long
+/// before it is held, which would refuse its light senders too.
+const PAUSE_INBOX_DIVISOR: usize = 16;
+/// A burst's estimated duration is at most this multiple of `Timeouts::park_delay`. The estimate is
+/// often several times too long, because it includes the time that parking takes.
+const DRAIN_DURATION_FACTOR: u32 = 5;
 
 /// What this shard has asked of senders. A link reset voids it at both ends.
 #[derive(Default)]
 pub(super) struct FlowControl {
     /// For each actor, the paused senders and the nodes that run them.
     paused: BTreeMap<Slot, BTreeSet<(ActorId, NodeId)>>,
+    /// For each actor with parked messages, apart from clients.
+    drain_rates: BTreeMap<Slot, DrainRate>,
     /// The pair indexes of the receipts that are being recorded, if their actor has paused senders.
     handled_pairs: Vec<u32>,
     /// For each actor, the nodes that hold its messages back.
@@ -66,9 +75,17 @@ impl FlowControl {
         }
     }
 
+    /// Whether receipts must be reported to `resume_senders`.
     #[inline]
     pub fn is_restricting(&self) -> bool {
-        !self.paused.is_empty() || !self.holders.is_empty()
+        !self.paused.is_empty() || !self.holders.is_empty() || !self.drain_rates.is_empty()
+    }
+
+    /// Whether the actor's parked messages are a burst that it works off within a moment.
+    pub fn is_draining(&self, now: Instant, slot: Slot, config: &NodeConfig) -> bool {
+        let rate = self.drain_rates.get(&slot);
+        let duration = config.timeouts.park_delay.saturating_mul(DRAIN_DURATION_FACTOR);
+        rate.is_some_and(|rate| rate.can_drain_within(now, duration))
     }
 }
 
@@ -128,10 +145,14 @@ impl ShardHost {
             .envelopes
             .front()
             .map(|envelope| &self.inbox.sections[envelope.section as usize]);
-        // A burst that the actor works off within a moment, as after a failover, refuses nothing.
+        if actor.id.group != CLIENT_GROUP {
+            let rate = self.flow.drain_rates.entry(slot).or_insert_with(|| DrainRate::new(now));
+            rate.set_parked_bytes(mailbox.parked_bytes);
+        }
         let is_lasting = oldest
             .is_some_and(|section| now - section.received_at >= config.timeouts.park_delay / 2)
-            || mailbox.parked_bytes > config.limits.shard_inbox_bytes / 16;
+            || (mailbox.parked_bytes > config.limits.shard_inbox_bytes / PAUSE_INBOX_DIVISOR
+                && !self.flow.is_draining(now, slot, config));
         if !is_lasting || mailbox.parked_bytes <= get_backlog_limit(actor.id, &config.limits) {
             return;
         }
@@ -158,6 +179,11 @@ impl ShardHost {
             CLIENT_GROUP => mailbox.parked_bytes >= self.get_client_allowance(slot, limits),
             _ => mailbox.parked_count > 0,
         };
+        if mailbox.parked_count == 0 {
+            self.flow.drain_rates.remove(&slot);
+        } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
+            rate.set_parked_bytes(mailbox.parked_bytes);
+        }
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;

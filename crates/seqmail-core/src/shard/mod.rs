@@ -9,6 +9,7 @@ mod cut;
 mod delays;
 mod delivery;
 mod delivery_batch;
+mod drain_rate;
 mod flow;
 mod inbox;
 mod inspection;

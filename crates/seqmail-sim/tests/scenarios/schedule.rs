@@ -1,9 +1,9 @@
-//! The commit schedule: what a step costs, and what waits for a slow actor.
+//! The commit schedule: what a step costs, what waits for a slow actor, and what is refused.
 
 use std::time::Duration;
 
 use seqmail_core::format::peer::LaneMessage;
-use seqmail_sim::{StepGraph, Vertex, World, WorldConfig, assert_scenario};
+use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, WorldConfig, assert_scenario};
 
 use crate::steps::get_vertex;
 use crate::support::*;
@@ -66,4 +66,34 @@ fn slow_step_actor_does_not_set_the_rate_of_actors_that_it_does_not_vote_for() {
         assert!(step_time < SLOW_STEP_TIME / 8, "{step_time:?}");
         world.check_convergence()
     });
+}
+
+#[test]
+fn burst_is_refused_only_if_its_recipient_cannot_handle_it_within_a_second() {
+    // Pauses may start at 128 KiB. The burst has 5,600 messages, and takes 0.6 s at 1 ms a turn.
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.limits.shard_inbox_bytes, config.limits.actor_backlog_bytes) = (2 << 20, 4 << 10);
+        config.limits.receive_window_bytes = 4 << 20;
+        config
+    };
+    for (turn_time, is_refused) in [(millis(1), false), (millis(400), true)] {
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            let hub = world.add_subject(|_| true);
+            let sender = world.add_subject(|[primary, ..]| primary != hub.primary).actor;
+            world.inject(Fault::SlowActor(hub.actor, turn_time))?;
+            let (recipients, period) = (vec![hub.actor; 280], millis(15));
+            world.submit_command(sender, Reaction::Tick { recipients, period, tick_count: 20 });
+            let (mut max_parked_bytes, start) = (0, world.get_time());
+            while world.get_time() - start < millis(1100) {
+                world.run_for(millis(10))?;
+                max_parked_bytes = max_parked_bytes.max(world.get_subject_status(hub).parked_bytes);
+            }
+            assert!(max_parked_bytes > 128 << 10, "{max_parked_bytes} parked bytes");
+            assert_eq!(world.get_pair_totals(sender, hub.actor).refused_count > 0, is_refused);
+            world.lift(&Fault::SlowActor(hub.actor, turn_time))?;
+            world.check_convergence()
+        });
+    }
 }

@@ -18,7 +18,7 @@ use super::inbox::{Origin, Section};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
 use super::{Cell, ShardHost};
-use crate::config::{Limits, NodeConfig};
+use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
@@ -95,7 +95,7 @@ impl ShardHost {
             // A client drains only what is parked.
             let is_exempt = cell.schedule.id.group == CLIENT_GROUP
                 && cell.mailbox.parked_bytes < self.get_client_allowance(slot, &config.limits);
-            let parkable_count = self.count_parkable(slot, &plan, &config.limits, log);
+            let parkable_count = self.count_parkable(now, slot, &plan, config, log);
             let end = if is_exempt || parkable_count == cell.mailbox.get_length() {
                 self.gather_overdue_pairs(now, slot, min_age)
             } else if cell.step.is_some() {
@@ -128,18 +128,20 @@ impl ShardHost {
     /// not get a neighbor held that is only in a long turn.
     fn count_parkable(
         &self,
+        now: Instant,
         slot: Slot,
         plan: &ParkingPlan,
-        limits: &Limits,
+        config: &NodeConfig,
         log: &ShardLog,
     ) -> usize {
+        let limits = &config.limits;
         let Cell { mailbox, schedule, .. } = &self.cells[slot as usize];
         let parked_count = mailbox.parked_count as usize;
         let (inbox_bytes, quarter_bytes) =
             (log.image.get_inbox_bytes() + plan.byte_count, limits.shard_inbox_bytes / 4);
         let actor_quota = quarter_bytes.max(2 * get_backlog_limit(schedule.id, limits));
         if inbox_bytes >= limits.shard_inbox_bytes
-            || mailbox.parked_bytes >= actor_quota
+            || (mailbox.parked_bytes >= actor_quota && !self.flow.is_draining(now, slot, config))
             || self.flow.is_held(slot)
         {
             return parked_count;
