@@ -9,11 +9,12 @@ mod control;
 mod pacer;
 mod progress;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::mem;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 
 use self::batch::FrameBatch;
 use self::connection::Connection;
@@ -91,9 +92,9 @@ pub(crate) struct Links {
     /// backs off far longer than a partition may last.
     silence_timeout: Duration,
     part_bytes: usize,
-    links: BTreeMap<NodeId, Link>,
+    links: FxHashMap<NodeId, Link>,
     control: ControlChannels,
-    connections: BTreeMap<ConnectionId, Connection>,
+    connections: FxHashMap<ConnectionId, Connection>,
     next_connection: u64,
     /// Links with a frame to send or a connection to open.
     due: BTreeSet<NodeId>,
@@ -152,9 +153,9 @@ impl Links {
             heartbeat_interval: config.timeouts.failure / 6,
             silence_timeout,
             part_bytes: config.limits.part_bytes,
-            links: BTreeMap::new(),
+            links: FxHashMap::default(),
             control: ControlChannels::new(silence_timeout),
-            connections: BTreeMap::new(),
+            connections: FxHashMap::default(),
             next_connection: 0,
             due: BTreeSet::new(),
             pacer: FramePacer::new(config.node_id),
@@ -188,6 +189,7 @@ impl Links {
         self.links.entry(peer).or_default()
     }
 
+    /// The order is arbitrary, and changes only when a link is added or removed.
     pub fn iter_links(&self) -> impl Iterator<Item = (NodeId, &Link)> {
         self.links.iter().map(|(peer, link)| (*peer, link))
     }
@@ -285,6 +287,13 @@ impl Links {
                 link.unanswered_since = is_partner.then_some(now);
             }
         }
+    }
+
+    /// Whether a link has sent nothing for a heartbeat interval, and is owed no echo.
+    pub fn has_idle_unmonitored_link(&self, now: Instant) -> bool {
+        self.links.values().any(|link| {
+            link.unanswered_since.is_none() && now - link.last_sent_at >= self.heartbeat_interval
+        })
     }
 
     /// Sends `peer` heartbeats until one is echoed. Only a send reveals a half-open connection.

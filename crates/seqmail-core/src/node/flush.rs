@@ -74,8 +74,11 @@ impl Node {
         if was_paused || is_disk_stalled {
             environment.links.restart_timeouts(now);
         }
-        for peer in self.outbox.iter_awaited_peers() {
-            environment.links.request_echo(now, peer);
+        // A frame requests an echo by itself, so only a link that has been idle needs this.
+        if environment.links.has_idle_unmonitored_link(now) {
+            for peer in self.outbox.iter_awaited_peers() {
+                environment.links.request_echo(now, peer);
+            }
         }
         environment.storage.append_sync_marker_if_idle();
         if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {

@@ -3,10 +3,12 @@
 //! Mailboxes refer into received sections and do not copy. A section is acknowledged once each of
 //! its deliveries, duplicate or not, is covered by a committed receipt or a committed parked copy.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
+use std::time::Duration;
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use slab::Slab;
 
 use super::ShardHost;
@@ -23,17 +25,21 @@ pub(super) struct Inbox {
     pub sections: Slab<Section>,
     /// Sections whose last reference has just gone.
     finished: Vec<SectionKey>,
-    lanes: BTreeMap<NodeId, InboundLane>,
+    lanes: FxHashMap<NodeId, InboundLane>,
     /// The traffic of closed lanes. A lane that reopened with the least window would be rewound for
     /// a few senders at a time, and each rewind costs its sender a read of the whole queue.
     closed_lanes: BTreeMap<NodeId, RecentBytes>,
     opening_count: u64,
-    /// Peers whose lane has news.
-    ack_due: BTreeSet<NodeId>,
+    /// Peers whose lane `is_ack_due`.
+    ack_due: Vec<NodeId>,
     /// The number of lanes that have used half of their window.
     congested_count: usize,
     window_budget: WindowBudget,
     recent_bytes: RecentBytes,
+    /// Counts the node's ticks.
+    tick: u64,
+    /// No section of a lane is older.
+    min_received_at: Instant,
 }
 
 pub(super) struct Section {
@@ -72,6 +78,7 @@ struct InboundLane {
     acked_at: Instant,
     recent_bytes: RecentBytes,
     is_congested: bool,
+    is_ack_due: bool,
 }
 
 impl Inbox {
@@ -90,16 +97,28 @@ impl Inbox {
         }
     }
 
+    /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have.
+    pub fn has_overdue_section(&mut self, now: Instant, min_age: Duration) -> bool {
+        if now - self.min_received_at >= min_age {
+            let sections = self.sections.iter().map(|(_, section)| section);
+            let unparked = sections.filter(|section| matches!(section.origin, Origin::Lane(_)));
+            let oldest = unparked.map(|section| section.received_at).min();
+            self.min_received_at = oldest.unwrap_or(now);
+            return oldest.is_some_and(|oldest| now - oldest >= min_age);
+        }
+        false
+    }
+
     /// Adds a section of `cost` bytes to the open lane from `peer`.
     pub fn extend_lane(&mut self, peer: NodeId, cost: usize) -> LaneSection {
         let lane = self.lanes.get_mut(&peer).expect("the lane is open");
         lane.unacked.push_back((cost, false));
         lane.unacked_bytes += cost;
-        lane.recent_bytes.add(cost);
-        self.recent_bytes.add(cost);
+        lane.recent_bytes.add(self.tick, cost);
+        self.recent_bytes.add(self.tick, cost);
         lane.update_congestion(&mut self.congested_count);
         if lane.is_congested {
-            self.ack_due.insert(peer);
+            lane.schedule_ack(peer, &mut self.ack_due);
         }
         LaneSection {
             peer,
@@ -118,13 +137,14 @@ impl Inbox {
             self.lanes.get_mut(&section.peer).filter(|lane| lane.opening == section.opening)
         {
             lane.unacked[(section.number - lane.acked_count) as usize].1 = true;
-            self.ack_due.insert(section.peer);
+            lane.schedule_ack(section.peer, &mut self.ack_due);
         }
     }
 
     pub fn send_acks(&mut self, now: Instant, shard: ShardId, links: &mut Links) {
-        for peer in mem::take(&mut self.ack_due) {
+        for peer in self.ack_due.drain(..) {
             let Some(lane) = self.lanes.get_mut(&peer) else { continue };
+            lane.is_ack_due = false;
             if links.has_sent_since(peer, mem::replace(&mut lane.acked_at, now)) {
                 lane.unflushed_bytes = 0;
             }
@@ -135,8 +155,10 @@ impl Inbox {
                 lane.unacked_bytes -= cost;
                 lane.unflushed_bytes += cost;
             }
-            let window_bytes =
-                self.window_budget.get_window_bytes(lane.recent_bytes, self.recent_bytes);
+            let window_bytes = self.window_budget.get_window_bytes(
+                lane.recent_bytes.get_bytes(self.tick),
+                self.recent_bytes.get_bytes(self.tick),
+            );
             if lane.acked_count == previous_count
                 && window_bytes <= lane.window_bytes + lane.window_bytes / 2
             {
@@ -164,6 +186,12 @@ impl Inbox {
 }
 
 impl InboundLane {
+    fn schedule_ack(&mut self, peer: NodeId, ack_due: &mut Vec<NodeId>) {
+        if !mem::replace(&mut self.is_ack_due, true) {
+            ack_due.push(peer);
+        }
+    }
+
     fn update_congestion(&mut self, congested_count: &mut usize) {
         let is_congested = self.unacked_bytes * 2 >= self.window_bytes;
         *congested_count += usize::from(is_congested);
@@ -178,10 +206,9 @@ impl ShardHost {
 
     /// Call once for each tick of the node.
     pub fn decay_traffic(&mut self) {
-        let lanes = self.inbox.lanes.values_mut().map(|lane| &mut lane.recent_bytes);
-        let lanes = lanes.chain(self.inbox.closed_lanes.values_mut());
-        lanes.chain([&mut self.inbox.recent_bytes]).for_each(RecentBytes::decay);
-        self.inbox.closed_lanes.retain(|_, recent_bytes| *recent_bytes != RecentBytes::default());
+        let Inbox { tick, closed_lanes, .. } = &mut self.inbox;
+        *tick += 1;
+        closed_lanes.retain(|_, recent_bytes| recent_bytes.get_bytes(*tick) > 0);
     }
 
     pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
@@ -198,9 +225,10 @@ impl ShardHost {
             acked_at: Instant(0),
             recent_bytes: self.inbox.closed_lanes.remove(&peer).unwrap_or_default(),
             is_congested: false,
+            is_ack_due: true,
         };
         self.inbox.lanes.insert(peer, lane);
-        self.inbox.ack_due.insert(peer);
+        self.inbox.ack_due.push(peer);
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.

@@ -47,7 +47,9 @@ impl ArrivalWait {
     pub fn handle_data(&mut self, now: Instant, peer: NodeId) {
         self.waiting_since.get_or_insert(now);
         let peer = self.peers.entry(peer).or_default();
-        (peer.data_at, peer.frame_count) = (now, peer.frame_count.saturating_add(1));
+        // One frame can have several data messages.
+        let is_new_frame = mem::replace(&mut peer.data_at, now) != now;
+        peer.frame_count = peer.frame_count.saturating_add(is_new_frame.into());
         self.missing_count -= usize::from(mem::take(&mut peer.is_missing));
     }
 

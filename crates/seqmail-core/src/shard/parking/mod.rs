@@ -44,10 +44,7 @@ impl ShardHost {
         let is_congested = self.inbox.is_congested();
         let min_delay =
             if is_congested || log.image.get_inbox_bytes() > 0 { short_delay } else { long_delay };
-        let is_overdue = |section: &Section| {
-            matches!(section.origin, Origin::Lane(_)) && now - section.received_at >= min_delay
-        };
-        if !self.inbox.sections.iter().any(|(_, section)| is_overdue(section)) {
+        if !self.inbox.has_overdue_section(now, min_delay) {
             return;
         }
         let vote_delay = self.get_vote_delay(now, short_delay, long_delay);
