@@ -88,3 +88,33 @@ the actor did not run. A message that has waited 1 s still pauses its senders.
 | 100,000 | 5 | 0.5 | 26% | 0 |
 | 200,000 | 3 | 0.6 | 58% | 0 |
 | 200,000 | 20 | 4 | 73% | 19% |
+
+## Cycles with small buffers
+
+A receiver recorded its receipts at once only when its own window was half full. A sender whose outbox was full waited for the
+150 ms receipt delay, and then up to 400 ms for a heartbeat to carry the acknowledgement. Three changes:
+
+- A sender without room sends an `AckRequest` on each lane that holds its chunks. A flag in the frame header was rejected: one
+  dead peer would put every other receiver into its costly mode, and a link with no further frame would never carry it.
+- A step's missing vote can be behind a full lane, which only parking frees, and parking ran in the 50 ms tick. It now also runs
+  two commits after a lane has filled.
+- Actors that wait for room were looked at every 5 ms. That is now 10 µs for each of them, up to 5 ms.
+
+The first decides the rows with a small outbox or lane, and the second those with a small window. The third was not measured by
+itself. Simulated, with room for one message in one buffer and 16 timings:
+
+| Small buffer | 150 messages of an amplifying cycle, before | After | A step of 60 actors, before | After |
+|-|-|-|-|-|
+| `shard_outbox_bytes` | 7-13 s | 162-181 ms | 2-3 s | 31-79 ms |
+| `lane_queue_bytes` | 15-301 ms | 7-10 ms | 1-2 s | 14-30 ms |
+| `receive_window_bytes` | 96-104 ms | The same | 99-120 ms | 32-68 ms |
+
+Real nodes, in single runs of the `flow_control` example at a load average of 30:
+
+| Arguments | Before | After |
+|-|-:|-:|
+| `cycle outbox 2000` | 2.35 s | 0.48 s |
+| `cycle all 2000`, three runs | 0.51-0.55 s | 0.59-0.71 s |
+| `cycle all 1` | 4.34 s | 1.58 s |
+| `steps window 8000` | 4.27 s | 1.09 s |
+| `steps all 1` | 13.25 s | 1.71 s |

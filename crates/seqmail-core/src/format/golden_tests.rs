@@ -191,6 +191,7 @@ impl Listing {
             LaneMessage::Rewind { shard, lane_id, holds: vec![hold], min_table_version: 2 },
             LaneMessage::Release { shard, hold },
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },
+            LaneMessage::AckRequest { shard, lane_id },
         ]);
         let fragment =
             FragmentHeader { base: Some(BASE), end: END, is_first: true, is_last: false };

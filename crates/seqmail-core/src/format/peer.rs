@@ -145,6 +145,11 @@ pub enum LaneMessage {
         recipient: ActorId,
         is_paused: bool,
     },
+    /// The sender has no room until the lane's sections so far are acknowledged.
+    AckRequest {
+        shard: ShardId,
+        lane_id: LaneId,
+    },
 }
 
 /// Deliveries that wait in their senders' outboxes.

@@ -239,10 +239,13 @@ impl Links {
 
     /// Queues a message whose frame waits for the pacer, unless another leaves first.
     pub fn send_paced(&mut self, peer: NodeId, message: PeerMessage) {
-        if peer != self.node_id {
-            self.pacer.add_peers([peer]);
-        }
         self.send_with_next_frame(peer, message, vec![]);
+        self.request_paced_frame(peer);
+    }
+
+    /// Sends what is queued for `peer`, if anything, in the pacer's next sweep.
+    pub fn request_paced_frame(&mut self, peer: NodeId) {
+        self.pacer.add_peers((peer != self.node_id).then_some(peer));
     }
 
     /// Makes the frames of the messages that `send_messages` sends wait for the pacer.

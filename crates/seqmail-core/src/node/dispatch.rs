@@ -30,10 +30,12 @@ impl Node {
         );
     }
 
-    pub(super) fn transmit_data(&mut self) {
+    /// Returns whether it has transmitted.
+    pub(super) fn transmit_data(&mut self) -> bool {
         let Environment { now, links, config, .. } = &mut self.environment;
         if !self.outbox.can_transmit(links) {
-            return self.schedule.finish_transmit_wait();
+            self.schedule.finish_transmit_wait();
+            return false;
         }
         let committing = self.shards.iter().filter(|local| local.is_committing);
         let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
@@ -41,13 +43,31 @@ impl Node {
         let transmit_at = round_end.max(links.pacer.get_next_sweep());
         if *now < transmit_at {
             self.deadline = self.deadline.min(transmit_at);
-            return;
+            return false;
         }
         self.schedule.finish_transmit_wait();
         let frame_count = links.pace_frames(|links| self.outbox.transmit(links, config.node_id));
         self.schedule.counts.data_frames += frame_count as u64;
         if self.outbox.can_transmit(links) {
             self.deadline = *now;
+        }
+        true
+    }
+
+    /// Looks at the lanes only when they have new sections, or something else has become full.
+    pub(super) fn request_acks(&mut self, has_transmitted: bool) {
+        let Some(admission) = &self.admission else { return };
+        let Environment { config, links, .. } = &mut self.environment;
+        let is_full = |local: &&LocalShard| {
+            let log = &local.replica.copy.log;
+            local.host.is_some()
+                && Room::new(admission, &config.limits, local.id, log).outbox_bytes == 0
+        };
+        let full_shards: Vec<_> =
+            self.shards.iter().filter(is_full).map(|local| local.id).collect();
+        if has_transmitted || self.outbox.is_admission_changed || full_shards != self.full_shards {
+            self.outbox.request_acks(&full_shards, links);
+            self.full_shards = full_shards;
         }
     }
 

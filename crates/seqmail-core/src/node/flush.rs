@@ -39,7 +39,8 @@ impl Node {
             self.flush_shards();
             self.answer_committed_imports();
             self.handle_link_events();
-            self.transmit_data();
+            let has_transmitted = self.transmit_data();
+            self.request_acks(has_transmitted);
             self.send_report();
             if self.environment.links.loopback.is_empty() {
                 break;
@@ -141,9 +142,14 @@ impl Node {
         let environment = &mut self.environment;
         let now = environment.now;
         for local in self.shards.iter_mut() {
-            let limits = &environment.config.limits;
+            let (limits, is_committing) = (&environment.config.limits, local.is_committing);
             if let Some((host, log)) = local.get_host() {
                 host.park_client_mailboxes(now, &environment.config, log);
+                if is_committing && !is_busy && self.admission.is_some() {
+                    let latency = environment.links.pacer.get_commit_latency();
+                    let deadline = host.park_blocking_votes(now, latency, &environment.config, log);
+                    self.deadline = self.deadline.min(deadline);
+                }
             }
             let log = &local.replica.copy.log;
             // Cleanup opens a record long before the turns that it must then collect.

@@ -100,6 +100,8 @@ pub struct Node {
     outbox: Outbox,
     schedule: CommitSchedule,
     timer_admission: TimerAdmission,
+    /// The shards whose outbox had no room at the last flush.
+    full_shards: Vec<ShardId>,
     received_count: u64,
     controller: Controller,
     reporter: Reporter,
@@ -174,6 +176,7 @@ impl Node {
             outbox: Outbox::new(&environment.config),
             schedule: CommitSchedule::default(),
             timer_admission: TimerAdmission::new(&environment.config.limits),
+            full_shards: Vec::new(),
             received_count: 0,
             controller: Controller::recover(&recovered.consensus_entries, &environment)?,
             reporter: Reporter::default(),

@@ -107,6 +107,11 @@ impl Node {
                     host.open_lane(peer, lane_id, window_bytes);
                 }
             }
+            PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {
+                if let Some((host, _)) = self.shards.get_host(shard) {
+                    host.handle_ack_request(peer, lane_id, &mut environment.links);
+                }
+            }
             PeerMessage::Lane(message) => {
                 self.outbox.handle_message(environment.now, peer, message)
             }

@@ -36,6 +36,8 @@ pub(super) struct Lane {
     /// The segments at the end of `runs` that are not written yet.
     open_section: Section,
     acked_section_count: u64,
+    /// The lane's id and its number of sections at the last `AckRequest`.
+    requested: (Option<LaneId>, u64),
     in_flight_bytes: usize,
     unsent_bytes: usize,
     window_bytes: usize,
@@ -66,6 +68,22 @@ impl Lane {
     /// Whether the receiver owes an acknowledgement.
     pub fn is_waiting(&self) -> bool {
         !self.sections.is_empty()
+    }
+
+    pub fn has_unrequested_section(&self) -> bool {
+        self.is_waiting() && self.requested != (self.id, self.get_section_count())
+    }
+
+    pub fn mark_requested(&mut self) {
+        self.requested = (self.id, self.get_section_count());
+    }
+
+    pub fn iter_sent_chunks(&self) -> impl Iterator<Item = ChunkKey> {
+        self.runs.iter().map(|run| run.chunk)
+    }
+
+    fn get_section_count(&self) -> u64 {
+        self.acked_section_count + self.sections.len() as u64
     }
 
     pub fn get_unsent_bytes(&self) -> usize {

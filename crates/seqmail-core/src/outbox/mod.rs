@@ -3,6 +3,7 @@
 //! Everything in this module is volatile. It is rebuilt from the shards' outbox chunks, so a
 //! retransmission is identical to the original.
 
+mod ack_requests;
 mod chunks;
 mod data_message;
 mod delays;

@@ -32,8 +32,10 @@ pub(super) struct Inbox {
     opening_count: u64,
     /// Peers whose lane `is_ack_due`.
     ack_due: Vec<NodeId>,
-    /// The number of lanes that have used half of their window.
+    /// The number of lanes that have used half of their window, or whose sender has no room.
     congested_count: usize,
+    /// A lane's sender has had to stop since `take_blocked_flag`.
+    has_blocked_sender: bool,
     window_budget: WindowBudget,
     recent_bytes: RecentBytes,
     /// Counts the node's ticks.
@@ -68,6 +70,8 @@ struct InboundLane {
     /// Unique in this inbox. `id` is not: a sender that restarts counts from 1 again.
     opening: u64,
     acked_count: u64,
+    /// The sender has no room until this many sections are acknowledged.
+    requested_count: u64,
     /// The cost of each unacknowledged section, and whether it is committed.
     unacked: VecDeque<(usize, bool)>,
     unacked_bytes: usize,
@@ -97,6 +101,10 @@ impl Inbox {
         }
     }
 
+    pub fn take_blocked_flag(&mut self) -> bool {
+        mem::take(&mut self.has_blocked_sender)
+    }
+
     /// Whether a section of a lane has waited for `min_age`. It reads them only if one may have.
     pub fn has_overdue_section(&mut self, now: Instant, min_age: Duration) -> bool {
         if now - self.min_received_at >= min_age {
@@ -114,6 +122,7 @@ impl Inbox {
         let lane = self.lanes.get_mut(&peer).expect("the lane is open");
         lane.unacked.push_back((cost, false));
         lane.unacked_bytes += cost;
+        self.has_blocked_sender |= lane.unacked_bytes >= lane.window_bytes;
         lane.recent_bytes.add(self.tick, cost);
         self.recent_bytes.add(self.tick, cost);
         lane.update_congestion(&mut self.congested_count);
@@ -193,7 +202,8 @@ impl InboundLane {
     }
 
     fn update_congestion(&mut self, congested_count: &mut usize) {
-        let is_congested = self.unacked_bytes * 2 >= self.window_bytes;
+        let is_congested =
+            self.unacked_bytes * 2 >= self.window_bytes || self.acked_count < self.requested_count;
         *congested_count += usize::from(is_congested);
         *congested_count -= usize::from(mem::replace(&mut self.is_congested, is_congested));
     }
@@ -218,6 +228,7 @@ impl ShardHost {
             id,
             opening: self.inbox.opening_count,
             acked_count: 0,
+            requested_count: 0,
             unacked: VecDeque::new(),
             unacked_bytes: 0,
             window_bytes: initial_window_bytes,
@@ -229,6 +240,17 @@ impl ShardHost {
         };
         self.inbox.lanes.insert(peer, lane);
         self.inbox.ack_due.push(peer);
+    }
+
+    /// Treats the lane as congested until what it has carried so far is acknowledged.
+    pub fn handle_ack_request(&mut self, peer: NodeId, id: LaneId, links: &mut Links) {
+        let Inbox { lanes, congested_count, has_blocked_sender, .. } = &mut self.inbox;
+        let Some(lane) = lanes.get_mut(&peer).filter(|lane| lane.id == id) else { return };
+        lane.requested_count = lane.acked_count + lane.unacked.len() as u64;
+        lane.update_congestion(congested_count);
+        *has_blocked_sender |= lane.is_congested;
+        // An earlier acknowledgement may be waiting for a frame.
+        links.request_paced_frame(peer);
     }
 
     /// The lane's messages stay in their mailboxes, and arrive again as duplicates.

@@ -85,6 +85,7 @@ pub(crate) struct ShardHost {
     /// Clients with messages that are not parked yet.
     unparked_clients: BTreeSet<Slot>,
     flow: FlowControl,
+    vote_parking_at: Option<Instant>,
     room_waiters: RoomWaiters,
     reclamation: Reclamation,
     application: Arc<Application>,
@@ -152,6 +153,7 @@ impl ShardHost {
             sessions: BTreeMap::new(),
             unparked_clients: BTreeSet::new(),
             flow: FlowControl::default(),
+            vote_parking_at: None,
             room_waiters: RoomWaiters::default(),
             reclamation: Reclamation::new(now, table_version),
             application,

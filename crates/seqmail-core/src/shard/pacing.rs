@@ -12,8 +12,9 @@ use crate::image::{ActorImage, ShardLog, Slot};
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{Admission, Pacing, Timer};
 
-/// Bounds the cost of looking at every waiting actor.
-const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(5);
+/// These bound the cost of looking at every waiting actor.
+const CHECK_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(10);
+const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// Held messages leave this fraction of an outbox to other sends. It is smaller than an actor's
 /// parking quota, so a flood through it is parked by its recipient and adds nothing to what is held.
 const RESERVED_OUTBOX_DIVISOR: usize = 8;
@@ -95,7 +96,8 @@ impl ShardHost {
             return waiters.next_check_at;
         }
         waiters.checked_room = Some(room.get_fingerprint());
-        waiters.next_check_at = now.monotonic + MIN_CHECK_INTERVAL;
+        let interval = CHECK_INTERVAL_PER_ACTOR * waiters.slots.len() as u32;
+        waiters.next_check_at = now.monotonic + interval.min(MAX_CHECK_INTERVAL);
         waiters.slots.retain(|&slot| {
             let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
             let is_step_due = cell.step.as_mut().is_some_and(|step| step.has_all_votes(actor));

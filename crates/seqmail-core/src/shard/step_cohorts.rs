@@ -48,6 +48,11 @@ impl StepCohorts {
         self.is_holding = is_holding;
     }
 
+    /// Whether any actor of the shard has run a step on this node.
+    pub fn has_members(&self) -> bool {
+        !self.members.is_empty()
+    }
+
     pub fn take_started(&mut self) -> Vec<CohortId> {
         mem::take(&mut self.started)
     }

@@ -274,6 +274,8 @@ fn client_send_times_out_and_its_retry_is_refused_while_the_first_copy_is_pendin
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
         config.limits.shard_outbox_bytes = 1;
+        // The recipient cannot park the first message, which therefore stays in that outbox.
+        (config.limits.actor_backlog_bytes, config.limits.shard_inbox_bytes) = (1, 1);
         config.timeouts.park_delay = seconds(60);
         config
     };

@@ -1,7 +1,9 @@
 //! The commit schedule: what a step costs, what waits for a slow actor, and what is refused.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use seqmail_core::config::Limits;
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, WorldConfig, assert_scenario};
 
@@ -93,6 +95,65 @@ fn burst_is_refused_only_if_its_recipient_cannot_handle_it_within_a_second() {
             assert!(max_parked_bytes > 128 << 10, "{max_parked_bytes} parked bytes");
             assert_eq!(world.get_pair_totals(sender, hub.actor).refused_count > 0, is_refused);
             world.lift(&Fault::SlowActor(hub.actor, turn_time))?;
+            world.check_convergence()
+        });
+    }
+}
+
+/// Gives one of the sender's and receiver's buffers room for a single message.
+fn shrink_buffer(mut config: WorldConfig, buffer_index: usize) -> WorldConfig {
+    let Limits { shard_outbox_bytes, lane_queue_bytes, receive_window_bytes, .. } =
+        &mut config.limits;
+    *[shard_outbox_bytes, lane_queue_bytes, receive_window_bytes][buffer_index] = 1;
+    config
+}
+
+#[test]
+fn cycle_with_full_buffers_waits_for_commits_and_for_no_timeout() {
+    const HOP_COUNT: u8 = 7;
+    const MESSAGE_COUNT: usize = (2 << HOP_COUNT) - 2;
+    for buffer_index in 0..3 {
+        assert_scenario(
+            |seed| shrink_buffer(build_five_machines(seed), buffer_index),
+            |world| {
+                world.create_cluster()?;
+                let cycle: Arc<[_]> =
+                    [0, 1, 2].map(|node| world.add_subject(|nodes| nodes[0] == node).actor).into();
+                let count_handled = |world: &World| -> usize {
+                    let pairs = (0..9).map(|index| (cycle[index / 3], cycle[index % 3]));
+                    pairs.map(|pair| world.get_pair_totals(pair.0, pair.1).handled_count).sum()
+                };
+                let reaction = Reaction::Amplify { cycle: cycle.clone(), hop_count: HOP_COUNT };
+                world.submit_command(cycle[0], reaction);
+                // The last hop sends nothing, so only a read would show that it has committed.
+                let mut run_until_handled = |count| {
+                    world.run_until("the cycle drains", |world| count_handled(world) >= count)?;
+                    Outcome::Ok(world.get_time())
+                };
+                let start = run_until_handled(MESSAGE_COUNT / 25)?;
+                let duration = run_until_handled(MESSAGE_COUNT / 3)? - start;
+                assert!(duration < world.get_config().timeouts.receipt_delay, "{duration:?}");
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+#[test]
+fn steps_with_full_buffers_wait_for_commits_and_for_no_timeout() {
+    for buffer_index in 0..3 {
+        let build_config = |seed| {
+            let mut config = shrink_buffer(build_five_machines(seed), buffer_index);
+            config.workload.step_graph = build_mesh(seed, 22).workload.step_graph;
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            let start = run_steps(world, 10)?;
+            let step_time = (run_steps(world, 20)? - start) / 10;
+            // The 180 votes of a step pass one at a time through each buffer.
+            assert!(step_time < millis(100), "{step_time:?}");
             world.check_convergence()
         });
     }

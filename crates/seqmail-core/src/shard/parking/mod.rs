@@ -29,6 +29,8 @@ use crate::time::Instant;
 
 /// How long a slow actor may hold a message once it has a parked backlog or a lane is congested.
 const SHORT_PARK_DELAY: Duration = Duration::from_millis(20);
+/// Bounds the cost of looking at every actor between ticks.
+const MIN_DELAY_PER_ACTOR: Duration = Duration::from_micros(1);
 
 impl ShardHost {
     /// Parks the mailboxes that have held a message for too long.
@@ -39,15 +41,50 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         self.update_idle_clients(now);
+        self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
+    }
+
+    /// A step's missing vote may be behind a blocked lane, which only parking frees. So votes are
+    /// parked after about two commits, without waiting for a tick. Returns when to call again.
+    pub fn park_blocking_votes(
+        &mut self,
+        now: Instant,
+        commit_latency: Duration,
+        config: &NodeConfig,
+        log: &mut ShardLog,
+    ) -> Instant {
+        let delay = (commit_latency * 2).max(MIN_DELAY_PER_ACTOR * self.cells.len() as u32);
+        if self.vote_parking_at.take_if(|parking_at| *parking_at <= now).is_some() {
+            self.park_overdue_mailboxes(now, delay, config, log);
+        }
+        if self.vote_parking_at.is_none() && self.inbox.take_blocked_flag() {
+            let is_useful = delay < SHORT_PARK_DELAY && self.step_cohorts.has_members();
+            self.vote_parking_at = is_useful.then_some(now + delay);
+        }
+        self.vote_parking_at.unwrap_or(Instant::NEVER)
+    }
+
+    /// `min_vote_delay` is the least time for which a step actor may hold a message.
+    fn park_overdue_mailboxes(
+        &mut self,
+        now: Instant,
+        min_vote_delay: Duration,
+        config: &NodeConfig,
+        log: &mut ShardLog,
+    ) {
         let long_delay = config.timeouts.park_delay;
         let short_delay = SHORT_PARK_DELAY.min(long_delay);
+        let min_vote_delay = min_vote_delay.min(short_delay);
         let is_congested = self.inbox.is_congested();
-        let min_delay =
-            if is_congested || log.image.get_inbox_bytes() > 0 { short_delay } else { long_delay };
+        let min_delay = if is_congested || log.image.get_inbox_bytes() > 0 {
+            min_vote_delay
+        } else {
+            long_delay
+        };
         if !self.inbox.has_overdue_section(now, min_delay) {
             return;
         }
-        let vote_delay = self.get_vote_delay(now, short_delay, long_delay);
+        let vote_delay = self.get_vote_delay(now, min_vote_delay, long_delay);
         let mut overdue = Vec::new();
         for (slot, cell) in (0..).zip(&self.cells) {
             // An actor that only waits for its turn is part of an ordinary backlog.
