@@ -1,8 +1,8 @@
 //! The `seqmail` command: the standard subcommands for the vote mesh, its benchmark and a demo.
 
-mod mesh;
-mod run;
-mod verify;
+pub mod mesh;
+pub mod run;
+pub mod verify;
 
 use std::ffi::OsString;
 

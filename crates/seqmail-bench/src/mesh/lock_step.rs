@@ -55,6 +55,17 @@ impl Computation {
         (self.digest >> 60 != 1).then_some(self.value)
     }
 
+    /// Makes `buffer` the next step's vote of the cell `sender`, if that vote is not empty.
+    #[inline]
+    pub fn write_vote(&self, workload: &Workload, sender: u32, buffer: &mut Vec<u8>) {
+        buffer.resize(workload.payload_bytes as usize, 0);
+        let (value_bytes, rest) = buffer.split_at_mut(size_of::<f64>());
+        value_bytes.copy_from_slice(&self.value.to_le_bytes());
+        let header = VoteHeader { sender, tick: self.step_count, witness_tag: 0 };
+        let mut rng = Rng::with_seed(self.digest);
+        header.write_prefixed_vote(self.value.to_bits(), rest, &mut rng, workload.is_exact());
+    }
+
     /// The fold is chaotic, so a missing, repeated or reordered vote changes every later value.
     #[inline]
     pub fn run_step(&mut self, votes: impl Iterator<Item = Option<f64>>) {
@@ -127,7 +138,7 @@ impl StepActor for Cell {
         let (step, mut vote_count) = (self.computation.step_count, 0);
         self.computation.run_step(votes.map(|(voter, vote)| {
             vote_count += 1;
-            let value = read_vote(vote?, voter, step);
+            let value = read_vote(vote?, voter.key, step);
             self.error_count += u32::from(value.is_none());
             value
         }));
@@ -155,7 +166,7 @@ impl Cell {
         thread_local! {
             static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
         }
-        let Computation { step_count, digest, .. } = self.computation;
+        let step_count = self.computation.step_count;
         if self.vote_count > step_count {
             return;
         }
@@ -163,14 +174,8 @@ impl Cell {
         let recipients = self.recipients.iter().map(to_address);
         let result = match self.computation.get_vote() {
             None => context.send_empty_vote_for_step(step_count.into(), recipients),
-            Some(value) => BUFFER.with_borrow_mut(|buffer| {
-                buffer.resize(self.workload.payload_bytes as usize, 0);
-                let (value_bytes, rest) = buffer.split_at_mut(size_of::<f64>());
-                value_bytes.copy_from_slice(&value.to_le_bytes());
-                let sender = context.get_key() as u32;
-                let header = VoteHeader { sender, tick: step_count, witness_tag: 0 };
-                let (mut rng, is_exact) = (Rng::with_seed(digest), self.workload.is_exact());
-                header.write_prefixed_vote(value.to_bits(), rest, &mut rng, is_exact);
+            Some(_) => BUFFER.with_borrow_mut(|buffer| {
+                self.computation.write_vote(&self.workload, context.get_key() as u32, buffer);
                 context.send_vote_for_step(step_count.into(), recipients, buffer)
             }),
         };
@@ -182,10 +187,10 @@ fn to_address(key: &u32) -> Address<Cell> {
     Address::new((*key).into())
 }
 
+/// Returns `None` unless `vote` is an intact vote of `voter` for `step`.
 #[inline]
-fn read_vote(vote: &[u8], voter: ActorId, step: u32) -> Option<f64> {
+pub fn read_vote(vote: &[u8], voter: u64, step: u32) -> Option<f64> {
     let (value, rest) = vote.split_first_chunk()?;
     let (header, _) = VoteHeader::read_prefixed_vote(u64::from_le_bytes(*value), rest)?;
-    (u64::from(header.sender) == voter.key && header.tick == step)
-        .then(|| f64::from_le_bytes(*value))
+    (u64::from(header.sender) == voter && header.tick == step).then(|| f64::from_le_bytes(*value))
 }

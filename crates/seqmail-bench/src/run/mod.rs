@@ -29,10 +29,12 @@ use seqmail_cli::local_cluster::{LocalCluster, LocalClusterOptions, TerminationS
 
 use crate::mesh::workload::read_clock;
 use driver::Mesh;
+pub use driver::Outcome;
 use faults::FaultInjector;
+pub use monitor::Metrics;
 use monitor::Monitor;
 use options::BenchOptions;
-use report::Report;
+pub use report::Report;
 
 /// Runs the benchmark and prints its report. The exit status is 0 only if it is verified.
 pub fn run_benchmark(options: BenchOptions, command_line: CommandLine) -> Result<u8> {

@@ -14,7 +14,7 @@ use seqmail::ClusterFile;
 pub use crate::process::ChildProcess;
 pub use crate::process::ports::{PortReservation, reserve_ports};
 use crate::process::{CRASH_LOG_LINES, CommandLine, read_log_tail};
-use directory::RunDirectory;
+pub use directory::RunDirectory;
 pub use signals::TerminationSignals;
 
 #[derive(Clone, Debug)]
