@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Draws votes per CPU-second for seqmail, its floor and its peers, as SVG on standard output.
+"""Draws votes per CPU-second for seqmail, its reference and its peers, as SVG on standard output.
 
-Each input has the JSON lines or the closing table of peers/run.py or of seqmail-roofline.
+Each input has the JSON lines or the closing table of peers/run.py.
 """
 
 import argparse
@@ -21,6 +21,9 @@ ROWS = [
     ("seqmail-skewed", "seqmail, skewed", "exactly once, fsync, TLS"),
     ("seqmail-distinct", "seqmail, distinct", "exactly once, fsync, TLS"),
     ("seqmail-distinct-half", "seqmail, distinct, half load", "exactly once, fsync, TLS"),
+    ("mpi", "MPI", "no durability"),
+    ("flink-10s", "Flink, 10 s checkpoints", "exactly once by global rollback"),
+    ("flink-100ms", "Flink, 100 ms checkpoints", "exactly once by global rollback"),
     ("jetstream-peak", "JetStream, 2,000 a batch", "at least once, no fsync, no state"),
     ("jetstream", "JetStream, 180 a batch", "at least once, no fsync, no state"),
     ("jetstream-fsync", "JetStream, 180 a batch, fsync", "at least once, no state"),
@@ -68,7 +71,9 @@ def draw_plot(samples: dict[str, list[float]]) -> Iterator[str]:
     logarithms = [math.log10(value) for values in samples.values() for value in values]
     exponents = range(math.floor(min(logarithms)), math.floor(max(logarithms)) + 2)
     axis_bottom = AXIS_TOP + len(rows) * ROW_HEIGHT
-    legend = "Median and range, on a logarithmic scale. Hollow circles are the hardware limit."
+    legend = "Median and range, on a logarithmic scale."
+    if any(name.startswith("reference-") for name in samples):
+        legend += " Hollow circles are the reference."
     yield from draw_header(axis_bottom + 30, "Votes per CPU-second", legend)
     for value in (10**exponent for exponent in exponents):
         x = compute_x(value, exponents)
@@ -79,7 +84,7 @@ def draw_plot(samples: dict[str, list[float]]) -> Iterator[str]:
         color = SEQMAIL_COLOR if name.startswith("seqmail") else PEER_COLOR
         yield draw_text(16, y - 4, label, color=color, size=13, anchor="start")
         yield draw_text(16, y + 10, description, color=NOTE_COLOR, size=11, anchor="start")
-        floor_name = name.replace("seqmail-", "floor-")
+        floor_name = name.replace("seqmail-", "reference-")
         if floor_name != name and floor_name in samples:
             yield from draw_range(samples[floor_name], exponents, y, FLOOR_COLOR, is_floor=True)
         yield from draw_range(samples[name], exponents, y, color, is_floor=False)

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 BUILD_DIRECTORY = Path(__file__).resolve().parents[1] / "build"
+RELEASE_DIRECTORY = BUILD_DIRECTORY.parents[1] / "target/release"
 # For start-up and drain, in addition to the load.
 TIMEOUT_MARGIN_SECONDS = 90
 

@@ -56,11 +56,15 @@ class Workspace:
                 raise RunError(f"exit status {process.returncode} from {process.args!s}")
 
     def read_cpu_seconds(self) -> float:
-        """Return the user and system time of the servers and the client."""
+        """Return the user and system time of the servers, the client and their children."""
+        process_ids = {str(process.pid) for process in self._processes}
         tick_count = 0
-        for process in self._processes:
-            fields = Path(f"/proc/{process.pid}/stat").read_text().rpartition(")")[2].split()
-            tick_count += int(fields[11]) + int(fields[12])
+        for path in Path("/proc").glob("[0-9]*"):
+            # Another program's process can end at any time.
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                fields = (path / "stat").read_text(errors="replace").rpartition(")")[2].split()
+                if process_ids & {path.name, fields[1]}:
+                    tick_count += int(fields[11]) + int(fields[12])
         return tick_count / os.sysconf("SC_CLK_TCK")
 
     def _start_process(

@@ -15,13 +15,13 @@ import sys
 from pathlib import Path
 from typing import TextIO
 
-from measurement import BUILD_DIRECTORY, Measurement, Settings
+from measurement import BUILD_DIRECTORY, RELEASE_DIRECTORY, Measurement, Settings
 from processes import RunError, enter_network_namespace
 from seqmail_bench import Seqmail, SeqmailPeak
 from summary import format_table
-from systems import Erlang, JetStream, Restate
+from systems import Erlang, Flink, JetStream, Mpi, Restate
 
-CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Seqmail | SeqmailPeak] = {
+CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Flink | Mpi | Seqmail | SeqmailPeak] = {
     "jetstream": JetStream(180, in_flight_limit=200_000, stream_mib=64, sync_interval="2m"),
     "seqmail-distinct-half": Seqmail("distinct", actors_per_node=750),
     "seqmail-distinct": Seqmail("distinct"),
@@ -29,6 +29,12 @@ CONFIGURATIONS: dict[str, JetStream | Erlang | Restate | Seqmail | SeqmailPeak] 
     "seqmail-skewed": Seqmail("skewed"),
     "seqmail-random": Seqmail("random"),
     "seqmail-sheet": Seqmail("sheet"),
+    "reference-distinct-half": Seqmail("distinct", actors_per_node=750, is_reference=True),
+    "reference-random": Seqmail("random", is_reference=True),
+    "reference-sheet": Seqmail("sheet", is_reference=True),
+    "flink-100ms": Flink(checkpoint_ms=100),
+    "flink-10s": Flink(checkpoint_ms=10_000),
+    "mpi": Mpi(),
     "jetstream-fsync": JetStream(
         180, in_flight_limit=200_000, stream_mib=64, sync_interval="always"
     ),
@@ -59,6 +65,8 @@ def main() -> int:
     with contextlib.ExitStack() as stack:
         try:
             names = select_configurations(arguments.only, arguments.skip)
+            if arguments.baseline not in CONFIGURATIONS:
+                raise ValueError(f"--baseline {arguments.baseline!r} is not a configuration")
             check_files(names, settings)
             pin_cpus(arguments.cpus)
             enter_network_namespace()
@@ -68,7 +76,7 @@ def main() -> int:
         for signal_number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP):
             signal.signal(signal_number, lambda number, _frame: sys.exit(128 + number))
         results = run_configurations(names, settings, arguments.repeats, output or sys.stdout)
-    print(format_table(results))
+    print(format_table(results, arguments.baseline))
     cpu_count = len(os.sched_getaffinity(0))
     print(f"{arguments.repeats} x {arguments.duration} s each, on {cpu_count} CPUs.", end=" ")
     failures = [name for name, runs in results.items() if len(runs) < arguments.repeats]
@@ -82,14 +90,15 @@ def build_parser() -> argparse.ArgumentParser:
         epilog=f"Configurations: {', '.join(CONFIGURATIONS)}",
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
-    seqmail_program = BUILD_DIRECTORY.parents[1] / "target/release/seqmail"
+    seqmail_program = RELEASE_DIRECTORY / "seqmail"
     add_option = parser.add_argument
     add_option("--only", nargs="+", default=["*"], metavar="GLOB", help="configurations to run")
     add_option("--skip", nargs="+", default=[], metavar="GLOB", help="configurations to leave out")
+    add_option("--baseline", default="jetstream", help="divides the votes per CPU-second")
     add_option("--repeats", type=parse_count, default=3, help="runs of each configuration")
     add_option("--duration", type=parse_count, default=10, help="measured seconds of each run")
     add_option("--cpus", metavar="LIST", help="such as 0-7,16-23; if omitted, the first 16")
-    add_option("--nodes", type=parse_count, default=8, help="seqmail nodes")
+    add_option("--nodes", type=parse_count, default=8, help="of seqmail, Flink and MPI")
     add_option("--p99-limit", type=parse_count, default=100, help="for a sustained load, in ms")
     add_option("--seqmail", type=Path, default=seqmail_program, help="the program to measure")
     add_option("--data-dir", type=Path, default=BUILD_DIRECTORY, help="for temporary data")

@@ -1,4 +1,4 @@
-"""Runs `seqmail bench`: at a fixed load, or in a search for the highest sustained load."""
+"""Runs `seqmail bench` or the reference, at a fixed load or in a search for the highest one."""
 
 import dataclasses
 import json
@@ -8,9 +8,10 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal
 
-from measurement import TIMEOUT_MARGIN_SECONDS, Measurement, Settings
+from measurement import RELEASE_DIRECTORY, TIMEOUT_MARGIN_SECONDS, Measurement, Settings
 from processes import Command, RunError, create_workspace
 
+_REFERENCE_PROGRAM = RELEASE_DIRECTORY / "seqmail-reference"
 _LAB_ACTORS_PER_NODE = 1500
 _LAB_TICK_RATE = 10.0
 _MIN_LOAD = 0.2
@@ -27,14 +28,16 @@ class Seqmail:
     profile: str
     actors_per_node: int = _LAB_ACTORS_PER_NODE
     tick_rate: float = _LAB_TICK_RATE
+    is_reference: bool = False
 
     def list_required_files(self, settings: Settings) -> tuple[Path]:
-        return (settings.seqmail_program,)
+        return (_REFERENCE_PROGRAM if self.is_reference else settings.seqmail_program,)
 
     def run_benchmark(self, settings: Settings) -> Measurement:
         actor_count = self.actors_per_node * settings.node_count
         command: Command = [
-            *(settings.seqmail_program, "bench", "--json", f"--profile={self.profile}"),
+            *((_REFERENCE_PROGRAM,) if self.is_reference else (settings.seqmail_program, "bench")),
+            *("--json", f"--profile={self.profile}"),
             *(f"--nodes={settings.node_count}", f"--actors={actor_count}"),
             *(f"--rate={self.tick_rate}", f"--seed={settings.seed}", "--data-dir=."),
             *(f"--warmup={_WARMUP_SECONDS}", f"--duration={settings.duration_seconds}"),

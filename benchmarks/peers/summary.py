@@ -6,7 +6,7 @@ from collections.abc import Mapping, Sequence
 from measurement import Measurement
 
 
-def format_table(results: Mapping[str, Sequence[Measurement]]) -> str:
+def format_table(results: Mapping[str, Sequence[Measurement]], baseline: str) -> str:
     """Return a Markdown table with a row for each configuration that has a measurement."""
     efficiencies = {name: [m.votes_per_cpu_second for m in runs] for name, runs in results.items()}
     throughputs = {name: [m.votes_per_second for m in runs] for name, runs in results.items()}
@@ -17,14 +17,14 @@ def format_table(results: Mapping[str, Sequence[Measurement]]) -> str:
         cells = [
             name,
             _format_range(efficiencies[name]),
-            _format_ratio(efficiencies[name], efficiencies.get("jetstream")),
+            _format_ratio(efficiencies[name], efficiencies.get(baseline)),
             _format_range(throughputs[name]),
             _format_ratio(throughputs[name], throughputs.get("jetstream-peak")),
             f"{max(run.p99_ms for run in runs):.0f}"
             + "!" * sum(not run.is_sustained for run in runs),
         ]
         lines.append(f"| {' | '.join(cells)} |")
-    lines.append("Median (range); ratios to jetstream and to jetstream-peak; worst p99.")
+    lines.append(f"Median (range); ratios to {baseline} and to jetstream-peak; worst p99.")
     if any(not run.is_sustained for runs in results.values() for run in runs):
         lines.append("Each ! is a run with refusals or with p99 over the limit.")
     return "\n".join(lines)

@@ -1,6 +1,8 @@
-"""Runs each peer: three servers and a load generator with a bounded number of votes in flight."""
+"""Runs each peer, with a bounded number of votes in flight."""
 
 import json
+import os
+import socket
 import time
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -15,6 +17,10 @@ _WARMUP_SECONDS = 4
 _EPMD_PORT = 4369
 _CLIENT_DIRECTORY = BUILD_DIRECTORY / "target/release"
 _ERLANG_DIRECTORY = BUILD_DIRECTORY / "erlang"
+_FLINK_DIRECTORY = BUILD_DIRECTORY / "flink"
+_MPI_DIRECTORY = BUILD_DIRECTORY / "mpi"
+# For the cluster's start, and for the JIT compiler.
+_FLINK_WARMUP_SECONDS = 60
 
 
 @dataclass(frozen=True)
@@ -96,6 +102,72 @@ class Restate:
             return _measure_client(workspace, settings, [client], variables)
 
 
+@dataclass(frozen=True)
+class Flink:
+    checkpoint_ms: int
+
+    def list_required_files(self, _settings: Settings) -> tuple[Path]:
+        return (_FLINK_DIRECTORY / "Votes.class",)
+
+    def run_benchmark(self, settings: Settings) -> Measurement:
+        packages = ["java.lang", "java.util", "java.util.concurrent", "java.nio", "sun.nio.ch"]
+        java: Command = [
+            *("java", "-classpath", f"{_FLINK_DIRECTORY}:{_FLINK_DIRECTORY}/*"),
+            *(f"--add-opens=java.base/{package}=ALL-UNNAMED" for package in packages),
+            *("-Djava.io.tmpdir=.", "-Djdk.net.hosts.file=hosts", "-XX:-UsePerfData"),
+            *("-XX:+UseSerialGC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"),
+            *("-Xms512m", "-Xmx512m"),
+        ]
+        with create_workspace(settings.data_directory) as workspace:
+            directory = workspace.directory
+            (directory / "hosts").write_text(f"127.0.0.1 localhost {socket.gethostname()}\n")
+            _write_config(
+                workspace,
+                "flink.yaml",
+                0,
+                directory=directory,
+                process_count=settings.node_count,
+                checkpoint_ms=self.checkpoint_ms,
+            ).rename(directory / "config.yaml")
+            classes = ["entrypoint.StandaloneSessionClusterEntrypoint"]
+            classes += ["taskexecutor.TaskManagerRunner"] * settings.node_count
+            for index, name in enumerate(classes):
+                command = [*java, f"org.apache.flink.runtime.{name}", "--configDir", directory]
+                workspace.start_server(f"server{index}", command, {})
+            client = [*java, "Votes", directory]
+            variables = {"SEED": settings.seed}
+            return _measure_client(workspace, settings, client, variables, _FLINK_WARMUP_SECONDS)
+
+
+@dataclass(frozen=True)
+class Mpi:
+    def list_required_files(self, _settings: Settings) -> tuple[Path, Path]:
+        return _MPI_DIRECTORY / "bin/mpirun", _MPI_DIRECTORY / "votes"
+
+    def run_benchmark(self, settings: Settings) -> Measurement:
+        mpirun, program = self.list_required_files(settings)
+        parameters = {
+            # TCP, as between machines, instead of shared memory.
+            "pml": "ob1",
+            "btl": "tcp,self",
+            "coll": "basic,libnbc,self,tuned",
+            "btl_tcp_if_include": "lo",
+            # A step's message needs no rendezvous.
+            "btl_tcp_eager_limit": 4 << 20,
+            "btl_tcp_rndv_eager_limit": 4 << 20,
+            "btl_tcp_max_send_size": 4 << 20,
+            "mpi_yield_when_idle": int(settings.node_count > len(os.sched_getaffinity(0))),
+        }
+        command: Command = [
+            *(mpirun, "-n", str(settings.node_count), "--allow-run-as-root", "--oversubscribe"),
+            *("--bind-to", "none", program),
+        ]
+        with create_workspace(settings.data_directory) as workspace:
+            variables = {f"OMPI_MCA_{name}": value for name, value in parameters.items()}
+            variables |= {"SEED": settings.seed, "TMPDIR": workspace.directory}
+            return _measure_client(workspace, settings, command, variables)
+
+
 def _write_config(workspace: Workspace, name: str, index: int, **values: object) -> Path:
     template = Template(Path(__file__).with_name(f"{name}.template").read_text())
     path = workspace.directory / f"{index}-{name}"
@@ -104,10 +176,14 @@ def _write_config(workspace: Workspace, name: str, index: int, **values: object)
 
 
 def _measure_client(
-    workspace: Workspace, settings: Settings, command: Command, variables: Mapping[str, object]
+    workspace: Workspace,
+    settings: Settings,
+    command: Command,
+    variables: Mapping[str, object],
+    warmup_seconds: int = _WARMUP_SECONDS,
 ) -> Measurement:
     """Sample the clocks at the client's two `MEASUREMENT_` lines, and check its `RESULT` line."""
-    durations = {"WARMUP_SECONDS": _WARMUP_SECONDS, "MEASURE_SECONDS": settings.duration_seconds}
+    durations = {"WARMUP_SECONDS": warmup_seconds, "MEASURE_SECONDS": settings.duration_seconds}
     timeout_seconds = sum(durations.values()) + TIMEOUT_MARGIN_SECONDS
     samples: list[tuple[float, float]] = []
     counts: dict[str, float] = {}
