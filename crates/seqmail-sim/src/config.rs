@@ -47,6 +47,8 @@ pub struct ProcessConfig {
     pub worker_count: usize,
     /// The longest ordinary turn. With zero, the event loop runs turns inline.
     pub max_turn_time: Duration,
+    /// The share of the turns that a node tries to start under a loan of their shard.
+    pub loan_probability: f64,
 }
 
 #[derive(Clone, Debug)]
@@ -101,6 +103,7 @@ impl WorldConfig {
                 max_sync_time: millis(2),
                 worker_count: 2,
                 max_turn_time: micros(100),
+                loan_probability: 0.0,
             },
             workload: WorkloadConfig {
                 actor_count: 24,
@@ -150,6 +153,7 @@ impl WorldConfig {
                 } else {
                     rng.draw_duration(micros(10), millis(10))
                 },
+                loan_probability: [0.0, 0.0, 0.3, 1.0][rng.usize(..4)],
             },
             workload: WorkloadConfig {
                 actor_count: rng.draw_scaled(2, 100) as u64,

@@ -11,6 +11,7 @@ mod client_process;
 mod config;
 mod disk;
 mod fault_schedule;
+mod loans;
 mod long_form_schedule;
 mod network;
 mod node_process;

@@ -12,6 +12,7 @@ use seqmail_core::turn::Turn;
 use crate::checker::{Violation, ensure, violation};
 use crate::config::draw_controller_timeouts;
 use crate::disk::{Disk, DiskImage};
+use crate::loans::{LoanNumber, Loans};
 use crate::network::{HostId, HostState, Input};
 use crate::random::{Draw, micros};
 use crate::workload::TurnEnvironment;
@@ -54,6 +55,7 @@ struct Run {
     max_wall: WallTime,
     turns: Vec<RunningTurn>,
     idle_turns: Vec<Turn>,
+    loans: Loans,
     checked_table_version: u64,
     spin_count: u32,
 }
@@ -63,6 +65,7 @@ struct RunningTurn {
     end: Instant,
     /// A slow turn holds no worker: the production pool moves the others to another thread.
     is_slow: bool,
+    loan: Option<LoanNumber>,
 }
 
 impl NodeProcess {
@@ -218,6 +221,7 @@ impl NodeProcess {
             max_wall: now.wall,
             turns: Vec::new(),
             idle_turns: Vec::new(),
+            loans: Loans::default(),
             checked_table_version: 0,
             spin_count: 0,
         });
@@ -254,11 +258,14 @@ impl Run {
 
     fn finish_turns(&mut self, time: Instant) -> usize {
         let running_count = self.turns.len();
-        for RunningTurn { mut turn, .. } in self.turns.extract_if(.., |turn| turn.end <= time) {
-            self.node.finish_turn(&mut turn);
+        for RunningTurn { mut turn, loan, .. } in self.turns.extract_if(.., |turn| turn.end <= time)
+        {
+            if !self.loans.finish_turn(loan, &mut turn) {
+                self.node.finish_turn(&mut turn);
+            }
             self.idle_turns.push(turn);
         }
-        running_count - self.turns.len()
+        running_count - self.turns.len() + self.loans.end_due_loans(time, &mut self.node)
     }
 
     /// Runs each handler at once. The node learns of the result only when the turn's time is up.
@@ -272,15 +279,16 @@ impl Run {
         let (time, max_wall) = (environment.scheduler.get_time(), self.max_wall);
         let max_count = environment.rng.draw_scaled(1, 64);
         let mut count = 0;
-        while count < max_count && self.can_start_turn(environment) {
+        while count < max_count && self.has_free_worker(environment) {
             let mut turn = self.idle_turns.pop().unwrap_or_default();
-            if !self.node.start_turn(&mut turn) {
+            let loan = self.loans.start_turn(&mut self.node, &mut turn, environment);
+            if loan.is_none() && !(self.node.has_ready_turn() && self.node.start_turn(&mut turn)) {
                 self.idle_turns.push(turn);
                 break;
             }
             count += 1;
             if Some(turn.get_actor()) == crashing_actor {
-                self.turns.push(RunningTurn { turn, end: Instant::NEVER, is_slow: false });
+                self.turns.push(RunningTurn { turn, end: Instant::NEVER, is_slow: false, loan });
                 break;
             }
             let Environment { workload, application, config, rng, .. } = environment;
@@ -292,15 +300,15 @@ impl Run {
             violation.map_or(Ok(()), Err)?;
             let max_time = config.process.max_turn_time;
             let end = time + duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
-            self.turns.push(RunningTurn { turn, end, is_slow: duration.is_some() });
+            self.turns.push(RunningTurn { turn, end, is_slow: duration.is_some(), loan });
             self.finish_turns(time);
         }
         Ok(count)
     }
 
-    fn can_start_turn(&self, environment: &Environment) -> bool {
+    fn has_free_worker(&self, environment: &Environment) -> bool {
         let busy_count = self.turns.iter().filter(|turn| !turn.is_slow).count();
-        busy_count < environment.config.process.worker_count && self.node.has_ready_turn()
+        busy_count < environment.config.process.worker_count
     }
 
     fn check_table(&mut self, environment: &mut Environment) -> Result<(), Violation> {
@@ -316,10 +324,14 @@ impl Run {
     }
 
     fn get_deadline(&self, environment: &Environment) -> Instant {
-        if self.can_start_turn(environment) {
+        if self.has_free_worker(environment) && self.node.has_ready_turn() {
             return Instant(0);
         }
         let deadline = Instant(self.node.get_deadline().0.saturating_add(self.origin.0));
-        self.turns.iter().map(|turn| turn.end).fold(deadline, Instant::min)
+        self.turns
+            .iter()
+            .map(|turn| turn.end)
+            .chain(self.loans.iter_ends())
+            .fold(deadline, Instant::min)
     }
 }

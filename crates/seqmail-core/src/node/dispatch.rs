@@ -21,7 +21,7 @@ impl Node {
     /// Call once for each tick, since it reads every lane of a node with a backlog.
     pub(super) fn measure_backlog(&mut self) {
         let now = self.environment.now;
-        let primaries = self.shards.iter().filter(|local| local.host.is_some());
+        let primaries = self.shards.iter_present().filter(|local| local.host.is_some());
         let replicas = primaries.map(|local| &local.replica);
         self.timer_admission.update_backlog(
             replicas.clone().map(|replica| replica.copy.log.get_outbox_bytes()).sum(),
@@ -37,7 +37,7 @@ impl Node {
             self.schedule.finish_transmit_wait();
             return false;
         }
-        let committing = self.shards.iter().filter(|local| local.is_committing);
+        let committing = self.shards.iter_present().filter(|local| local.is_committing);
         let commit_starts = committing.filter_map(|local| local.replica.get_uncommitted_since());
         let round_end = self.schedule.poll_transmit_deadline(*now, commit_starts);
         let transmit_at = round_end.max(links.pacer.get_next_sweep());
@@ -64,7 +64,7 @@ impl Node {
                 && Room::new(admission, &config.limits, local.id, log).outbox_bytes == 0
         };
         let full_shards: Vec<_> =
-            self.shards.iter().filter(is_full).map(|local| local.id).collect();
+            self.shards.iter_present().filter(is_full).map(|local| local.id).collect();
         if has_transmitted || self.outbox.is_admission_changed || full_shards != self.full_shards {
             self.outbox.request_acks(&full_shards, links);
             self.full_shards = full_shards;
@@ -75,7 +75,7 @@ impl Node {
     pub(super) fn write_journal(&mut self) {
         let now = self.environment.now;
         let Some((priority, since)) = self.environment.storage.poll_priority(now) else { return };
-        let write_at = self.schedule.get_write_deadline(priority, since, self.has_ready_turn());
+        let write_at = self.schedule.get_write_deadline(priority, since, self.is_busy());
         if self.is_due(write_at) {
             self.schedule.counts.writes += 1;
             self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
@@ -86,7 +86,7 @@ impl Node {
         let commit_latency = self.environment.links.pacer.get_commit_latency();
         if is_congested || self.is_due(self.schedule.get_arrival_deadline(commit_latency)) {
             self.schedule.handle_arrivals_released(self.environment.now);
-            self.iter_hosts_mut().for_each(ShardHost::release_arrivals);
+            self.shards.update_hosts(ShardHost::release_arrivals);
         }
     }
 
@@ -95,7 +95,7 @@ impl Node {
         let admitted_at = self.timer_admission.poll_timer_start(now.monotonic);
         let may_fire = self.schedule.get_timer_start().max(admitted_at) <= now.monotonic;
         let (mut next_timer, mut timer_count) = (WallTime::MAX, 0);
-        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
             if may_fire {
                 timer_count += host.wake_due_timers(now.wall);
             }
@@ -119,18 +119,18 @@ impl Node {
         let now = self.environment.now;
         let timeout =
             if is_congested { Duration::ZERO } else { self.schedule.get_step_timeout(now) };
-        for (host, _) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+        for (host, _) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
             host.step_cohorts.set_holding(!timeout.is_zero());
             for id in host.step_cohorts.take_started() {
                 self.schedule.add_cohort(now, id);
             }
         }
         let has_missing_actor = |id| {
-            let mut hosts = self.shards.iter().filter_map(|local| local.host.as_ref());
-            hosts.any(|host| host.step_cohorts.has_missing_actor(id))
+            let mut hosts = self.shards.iter_present().filter_map(|local| local.host.as_ref());
+            self.shards.has_loan() || hosts.any(|host| host.step_cohorts.has_missing_actor(id))
         };
         for id in self.schedule.take_due_cohorts(now, timeout, has_missing_actor) {
-            self.iter_hosts_mut().for_each(|host| host.release_cohort(id));
+            self.shards.update_hosts(move |host| host.release_cohort(id));
         }
         self.deadline = self.deadline.min(self.schedule.get_step_deadline());
     }
@@ -139,21 +139,21 @@ impl Node {
         if !self.iter_hosts().any(ShardHost::has_late_timers) {
             return self.timer_admission.finish_late_wait();
         }
-        let (now, has_ready_turn) = (self.environment.now, self.has_ready_turn());
+        let (now, is_busy) = (self.environment.now, self.is_busy());
         let part_bytes = self.environment.config.limits.part_bytes;
         let is_drained = || {
-            let committing = self.shards.iter().filter(|local| local.is_committing);
+            let committing = self.shards.iter_present().filter(|local| local.is_committing);
             let uncommitted_bytes = committing.map(|local| local.replica.get_uncommitted_bytes());
             // With many peers, the pacer merges several rounds into one frame for each.
             let max_unsent_bytes = part_bytes * (self.schedule.get_peer_count() / 4).max(16);
-            !has_ready_turn
+            !is_busy
                 && uncommitted_bytes.sum::<usize>() < 4 * part_bytes
                 && self.outbox.get_unsent_bytes(now) < max_unsent_bytes
         };
         let start = self.timer_admission.poll_late_start(now, is_drained);
         if self.is_due(start) {
             self.timer_admission.finish_late_wait();
-            self.iter_hosts_mut().for_each(ShardHost::wake_late_timers);
+            self.shards.update_hosts(ShardHost::wake_late_timers);
         }
     }
 
@@ -166,10 +166,6 @@ impl Node {
     }
 
     fn iter_hosts(&self) -> impl Iterator<Item = &ShardHost> {
-        self.shards.iter().filter_map(|local| local.host.as_deref())
-    }
-
-    fn iter_hosts_mut(&mut self) -> impl Iterator<Item = &mut ShardHost> {
-        self.shards.iter_mut().filter_map(|local| local.host.as_deref_mut())
+        self.shards.iter_present().filter_map(|local| local.host.as_deref())
     }
 }

@@ -22,7 +22,7 @@ impl Node {
             self.handle_tick();
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
-        self.schedule.handle_flush(now, self.has_ready_turn());
+        self.schedule.handle_flush(now, self.is_busy());
         loop {
             while let Some((message, body)) = self.environment.links.loopback.pop_front() {
                 let result =
@@ -36,6 +36,7 @@ impl Node {
             evidence.answer_witness_requests(storage, links);
             self.record_chunk_changes();
             self.update_clock_offsets();
+            self.handle_deferred_acks();
             self.flush_shards();
             self.answer_committed_imports();
             self.handle_link_events();
@@ -51,7 +52,7 @@ impl Node {
         }
         self.wake_actors();
         self.truncate_journal();
-        self.load.record_flush(now, self.has_ready_turn());
+        self.load.record_flush(now, self.is_busy());
         let is_disk_stalled = self.is_disk_stalled();
         let Environment { links, evidence, .. } = &mut self.environment;
         let is_joined = self.is_joined;
@@ -128,20 +129,21 @@ impl Node {
 
     fn record_chunk_changes(&mut self) {
         for ChunkChange { shard, id, bytes } in self.outbox.take_chunk_changes() {
-            let Some((_, log)) = self.shards.get_host(shard) else { continue };
-            match bytes {
+            self.shards.update_host(shard, move |_, log| match bytes {
                 Some(bytes) => log.put_chunk(id, bytes),
                 None => log.remove_chunk(id),
-            }
+            });
         }
     }
 
     fn flush_shards(&mut self) {
-        let is_busy = self.has_ready_turn();
+        let is_busy = self.is_busy();
         let Some(table) = &self.tables.table else { return };
         let environment = &mut self.environment;
         let now = environment.now;
-        for local in self.shards.iter_mut() {
+        for local in self.shards.iter_present_mut() {
+            local.flushed_at = now;
+            local.replica.handle_synced(environment);
             let (limits, is_committing) = (&environment.config.limits, local.is_committing);
             if let Some((host, log)) = local.get_host() {
                 host.park_client_mailboxes(now, &environment.config, log);
@@ -219,7 +221,7 @@ impl Node {
         if environment.storage.poll_estimate_due(environment.now) {
             self.shards.iter().for_each(|local| local.replica.report_live_bytes(environment));
         }
-        let replicas = self.shards.iter().map(|local| &local.replica);
+        let replicas = self.shards.iter_present().map(|local| &local.replica);
         let outbox_bytes = replicas.map(|replica| replica.copy.log.get_outbox_bytes()).sum();
         if let Some(shard) = environment.storage.get_upcoming_shard(outbox_bytes)
             && let Some(local) = self.shards.get_mut(shard)
@@ -227,7 +229,7 @@ impl Node {
             local.replica.prepare_checkpoint(environment);
             local.replica.flush(environment);
         }
-        for local in self.shards.iter() {
+        for local in self.shards.iter_present() {
             local.replica.write_checkpoint_if_ready(&mut environment.storage);
         }
         match environment.storage.get_overdue_owner() {

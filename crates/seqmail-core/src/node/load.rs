@@ -32,7 +32,7 @@ impl Node {
     pub(super) fn measure_load(&mut self) {
         let Environment { now, config, links, .. } = &mut self.environment;
         let Some(table) = &self.tables.table else { return };
-        let primaries = (self.shards.iter().map(|local| local.id)).filter(|shard| {
+        let primaries = self.shards.iter_ids().filter(|shard| {
             table.get_assignment(*shard).is_some_and(|entry| entry.primary == Some(config.node_id))
         });
         self.load.update(*now, config.timeouts.overload, primaries);

@@ -6,10 +6,12 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
+use super::turn_summary::TurnSummary;
 use crate::id::{ActorId, NodeId, ShardId};
+use crate::metrics::RefusalCounts;
 use crate::metrics::{Counters, MAX_LISTED_ACTORS, MissingVote, NodeMetrics, SlowTurn};
 use crate::time::Instant;
-use crate::turn::{Turn, TurnContext};
+use crate::turn::TurnContext;
 
 /// A timed turn is listed for one to two such periods.
 const SLOW_TURN_PERIOD: Duration = Duration::from_secs(5);
@@ -47,24 +49,6 @@ impl Node {
         }
     }
 
-    /// Call before the turn's shard takes its effects.
-    #[inline]
-    pub(super) fn measure_turn(&mut self, turn: &mut Turn) {
-        let meter = &mut self.environment.meter;
-        if turn.error.is_some() {
-            meter.counters.failed_turn_count += 1;
-            return meter.count_refusals(&mut turn.context);
-        }
-        meter.count_sends(&mut turn.context);
-        let counters = &mut meter.counters;
-        counters.turn_count += u64::from(turn.handled_count > 0 || turn.timer.is_some());
-        counters.step_count += u64::from(turn.is_step);
-        counters.handled_count += turn.handled_count as u64;
-        if counters.handled_count > meter.next_sample_count {
-            self.sample_mailbox_latency(turn);
-        }
-    }
-
     /// Call after each change of the table. A planned move leaves the old primary's run admitted.
     pub(super) fn count_failovers(&mut self) {
         let Some(table) = &self.tables.table else { return };
@@ -74,7 +58,7 @@ impl Node {
         };
         let meter = &mut self.environment.meter;
         let mut previous_runs = mem::take(&mut meter.primaries);
-        for shard in self.shards.iter().map(|local| local.id) {
+        for shard in self.shards.iter_ids() {
             let previous = previous_runs.remove(&shard);
             let current = table.get_assignment(shard).and_then(|entry| get_run(entry.primary?));
             let is_own = current.is_some_and(|run| run.0 == self.environment.config.node_id);
@@ -100,28 +84,6 @@ impl Node {
         let (uptime, delays) = (now - meter.started_at, self.list_delays());
         NodeMetrics { uptime, counters, slow_turns, missing_votes, delays }
     }
-
-    /// Each sample stands for the messages up to the next one.
-    #[cold]
-    fn sample_mailbox_latency(&mut self, turn: &Turn) {
-        let (meter, now) = (&mut self.environment.meter, self.environment.now);
-        let first_count = meter.counters.handled_count - turn.handled_count as u64;
-        if now - meter.sampling_start.0 >= SAMPLING_PERIOD {
-            meter.sampling_start = (now, first_count);
-        }
-        let host = self.shards.get_host(turn.owner.shard).map(|(host, _)| host);
-        let host = host.filter(|host| host.primary_epoch == turn.owner.primary_epoch);
-        while meter.next_sample_count < meter.counters.handled_count {
-            let period_count = meter.next_sample_count - meter.sampling_start.1;
-            let stride = (1 + period_count / STRIDE_GROWTH_COUNT).min(MAX_STRIDE);
-            if let Some(host) = &host {
-                let input_index = (meter.next_sample_count - first_count) as usize;
-                let received_at = host.get_arrival_time(turn.owner.slot, input_index);
-                meter.counters.mailbox_latency.record(now - received_at, stride);
-            }
-            meter.next_sample_count += stride;
-        }
-    }
 }
 
 impl Meter {
@@ -130,17 +92,46 @@ impl Meter {
     }
 
     #[inline]
-    pub fn count_sends(&mut self, context: &mut TurnContext) {
-        self.counters.sent_count += context.recipients.len() as u64;
-        self.count_refusals(context);
+    pub(super) fn record_turn(&mut self, now: Instant, turn: &TurnSummary) {
+        turn.refusal_counts.iter().for_each(|counts| self.count_refusals(counts));
+        let counters = &mut self.counters;
+        if turn.has_failed {
+            return counters.failed_turn_count += 1;
+        }
+        counters.sent_count += turn.sent_count as u64;
+        counters.turn_count += u64::from(turn.handled_count > 0 || turn.timer.is_some());
+        counters.step_count += u64::from(turn.is_step);
+        counters.handled_count += turn.handled_count as u64;
+        if counters.handled_count > self.next_sample_count {
+            self.sample_mailbox_latency(now, turn);
+        }
+    }
+
+    /// Each sample stands for the messages up to the next one.
+    #[cold]
+    fn sample_mailbox_latency(&mut self, now: Instant, turn: &TurnSummary) {
+        if now - self.sampling_start.0 >= SAMPLING_PERIOD {
+            self.sampling_start = (now, self.counters.handled_count - turn.handled_count as u64);
+        }
+        while self.next_sample_count < self.counters.handled_count {
+            let period_count = self.next_sample_count - self.sampling_start.1;
+            let stride = (1 + period_count / STRIDE_GROWTH_COUNT).min(MAX_STRIDE);
+            if let Some(arrival_time) = turn.arrival_time {
+                self.counters.mailbox_latency.record(now - arrival_time, stride);
+            }
+            self.next_sample_count += stride;
+        }
     }
 
     #[inline]
-    fn count_refusals(&mut self, context: &mut TurnContext) {
-        if let Some(counts) = context.refusal_counts.take() {
-            let totals = self.counters.refusal_counts.iter_mut();
-            totals.zip(counts).for_each(|(total, count)| *total += count);
-        }
+    pub fn count_sends(&mut self, context: &mut TurnContext) {
+        self.counters.sent_count += context.recipients.len() as u64;
+        context.refusal_counts.take().iter().for_each(|counts| self.count_refusals(counts));
+    }
+
+    fn count_refusals(&mut self, counts: &RefusalCounts) {
+        let totals = self.counters.refusal_counts.iter_mut();
+        totals.zip(counts).for_each(|(total, count)| *total += count);
     }
 
     #[cold]

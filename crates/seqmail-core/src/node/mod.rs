@@ -12,6 +12,7 @@ pub(crate) mod divergence;
 mod flush;
 mod imports;
 mod load;
+mod loan;
 mod metrics;
 mod pause;
 mod peers;
@@ -20,6 +21,7 @@ mod shards;
 mod snapshots;
 mod table;
 mod timer_admission;
+mod turn_summary;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -27,6 +29,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
+pub use self::loan::ShardLoan;
 pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
@@ -34,6 +37,7 @@ use self::clocks::PeerClocks;
 use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
+use self::loan::DeferredAck;
 use self::schedule::CommitSchedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
@@ -94,6 +98,7 @@ pub struct Node {
     admission: Option<Arc<Admission>>,
     admission_count: u64,
     shards: Shards,
+    deferred_acks: Vec<DeferredAck>,
     /// Probes that wait for their epoch to arrive in the table and become durable.
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
     window_budget: WindowBudget,
@@ -171,6 +176,7 @@ impl Node {
             admission: None,
             admission_count: 0,
             shards: Shards::new(replicas),
+            deferred_acks: Vec::new(),
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(&environment.config),
@@ -247,11 +253,13 @@ impl Node {
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
         self.environment.storage.handle_synced(self.environment.now);
-        for local in self.shards.iter_mut() {
+        // A lent shard learns of it at its next flush.
+        for local in self.shards.iter_present_mut() {
             local.replica.handle_synced(&mut self.environment);
         }
     }
 
+    /// The turns of a lent shard do not count.
     pub fn has_ready_turn(&self) -> bool {
         self.admission.is_some() && self.shards.has_ready_turn(&self.environment.config.limits)
     }
@@ -268,10 +276,8 @@ impl Node {
     /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
     #[inline]
     pub fn finish_turn(&mut self, turn: &mut Turn) {
-        self.measure_turn(turn);
-        self.timer_admission.record_turn(turn);
-        self.schedule.record_turn(self.environment.now, turn);
-        self.load.record_turn_end(self.environment.now, turn.owner.shard);
+        let summary = self.shards.summarize_turn(turn);
+        self.record_summary(&summary);
         if !self.run.is_running() {
             return self.discard_turn(turn);
         } else if self.crashes.has_suspects() {
@@ -320,6 +326,11 @@ impl Node {
         }
     }
 
+    /// Whether turns are ready, or running under a loan.
+    fn is_busy(&self) -> bool {
+        self.has_ready_turn() || self.shards.has_loan()
+    }
+
     #[inline]
     fn get_now(&self) -> Now {
         Now { monotonic: self.environment.now, wall: self.wall_time }
@@ -332,6 +343,7 @@ impl Node {
                     self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
                     self.environment.evidence.handle_link_reset(peer);
+                    self.deferred_acks.retain(|ack| ack.peer != peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
                         local.replica.handle_link_reset(peer);

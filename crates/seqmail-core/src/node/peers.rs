@@ -3,6 +3,7 @@
 use bytes::Bytes;
 
 use super::Node;
+use super::loan::DeferredAck;
 use crate::format::DecodeError;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
@@ -116,6 +117,18 @@ impl Node {
                 self.outbox.handle_message(environment.now, peer, message)
             }
             PeerMessage::Replication { shard, epoch, message } => {
+                if let ReplicationMessage::Durable { position } = message
+                    && self.shards.is_lent(shard)
+                {
+                    self.deferred_acks.push(DeferredAck { peer, shard, epoch, position });
+                    return Ok(());
+                }
+                // The shard's messages are handled in order.
+                if self.deferred_acks.iter().any(|ack| ack.shard == shard) {
+                    self.shards.get_mut(shard);
+                    self.handle_deferred_acks();
+                }
+                let environment = &mut self.environment;
                 if let ReplicationMessage::ProbeReply { .. } = message
                     && let Some(table) = &self.tables.table
                 {
@@ -204,12 +217,13 @@ impl Node {
         let now = self.environment.now;
         self.schedule.handle_data(now, peer);
         visit_sections(data, |section| {
-            if let Some((host, _)) = self.shards.get_host(section.shard)
-                && host.is_lane_open(peer, section.lane_id)
-            {
-                self.received_count += u64::from(section.delivery_count);
-                host.receive_section(now, peer, table_version, section, data);
-            }
+            self.received_count += u64::from(section.delivery_count);
+            let body = data.clone();
+            self.shards.update_host(section.shard, move |host, _| {
+                if host.is_lane_open(peer, section.lane_id) {
+                    host.receive_section(now, peer, table_version, section, body);
+                }
+            });
         })
     }
 }

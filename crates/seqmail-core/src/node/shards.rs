@@ -1,7 +1,13 @@
 //! The shards of which a node holds a replica, and the rotation of turns among them.
+//!
+//! A shard can be *lent* to another thread, which runs its turns. Any access recalls it first, apart
+//! from the methods that say otherwise, so a loan changes when things happen and never what happens.
 
-use std::sync::Arc;
+use std::cell::OnceCell;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
+use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
@@ -12,6 +18,12 @@ use crate::turn::{Admission, Turn};
 
 /// Turns that one shard takes in a row, while its data is in the cache.
 const TURNS_PER_VISIT: u32 = 512;
+/// A shard is lent again only after a flush, unless it has had one this recently.
+const MAX_UNFLUSHED_TIME: Duration = Duration::from_millis(2);
+
+/// Empty once the node has recalled the shard. It is never locked while a handler runs.
+pub(super) type LoanSlot = Arc<Mutex<Option<Box<LocalShard>>>>;
+type HostUpdate = Box<dyn FnOnce(&mut ShardHost, &mut ShardLog) + Send>;
 
 pub(super) struct LocalShard {
     pub id: ShardId,
@@ -22,20 +34,30 @@ pub(super) struct LocalShard {
     pub is_committing: bool,
     /// Whether the log's open record is awaited, and since when that is so, as of the last flush.
     pub open_since: Option<(bool, Instant)>,
+    pub flushed_at: Instant,
 }
 
 pub(super) struct Shards {
     /// Sorted by id.
-    shards: Vec<LocalShard>,
+    entries: Vec<Entry>,
     current_index: usize,
     visit_turn_count: u32,
 }
 
-impl LocalShard {
-    fn new(replica: Replica) -> Self {
-        Self { id: replica.copy.shard, replica, host: None, is_committing: false, open_since: None }
-    }
+struct Entry {
+    id: ShardId,
+    /// Empty during a loan.
+    local: OnceCell<Box<LocalShard>>,
+    /// Stays after a recall through a shared reference, until the next exclusive access.
+    loan: Option<Loan>,
+}
 
+struct Loan {
+    slot: LoanSlot,
+    updates: Vec<HostUpdate>,
+}
+
+impl LocalShard {
     #[inline]
     pub fn get_host(&mut self) -> Option<(&mut ShardHost, &mut ShardLog)> {
         Some((self.host.as_deref_mut()?, &mut self.replica.copy.log))
@@ -48,57 +70,10 @@ impl LocalShard {
     }
 
     #[inline]
-    fn has_ready_turn(&self, limits: &Limits) -> bool {
+    pub fn has_ready_turn(&self, limits: &Limits) -> bool {
         self.is_committing
             && self.host.as_ref().is_some_and(|host| host.has_ready_turn())
             && !self.is_record_full(limits)
-    }
-}
-
-impl Shards {
-    /// `replicas` are sorted by shard.
-    pub fn new(replicas: impl Iterator<Item = Replica>) -> Self {
-        Self {
-            shards: replicas.map(LocalShard::new).collect(),
-            current_index: 0,
-            visit_turn_count: 0,
-        }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = &LocalShard> + Clone {
-        self.shards.iter()
-    }
-
-    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut LocalShard> {
-        self.shards.iter_mut()
-    }
-
-    #[inline]
-    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut LocalShard> {
-        let index = match self.shards.get(self.current_index) {
-            Some(current) if current.id == shard => self.current_index,
-            _ => self.shards.binary_search_by_key(&shard, |local| local.id).ok()?,
-        };
-        Some(&mut self.shards[index])
-    }
-
-    #[inline]
-    pub fn get_host(&mut self, shard: ShardId) -> Option<(&mut ShardHost, &mut ShardLog)> {
-        self.get_mut(shard)?.get_host()
-    }
-
-    pub fn add_if_missing(&mut self, shard: ShardId) {
-        if let Err(index) = self.shards.binary_search_by_key(&shard, |local| local.id) {
-            self.shards.insert(index, LocalShard::new(Replica::new(shard, ShardImage::default())));
-        }
-    }
-
-    pub fn retain(&mut self, keep: impl FnMut(&LocalShard) -> bool) {
-        self.shards.retain(keep);
-    }
-
-    pub fn has_ready_turn(&self, limits: &Limits) -> bool {
-        self.shards.iter().any(|local| local.has_ready_turn(limits))
     }
 
     #[inline]
@@ -109,33 +84,234 @@ impl Shards {
         admission: &Arc<Admission>,
         turn: &mut Turn,
     ) -> bool {
+        self.get_host()
+            .is_some_and(|(host, log)| host.start_turn(now, admission, limits, log, turn))
+    }
+
+    /// Returns the host that has started `turn`, if it still runs.
+    #[inline]
+    pub fn get_owner(&mut self, turn: &Turn) -> Option<(&mut ShardHost, &mut ShardLog)> {
+        self.get_host().filter(|(host, _)| host.primary_epoch == turn.owner.primary_epoch)
+    }
+}
+
+impl Entry {
+    fn new(replica: Replica) -> Self {
+        let (id, flushed_at) = (replica.copy.shard, Instant::default());
+        let local = LocalShard {
+            id,
+            replica,
+            host: None,
+            is_committing: false,
+            open_since: None,
+            flushed_at,
+        };
+        Self { id, local: Box::new(local).into(), loan: None }
+    }
+
+    #[inline]
+    fn is_lent(&self) -> bool {
+        self.local.get().is_none()
+    }
+
+    #[inline]
+    fn recall(&self) -> &LocalShard {
+        self.local.get_or_init(|| {
+            let slot = &self.loan.as_ref().expect("an absent shard is lent").slot;
+            let local = slot.lock().expect("a borrower has panicked").take();
+            local.expect("only the node empties the slot")
+        })
+    }
+
+    #[inline]
+    fn recall_mut(&mut self) -> &mut LocalShard {
+        if self.loan.is_some() {
+            self.end_loan();
+        }
+        self.local.get_mut().expect("the shard is not lent")
+    }
+
+    #[inline(never)]
+    fn end_loan(&mut self) {
+        self.recall();
+        let local = self.local.get_mut().expect("the shard is recalled");
+        let (host, log) = local.get_host().expect("a lent shard has a host");
+        for update in self.loan.take().into_iter().flat_map(|loan| loan.updates) {
+            update(host, log);
+        }
+    }
+
+    #[inline]
+    fn update_host(&mut self, update: impl FnOnce(&mut ShardHost, &mut ShardLog) + Send + 'static) {
+        if let Some(loan) = self.loan.as_mut().filter(|_| self.local.get().is_none()) {
+            loan.updates.push(Box::new(update));
+        } else if let Some((host, log)) = self.recall_mut().get_host() {
+            update(host, log);
+        }
+    }
+
+    #[inline]
+    fn has_ready_turn(&self, limits: &Limits) -> bool {
+        self.local.get().is_some_and(|local| local.has_ready_turn(limits))
+    }
+}
+
+impl Shards {
+    /// `replicas` are sorted by shard.
+    pub fn new(replicas: impl Iterator<Item = Replica>) -> Self {
+        Self { entries: replicas.map(Entry::new).collect(), current_index: 0, visit_turn_count: 0 }
+    }
+
+    pub fn iter_ids(&self) -> impl Iterator<Item = ShardId> {
+        self.entries.iter().map(|entry| entry.id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &LocalShard> + Clone {
+        self.entries.iter().map(Entry::recall)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut LocalShard> {
+        self.entries.iter_mut().map(Entry::recall_mut)
+    }
+
+    /// Skips the lent shards.
+    pub fn iter_present(&self) -> impl Iterator<Item = &LocalShard> + Clone {
+        self.entries.iter().filter_map(|entry| entry.local.get().map(|local| &**local))
+    }
+
+    /// Skips the lent shards.
+    pub fn iter_present_mut(&mut self) -> impl Iterator<Item = &mut LocalShard> {
+        self.entries.iter_mut().filter(|entry| !entry.is_lent()).map(Entry::recall_mut)
+    }
+
+    #[inline]
+    pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut LocalShard> {
+        self.find_index(shard).map(|index| self.entries[index].recall_mut())
+    }
+
+    #[inline]
+    pub fn get_host(&mut self, shard: ShardId) -> Option<(&mut ShardHost, &mut ShardLog)> {
+        self.get_mut(shard)?.get_host()
+    }
+
+    /// Applies `update` if the shard has a host: now, or at the end of its loan.
+    #[inline]
+    pub fn update_host(
+        &mut self,
+        shard: ShardId,
+        update: impl FnOnce(&mut ShardHost, &mut ShardLog) + Send + 'static,
+    ) {
+        if let Some(index) = self.find_index(shard) {
+            self.entries[index].update_host(update);
+        }
+    }
+
+    /// Like `update_host`, for every shard.
+    pub fn update_hosts(&mut self, update: impl Fn(&mut ShardHost) + Copy + Send + 'static) {
+        self.entries.iter_mut().for_each(|entry| entry.update_host(move |host, _| update(host)));
+    }
+
+    pub fn add_if_missing(&mut self, shard: ShardId) {
+        if let Err(index) = self.entries.binary_search_by_key(&shard, |entry| entry.id) {
+            self.entries.insert(index, Entry::new(Replica::new(shard, ShardImage::default())));
+        }
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&LocalShard) -> bool) {
+        self.entries.retain(|entry| keep(entry.recall()));
+    }
+
+    pub fn is_lent(&self, shard: ShardId) -> bool {
+        self.find_index(shard).is_some_and(|index| self.entries[index].is_lent())
+    }
+
+    pub fn has_loan(&self) -> bool {
+        self.entries.iter().any(Entry::is_lent)
+    }
+
+    /// Skips the lent shards.
+    pub fn has_ready_turn(&self, limits: &Limits) -> bool {
+        self.entries.iter().any(|entry| entry.has_ready_turn(limits))
+    }
+
+    /// Skips the lent shards.
+    pub fn count_ready_shards(&self, limits: &Limits) -> usize {
+        self.entries.iter().filter(|entry| entry.has_ready_turn(limits)).count()
+    }
+
+    /// Lends the next shard that has a ready turn.
+    pub fn lend_shard(&mut self, now: Instant, limits: &Limits) -> Option<(ShardId, LoanSlot)> {
+        let index = self.find_next_index(|entry| {
+            entry.has_ready_turn(limits) && now - entry.recall().flushed_at <= MAX_UNFLUSHED_TIME
+        })?;
+        self.current_index = index;
+        let entry = &mut self.entries[index];
+        entry.recall_mut();
+        let slot = Arc::new(Mutex::new(entry.local.take()));
+        entry.loan = Some(Loan { slot: slot.clone(), updates: Vec::new() });
+        Some((entry.id, slot))
+    }
+
+    /// Does nothing if that loan has ended.
+    pub fn end_loan(&mut self, shard: ShardId, slot: &LoanSlot) {
+        if let Some(entry) = self.find_index(shard).map(|index| &mut self.entries[index])
+            && entry.loan.as_ref().is_some_and(|loan| Arc::ptr_eq(&loan.slot, slot))
+        {
+            entry.end_loan();
+        }
+    }
+
+    /// Skips the lent shards.
+    #[inline]
+    pub fn start_turn(
+        &mut self,
+        now: WallTime,
+        limits: &Limits,
+        admission: &Arc<Admission>,
+        turn: &mut Turn,
+    ) -> bool {
         loop {
-            let is_ready = |index: &usize| {
-                self.shards.get(*index).is_some_and(|local| local.has_ready_turn(limits))
-            };
-            if self.visit_turn_count == TURNS_PER_VISIT || !is_ready(&self.current_index) {
-                let mut rotation =
-                    (self.current_index + 1..self.shards.len()).chain(0..=self.current_index);
-                let Some(index) = rotation.find(is_ready) else { return false };
+            let is_ready = |entry: &Entry| entry.has_ready_turn(limits);
+            if self.visit_turn_count == TURNS_PER_VISIT
+                || !self.entries.get(self.current_index).is_some_and(is_ready)
+            {
+                let Some(index) = self.find_next_index(is_ready) else { return false };
                 (self.current_index, self.visit_turn_count) = (index, 0);
             }
             self.visit_turn_count += 1;
-            let Some((host, log)) = self.shards[self.current_index].get_host() else {
-                return false;
-            };
-            if host.start_turn(now, admission, limits, log, turn) {
+            let local = self.entries[self.current_index].recall_mut();
+            if local.start_turn(now, limits, admission, turn) {
                 return true;
             }
         }
     }
 
     #[inline]
+    pub fn summarize_turn(&mut self, turn: &mut Turn) -> TurnSummary {
+        let owner = self.get_mut(turn.owner.shard).and_then(|local| local.get_owner(turn));
+        TurnSummary::new(turn, owner.map(|(host, _)| &*host))
+    }
+
+    #[inline]
     pub fn finish_turn(&mut self, now: Now, limits: &Limits, turn: &mut Turn) {
-        match self.get_host(turn.owner.shard) {
-            Some((host, log)) if host.primary_epoch == turn.owner.primary_epoch => {
-                host.finish_turn(now, limits, log, turn)
-            }
-            _ => turn.behavior = None,
+        match self.get_mut(turn.owner.shard).and_then(|local| local.get_owner(turn)) {
+            Some((host, log)) => host.finish_turn(now, limits, log, turn),
+            None => turn.behavior = None,
         }
+    }
+
+    #[inline]
+    fn find_index(&self, shard: ShardId) -> Option<usize> {
+        match self.entries.get(self.current_index) {
+            Some(current) if current.id == shard => Some(self.current_index),
+            _ => self.entries.binary_search_by_key(&shard, |entry| entry.id).ok(),
+        }
+    }
+
+    /// The current shard comes last.
+    fn find_next_index(&self, is_match: impl Fn(&Entry) -> bool) -> Option<usize> {
+        let mut rotation =
+            (self.current_index + 1..self.entries.len()).chain(0..=self.current_index);
+        rotation.find(|index| self.entries.get(*index).is_some_and(&is_match))
     }
 }

@@ -6,11 +6,10 @@
 use std::mem;
 use std::time::Duration;
 
+use super::turn_summary::TurnSummary;
 use crate::config::Limits;
-use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::rate_limit::RateLimit;
 use crate::time::Instant;
-use crate::turn::Turn;
 
 /// A lane or a shard is behind once it has waited this long. An ack takes up to 200 ms without load.
 const BEHIND_AGE: Duration = Duration::from_millis(300);
@@ -40,11 +39,8 @@ impl TimerAdmission {
     }
 
     #[inline]
-    pub fn record_turn(&mut self, turn: &Turn) {
-        if turn.timer.is_some() {
-            self.sent_bytes += turn.context.messages.len()
-                + DELIVERY_OVERHEAD_BYTES * turn.context.recipients.len();
-        }
+    pub fn record_turn(&mut self, turn: &TurnSummary) {
+        self.sent_bytes += turn.timer.as_ref().map_or(0, |timer| timer.sent_bytes);
     }
 
     /// Call once for each tick of the node, with how long each shard's commit and each lane has

@@ -72,7 +72,7 @@ impl ShardHost {
         peer: NodeId,
         table_version: u64,
         section: DataSection,
-        body: &Bytes,
+        body: Bytes,
     ) {
         let DataSection { delivery_count, cost, layout, .. } = section;
         let lane = self.inbox.extend_lane(peer, cost as usize);
@@ -81,7 +81,7 @@ impl ShardHost {
         self.arrivals.sections.push(ArrivedSection {
             key: self.inbox.sections.insert(section) as SectionKey,
             added_count: 0,
-            body: body.clone(),
+            body,
             lane,
             table_version,
             layout,

@@ -52,6 +52,8 @@ pub struct Turn {
     pub(crate) should_save: bool,
     pub(crate) context: TurnContext,
     pub(crate) handled_count: usize,
+    /// Selects the message whose wait the metrics sample.
+    pub(crate) sample_phase: u32,
     pub(crate) state: Vec<u8>,
     pub(crate) save_format: SaveFormat,
     /// Before the run: why the turn must fail. After it: why it has failed.

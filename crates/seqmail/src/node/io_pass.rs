@@ -64,7 +64,7 @@ impl Io {
     /// Executes the core's outputs, waits for input unless a turn is ready, and feeds it to the core.
     pub fn run_pass<'a>(
         &mut self,
-        runtime: &'a Runtime,
+        runtime: &'a Arc<Runtime>,
         mut state: StateGuard<'a>,
     ) -> Result<StateGuard<'a>, Stopped> {
         state.core.set_time(runtime.clock.get_now());
@@ -96,10 +96,17 @@ impl Io {
     }
 
     /// Releases the lock before any I/O. Returns how long a poll may wait.
-    fn execute_outputs(&mut self, runtime: &Runtime, mut state: StateGuard<'_>) -> Duration {
+    fn execute_outputs(&mut self, runtime: &Arc<Runtime>, mut state: StateGuard<'_>) -> Duration {
         state.core.flush();
         self.table_feed.publish_table(&state.core);
         self.outputs.extend(std::iter::from_fn(|| state.core.poll_output()));
+        state.scheduler.is_saturated =
+            self.transport.poll_saturation(std::mem::take(&mut state.loan_time));
+        if state.is_lending() {
+            let ready_count = state.core.count_ready_shards();
+            state.scheduler.dispatch_loans(ready_count);
+            runtime.wake_workers(&mut state);
+        }
         let deadline = (!state.must_skip_poll()).then(|| state.core.get_deadline());
         state.is_poll_blocking = deadline.is_some();
         let cleared_crashes = state.core.take_cleared_crashes();

@@ -12,6 +12,7 @@ mod queries;
 mod runtime;
 mod scheduler;
 mod turn_markers;
+mod turn_source;
 mod unchecked_turns;
 mod watchdog;
 mod worker;

@@ -14,7 +14,7 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use seqmail_core::node::Node as Core;
+use seqmail_core::node::{Node as Core, ShardLoan};
 use seqmail_core::time::{self, Now};
 use seqmail_core::turn::{Application, get_panic_message};
 
@@ -64,6 +64,8 @@ pub(super) struct State {
     pool: WorkerPool,
     /// Whether a thread may be waiting in a poll, and so does not see changes to `core`.
     pub is_poll_blocking: bool,
+    /// The time that threads have worked under loans since the last I/O pass.
+    pub loan_time: Duration,
     pub watchdog: WatchdogState,
 }
 
@@ -99,6 +101,7 @@ impl Runtime {
             unchecked_turns: UncheckedTurns::new(app.turn_check.clone()),
             pool,
             is_poll_blocking: false,
+            loan_time: Duration::ZERO,
             watchdog: WatchdogState::Awake,
         };
         Ok(Self {
@@ -260,7 +263,26 @@ impl State {
     /// Whether a ready turn would wait for the polling thread.
     #[inline]
     pub fn must_skip_poll(&self) -> bool {
-        self.can_start_turn() && !self.scheduler.has_loop_without_io()
+        self.can_start_turn() && !self.scheduler.has_loop_without_io() && !self.is_lending()
+    }
+
+    /// Whether the ready turns are left to threads that borrow shards.
+    #[inline]
+    pub fn is_lending(&self) -> bool {
+        self.scheduler.should_lend() && self.core.can_lend() && !self.unchecked_turns.has_check()
+    }
+
+    /// Flushes the core if every ready shard waits for that.
+    pub fn borrow_shard(&mut self, runtime: &Runtime) -> Option<ShardLoan> {
+        if !self.is_lending() || !self.core.has_ready_turn() {
+            return None;
+        }
+        self.core.lend_shard().or_else(|| {
+            self.core.set_time(runtime.clock.get_now());
+            self.core.flush();
+            runtime.interrupt_poll(self);
+            self.core.lend_shard()
+        })
     }
 }
 

@@ -3,10 +3,13 @@
 //! Normally one thread runs the loop: I/O passes and turns, alternately. The turns of an actor that
 //! has stalled the loop run on other threads until one of them is quick again.
 //!
+//! While that thread is saturated, it only does the I/O, and other threads each borrow a shard.
+//!
 //! If handlers share a global lock, another thread does the I/O, and the loop exists only while turns
 //! are ready. More threads than that would only contend for the lock.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
@@ -32,22 +35,29 @@ const MAX_EXCESS_COMPUTING_COUNT: usize = 16;
 /// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
 const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
 
+pub(super) type SlowActors = Arc<FxHashMap<ActorId, Workload>>;
+
 pub(super) struct Scheduler {
     core_count: usize,
     has_global_lock: bool,
+    /// One thread cannot keep up, and the machine has cores to spare.
+    pub is_saturated: bool,
+    /// Whether the last slice had turns of at least `MIN_PARALLEL_TURN_DURATION`.
+    has_long_turns: bool,
     /// Dispatched, and not yet taken by a worker.
     tasks: VecDeque<Task>,
     /// Indexed by worker.
     roles: Vec<Option<Role>>,
     /// The dispatched and running tasks of each role.
-    role_counts: [usize; 4],
-    slow_actors: FxHashMap<ActorId, Workload>,
+    role_counts: [usize; 5],
+    slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
     deferred_turns: [VecDeque<Box<Turn>>; 2],
 }
 
 pub(super) enum Task {
     Loop,
+    Loans,
     SlowTurn(Box<Turn>, Workload),
 }
 
@@ -62,6 +72,7 @@ pub(super) enum Workload {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Role {
     Loop,
+    Loans,
     Blocking,
     Computing,
     /// Computing for so long that it may never return, so other turns do not wait for its core.
@@ -122,7 +133,7 @@ impl Scheduler {
 
     /// Returns `None` for an actor whose turns run in the loop.
     #[inline]
-    pub fn get_workload(&self, actor: ActorId) -> Option<Workload> {
+    fn get_workload(&self, actor: ActorId) -> Option<Workload> {
         if self.slow_actors.is_empty() { None } else { self.slow_actors.get(&actor).copied() }
     }
 
@@ -131,7 +142,54 @@ impl Scheduler {
         self.deferred_turns.iter().any(|turns| !turns.is_empty())
     }
 
-    pub fn defer_turn(&mut self, turn: Box<Turn>, workload: Workload) {
+    pub fn get_slow_actors(&self) -> SlowActors {
+        self.slow_actors.clone()
+    }
+
+    /// Takes the turn of a slow actor, for another thread. Returns false for any other actor.
+    #[inline]
+    pub fn try_defer_turn(&mut self, turn: &mut Turn) -> bool {
+        let workload = self.get_workload(turn.get_actor());
+        workload.map(|workload| self.defer_turn(Box::new(std::mem::take(turn)), workload)).is_some()
+    }
+
+    /// Whether turns should run under loans. Longer turns run in parallel even within one shard.
+    #[inline]
+    pub fn should_lend(&self) -> bool {
+        self.is_saturated
+            && !self.has_long_turns
+            && !self.has_global_lock
+            && self.allows_loop_turns()
+    }
+
+    /// Adds a thread for each of `ready_count` shards, as far as cores are free.
+    pub fn dispatch_loans(&mut self, ready_count: usize) {
+        let waiting_count = self.tasks.iter().filter(|task| matches!(task, Task::Loans)).count();
+        for _ in waiting_count..ready_count {
+            let loan_count = self.get_count(Role::Loans);
+            let has_idle_core = 1 + loan_count + self.get_count(Role::Computing) < self.core_count;
+            if loan_count == 0 || (has_idle_core && self.has_unreserved_worker()) {
+                self.dispatch(Task::Loans);
+            }
+        }
+    }
+
+    /// Like `handle_slice_end`, after a loan.
+    pub fn handle_loan_end(
+        &mut self,
+        worker: usize,
+        actor: ActorId,
+        mean_turn_duration: Duration,
+    ) -> bool {
+        if self.roles[worker] != Some(Role::Loans) {
+            self.record_slow_actor(worker, actor);
+            return false;
+        }
+        self.has_long_turns = mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
+        true
+    }
+
+    fn defer_turn(&mut self, turn: Box<Turn>, workload: Workload) {
         self.deferred_turns[workload as usize].push_back(turn);
         self.dispatch_deferred_turns();
     }
@@ -150,7 +208,8 @@ impl Scheduler {
             return false;
         }
         let loop_count = self.get_count(Role::Loop);
-        if mean_turn_duration < MIN_PARALLEL_TURN_DURATION {
+        self.has_long_turns = mean_turn_duration >= MIN_PARALLEL_TURN_DURATION;
+        if !self.has_long_turns {
             return loop_count == 1;
         }
         let has_idle_core = loop_count + self.get_count(Role::Computing) < self.core_count;
@@ -162,7 +221,7 @@ impl Scheduler {
 
     pub fn handle_slow_turn_end(&mut self, worker: usize, actor: ActorId, duration: Duration) {
         if duration < SLICE_DURATION {
-            self.slow_actors.remove(&actor);
+            Arc::make_mut(&mut self.slow_actors).remove(&actor);
         } else {
             self.record_slow_actor(worker, actor);
         }
@@ -188,21 +247,23 @@ impl Scheduler {
         Self {
             core_count,
             has_global_lock,
+            is_saturated: false,
+            has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
-            role_counts: [0; 4],
-            slow_actors: FxHashMap::default(),
+            role_counts: [0; 5],
+            slow_actors: SlowActors::default(),
             deferred_turns: Default::default(),
         }
     }
 
     fn record_slow_actor(&mut self, worker: usize, actor: ActorId) {
         if self.slow_actors.len() >= MAX_SLOW_ACTOR_COUNT {
-            self.slow_actors.clear();
+            self.slow_actors = SlowActors::default();
         }
         let is_blocking = self.roles[worker] == Some(Role::Blocking);
         let workload = if is_blocking { Workload::Blocking } else { Workload::Computing };
-        self.slow_actors.insert(actor, workload);
+        Arc::make_mut(&mut self.slow_actors).insert(actor, workload);
     }
 
     fn set_role(&mut self, worker: usize, role: Option<Role>) {
@@ -233,7 +294,7 @@ impl Scheduler {
         self.role_counts[task.get_role() as usize] += 1;
         match task {
             Task::Loop => self.tasks.push_front(task),
-            Task::SlowTurn(..) => self.tasks.push_back(task),
+            Task::Loans | Task::SlowTurn(..) => self.tasks.push_back(task),
         }
     }
 
@@ -251,6 +312,7 @@ impl Task {
     fn get_role(&self) -> Role {
         match self {
             Self::Loop => Role::Loop,
+            Self::Loans => Role::Loans,
             Self::SlowTurn(_, workload) => (*workload).into(),
         }
     }
@@ -314,6 +376,25 @@ mod tests {
         scheduler.end_task(1);
         assert!(scheduler.handle_slice_end(0, ACTOR, SHORT, true));
         assert_eq!(scheduler.get_busy_count(), 1);
+    }
+
+    #[test]
+    fn saturated_node_lends_shards_to_one_thread_for_each_other_core() {
+        let mut scheduler = start_scheduler(4);
+        assert!(!scheduler.should_lend());
+        scheduler.is_saturated = true;
+        for (ready_count, expected) in [(2, 3), (2, 3), (8, 4)] {
+            scheduler.dispatch_loans(ready_count);
+            assert_eq!(scheduler.get_busy_count(), expected);
+        }
+        assert!(matches!(scheduler.take_task(1), Some(Task::Loans)));
+        for (duration, expected) in [(SHORT, true), (MIN_PARALLEL_TURN_DURATION, false)] {
+            assert!(scheduler.handle_loan_end(1, ACTOR, duration));
+            assert_eq!(scheduler.should_lend(), expected);
+        }
+        scheduler.handle_stall(1, Workload::Blocking);
+        assert!(!scheduler.handle_loan_end(1, ACTOR, LONG));
+        assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Blocking));
     }
 
     #[test]

@@ -32,6 +32,10 @@ impl UncheckedTurns {
     pub fn new(check: Option<Arc<dyn TurnCheck>>) -> Self {
         Self { check, turns: Vec::new(), free_turns: Vec::new(), due_time: Instant::now() }
     }
+
+    pub fn has_check(&self) -> bool {
+        self.check.is_some()
+    }
 }
 
 impl State {

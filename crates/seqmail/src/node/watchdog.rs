@@ -163,6 +163,7 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
     let mut state = runtime.lock_state()?;
     if monitor.slice_number.load(Relaxed) == slice_number {
         monitor.request_yield();
+        state.core.recall_shards();
         match workload {
             Some(workload) => state.scheduler.handle_stall(index, workload),
             None => state.scheduler.handle_overdue(index),

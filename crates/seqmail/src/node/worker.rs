@@ -4,11 +4,13 @@ use std::ops::ControlFlow;
 use std::sync::{Arc, TryLockError};
 use std::time::{Duration, Instant};
 
+use seqmail_core::id::ActorId;
 use seqmail_core::turn::Turn;
 
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
 use super::turn_markers::{Marker, SignalScope};
+use super::turn_source::{LoanSource, NodeSource, TurnSource};
 use super::watchdog::WorkerMonitor;
 
 /// A slice reads the clock around turns 1, 2, 4 and 8, and then once in this many turns.
@@ -32,6 +34,7 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
         runtime.wake_workers(&mut state);
         state = match task {
             Task::Loop => worker.run_loop(state)?,
+            Task::Loans => worker.run_loans(state)?,
             Task::SlowTurn(turn, _) => worker.run_slow_turn(state, turn)?,
         };
         state.scheduler.end_task(index);
@@ -46,6 +49,13 @@ struct Worker<'a> {
     marker: &'a Marker,
 }
 
+/// A slice that has run a turn.
+struct Slice {
+    last_actor: ActorId,
+    /// Only handlers count. The waits for a lock would make every added thread a reason for another.
+    mean_turn_duration: Duration,
+}
+
 impl<'a> Worker<'a> {
     /// Alternates I/O passes and slices of turns, until another thread can do that alone.
     fn run_loop(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
@@ -56,13 +66,13 @@ impl<'a> Worker<'a> {
         loop {
             match self.runtime.io.try_lock() {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
-                Err(TryLockError::WouldBlock) if state.can_start_turn() => {
+                Err(TryLockError::WouldBlock) if state.can_start_turn() && !state.is_lending() => {
                     self.runtime.interrupt_poll(&mut state);
                 }
                 Err(TryLockError::WouldBlock) => return Ok(state),
                 Err(TryLockError::Poisoned(_)) => return Err(Stopped),
             }
-            if state.can_start_turn() {
+            if state.can_start_turn() && !state.is_lending() {
                 match self.run_slice(state, &mut turn)? {
                     ControlFlow::Continue(guard) => state = guard,
                     ControlFlow::Break(guard) => return Ok(guard),
@@ -93,60 +103,88 @@ impl<'a> Worker<'a> {
         mut state: StateGuard<'a>,
         turn: &mut Turn,
     ) -> Result<ControlFlow<StateGuard<'a>, StateGuard<'a>>, Stopped> {
-        let start_time = Instant::now();
-        let mut turn_count = 0_u32;
-        let mut last_actor = None;
-        // Only handlers run in parallel. Counting the waits for the lock would make every added
-        // loop thread a reason for another.
-        let (mut sampled_duration, mut sample_count) = (Duration::ZERO, 0);
         self.monitor.begin_slice(self.runtime, &mut state);
-        let is_timed = self.monitor.is_slice_timed();
-        while state.scheduler.allows_loop_turns() && state.core.start_turn(turn) {
-            let actor = turn.get_actor();
-            if let Some(workload) = state.scheduler.get_workload(actor) {
-                state.scheduler.defer_turn(Box::new(std::mem::take(turn)), workload);
-                continue;
-            }
+        let mut source = NodeSource::new(self.runtime, state);
+        let slice = self.run_source(&mut source, turn)?;
+        let mut state = source.into_state()?;
+        self.monitor.end_slice(self.runtime, &mut state);
+        state = self.runtime.check_turns(state)?;
+        let stays_in_loop = slice.is_none_or(|Slice { last_actor, mean_turn_duration }| {
+            let has_ready_turn = state.core.has_ready_turn();
+            state.scheduler.handle_slice_end(
+                self.index,
+                last_actor,
+                mean_turn_duration,
+                has_ready_turn,
+            )
+        });
+        self.runtime.wake_workers(&mut state);
+        Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
+    }
+
+    /// Runs a slice of one lent shard after another, while the node lends any.
+    fn run_loans(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
+        let mut turn = Turn::default();
+        while let Some(loan) = state.borrow_shard(self.runtime) {
+            let start_time = Instant::now();
+            let mut source = LoanSource::new(self.runtime, loan, state.scheduler.get_slow_actors());
+            self.monitor.begin_slice(self.runtime, &mut state);
             drop(state);
+            let slice = self.run_source(&mut source, &mut turn)?;
+            let duration = start_time.elapsed();
+            state = self.runtime.lock_state()?;
+            self.monitor.end_slice(self.runtime, &mut state);
+            state.core.set_time(self.runtime.clock.get_now());
+            state.core.end_loan(source.loan);
+            state.loan_time += duration;
+            let may_continue = slice.is_none_or(|Slice { last_actor, mean_turn_duration }| {
+                state.scheduler.handle_loan_end(self.index, last_actor, mean_turn_duration)
+            });
+            self.runtime.wake_workers(&mut state);
+            self.runtime.interrupt_poll(&mut state);
+            if !may_continue {
+                break;
+            }
+        }
+        Ok(state)
+    }
+
+    /// Runs the source's turns for up to `SLICE_DURATION`.
+    #[inline(always)]
+    fn run_source(
+        &self,
+        source: &mut impl TurnSource,
+        turn: &mut Turn,
+    ) -> Result<Option<Slice>, Stopped> {
+        let (start_time, is_timed) = (Instant::now(), self.monitor.is_slice_timed());
+        let (mut turn_count, mut last_actor, mut is_over) = (0_u32, None, false);
+        let (mut sampled_duration, mut sample_count) = (Duration::ZERO, 0);
+        while !is_over && source.start_turn(turn)? {
             turn_count += 1;
-            last_actor = Some(actor);
+            last_actor = Some(turn.get_actor());
             let is_clock_due =
                 turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
             let turn_start = (is_timed || is_clock_due).then(Instant::now);
             self.run_turn(turn);
-            let mut is_over = false;
+            is_over = self.monitor.should_yield();
             let duration = match turn_start {
                 Some(turn_start) => {
                     let now = Instant::now();
                     sampled_duration += now - turn_start;
                     sample_count += 1;
-                    is_over = now - start_time >= SLICE_DURATION;
+                    is_over |= now - start_time >= SLICE_DURATION;
                     Some(now - turn_start)
                 }
                 // The slice's duration is also that of a turn that stalled it.
-                None => self.monitor.should_yield().then(|| start_time.elapsed()),
+                None => is_over.then(|| start_time.elapsed()),
             };
-            state = self.runtime.lock_state()?;
-            if let Some(duration) = duration {
-                state.core.record_turn_duration(actor, duration);
-            }
-            if is_over || self.monitor.should_yield() {
-                state.core.set_time(self.runtime.clock.get_now());
-                state.finish_turn(turn);
-                break;
-            }
-            state.finish_turn(turn);
+            source.finish_turn(turn, duration, is_over)?;
         }
-        self.monitor.end_slice(self.runtime, &mut state);
         turn.release_buffers();
-        state = self.runtime.check_turns(state)?;
-        let stays_in_loop = last_actor.is_none_or(|actor| {
-            let mean_duration = sampled_duration / sample_count;
-            let has_ready_turn = state.core.has_ready_turn();
-            state.scheduler.handle_slice_end(self.index, actor, mean_duration, has_ready_turn)
-        });
-        self.runtime.wake_workers(&mut state);
-        Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
+        Ok(last_actor.map(|last_actor| Slice {
+            last_actor,
+            mean_turn_duration: sampled_duration / sample_count,
+        }))
     }
 
     #[inline]

@@ -65,6 +65,13 @@ pub fn read_cpu_time() -> Duration {
 }
 
 impl Transport {
+    /// Returns whether the polling thread is saturated, or would be without other threads.
+    /// `other_time` is how long they have done other work of it since the last call.
+    pub fn poll_saturation(&mut self, other_time: Duration) -> bool {
+        self.saturation.offloaded_time += other_time;
+        self.saturation.should_offload
+    }
+
     /// Starts the pool at saturation, and ends it afterwards.
     pub(super) fn update_pool(&mut self, now: Instant) {
         self.saturation.update(now, read_cpu_time);

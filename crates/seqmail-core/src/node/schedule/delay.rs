@@ -4,8 +4,8 @@ use std::mem;
 use std::time::Duration;
 
 use crate::config::Limits;
+use crate::node::turn_summary::TurnSummary;
 use crate::time::Instant;
-use crate::turn::Turn;
 
 /// A timer's turn saves and replicates its actor, so it counts as this many deliveries.
 const DELIVERIES_PER_TIMER: u64 = 24;
@@ -53,14 +53,11 @@ impl BatchDelay {
     }
 
     #[inline]
-    pub fn record_turn(&mut self, turn: &Turn) {
-        let Some(fired) = &turn.timer else { return };
-        self.timer_delivery_count += turn.context.recipients.len() as u64;
-        for next in turn.context.timer_changes.iter().filter_map(|(_, timer)| timer.as_ref()) {
-            let interval = next.due.saturating_sub(fired.due);
-            self.min_timer_interval =
-                Some(self.min_timer_interval.unwrap_or(interval).min(interval));
-        }
+    pub fn record_turn(&mut self, turn: &TurnSummary) {
+        let Some(timer) = &turn.timer else { return };
+        self.timer_delivery_count += turn.sent_count as u64;
+        self.min_timer_interval =
+            self.min_timer_interval.into_iter().chain(timer.min_interval).min();
     }
 
     pub fn count_timers(&mut self, timer_count: usize) {

@@ -19,10 +19,10 @@ use self::steps::StepWait;
 use self::writes::WriteWait;
 use crate::config::Limits;
 use crate::id::{NodeId, ShardId};
+use crate::node::turn_summary::TurnSummary;
 use crate::shard::CohortId;
 use crate::storage::Priority;
 use crate::time::{Instant, Now};
-use crate::turn::Turn;
 
 /// While turns keep coming, a record collects them for at least this long.
 const MIN_BUSY_SEAL_DELAY: Duration = Duration::from_millis(5);
@@ -102,7 +102,7 @@ impl CommitSchedule {
     }
 
     #[inline]
-    pub fn record_turn(&mut self, now: Instant, turn: &Turn) {
+    pub fn record_turn(&mut self, now: Instant, turn: &TurnSummary) {
         self.delay.record_turn(turn);
         if turn.is_step {
             self.steps.record_step(now, (turn.owner.shard, turn.owner.slot));

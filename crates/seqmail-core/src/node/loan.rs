@@ -1,0 +1,122 @@
+//! A shard whose turns another thread starts and finishes, without access to the node.
+
+use std::mem;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::Node;
+use super::shards::LoanSlot;
+use super::turn_summary::TurnSummary;
+use crate::config::Limits;
+use crate::format::peer::{PeerMessage, ReplicationMessage};
+use crate::id::{ActorId, Epoch, NodeId, Position, ShardId};
+use crate::time::Now;
+use crate::turn::{Admission, Turn};
+
+/// The node may recall the shard at any time, and does so at every tick and table change. A recall
+/// waits for no handler. Pass the loan to [`Node::end_loan`] after about a millisecond, since a lent
+/// shard commits and releases nothing.
+pub struct ShardLoan {
+    shard: ShardId,
+    slot: LoanSlot,
+    now: Now,
+    limits: Limits,
+    admission: Arc<Admission>,
+    summaries: Vec<TurnSummary>,
+    durations: Vec<(ActorId, Duration)>,
+}
+
+/// A `ReplicationMessage::Durable` for a lent shard. It follows each record, so a recall for it
+/// would often wait for a long delivery.
+pub(super) struct DeferredAck {
+    pub peer: NodeId,
+    pub shard: ShardId,
+    pub epoch: Epoch,
+    pub position: Position,
+}
+
+impl ShardLoan {
+    /// Like [`Node::start_turn`]. It also returns false after a recall.
+    #[inline]
+    pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
+        let Ok(mut slot) = self.slot.lock() else { return false };
+        slot.as_mut().is_some_and(|local| {
+            local.has_ready_turn(&self.limits)
+                && local.start_turn(self.now.wall, &self.limits, &self.admission, turn)
+        })
+    }
+
+    /// Takes the effects of a turn that this loan has started. After a recall it returns false, and
+    /// the turn must go to [`Node::finish_turn`].
+    #[inline]
+    #[must_use]
+    pub fn finish_turn(&mut self, turn: &mut Turn) -> bool {
+        let Ok(mut slot) = self.slot.lock() else { return false };
+        let Some(local) = slot.as_mut() else { return false };
+        assert_eq!(turn.owner.shard, self.shard, "the turn is of another shard");
+        let (host, log) = local.get_owner(turn).expect("a primary stops only after its recall");
+        self.summaries.push(TurnSummary::new(turn, Some(host)));
+        host.finish_turn(self.now, &self.limits, log, turn);
+        true
+    }
+
+    /// Like [`Node::record_turn_duration`].
+    #[inline]
+    pub fn record_turn_duration(&mut self, actor: ActorId, duration: Duration) {
+        self.durations.push((actor, duration));
+    }
+}
+
+impl Node {
+    /// Returns how many shards have a ready turn and are not lent.
+    pub fn count_ready_shards(&self) -> usize {
+        self.shards.count_ready_shards(&self.environment.config.limits)
+    }
+
+    /// Whether ready turns can run under loans. The suspects of a crash need [`Node::start_turn`].
+    pub fn can_lend(&self) -> bool {
+        self.admission.is_some() && !self.crashes.has_suspects()
+    }
+
+    /// Lends a shard that has a ready turn and has been flushed recently.
+    pub fn lend_shard(&mut self) -> Option<ShardLoan> {
+        let admission = self.admission.clone().filter(|_| self.can_lend())?;
+        let (now, limits) = (self.get_now(), self.environment.config.limits.clone());
+        let (shard, slot) = self.shards.lend_shard(now.monotonic, &limits)?;
+        Some(ShardLoan {
+            shard,
+            slot,
+            now,
+            limits,
+            admission,
+            summaries: Vec::new(),
+            durations: Vec::new(),
+        })
+    }
+
+    /// Call [`Node::flush`] soon afterwards.
+    pub fn end_loan(&mut self, loan: ShardLoan) {
+        self.shards.end_loan(loan.shard, &loan.slot);
+        loan.summaries.iter().for_each(|summary| self.record_summary(summary));
+        for (actor, duration) in loan.durations {
+            self.record_turn_duration(actor, duration);
+        }
+    }
+
+    /// Recalls every shard, so that a handler that runs long delays no other actor.
+    pub fn recall_shards(&mut self) {
+        self.shards.iter_mut().for_each(drop);
+    }
+
+    /// Handles the deferred acks of the shards that have returned.
+    pub(super) fn handle_deferred_acks(&mut self) {
+        for ack in mem::take(&mut self.deferred_acks) {
+            let DeferredAck { peer, shard, epoch, position } = ack;
+            let message = ReplicationMessage::Durable { position };
+            let message = PeerMessage::Replication { shard, epoch, message };
+            self.handle_peer_message(peer, message, Bytes::new()).expect("an ack has no body");
+        }
+    }
+}
