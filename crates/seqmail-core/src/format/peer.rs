@@ -13,7 +13,7 @@ use super::client::Administration;
 use super::codec::{Reader, Writer};
 use super::crash::CrashMessage;
 use super::handshake::NodeHello;
-use super::{DecodeError, append_value, encode_value};
+use super::{DecodeError, append_value};
 use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::io::{Frame, FramePart};
 use crate::journal::Lsn;
@@ -285,6 +285,9 @@ impl ControlReport {
     }
 }
 
+/// Room for the acks of a node's lanes, which would otherwise grow the buffer several times.
+const INITIAL_TAIL_BYTES: usize = 256;
+
 /// Collects everything pending for one peer.
 #[derive(Default)]
 pub(crate) struct FrameBuilder {
@@ -301,6 +304,7 @@ impl FrameBuilder {
 
     pub fn push(&mut self, message: &PeerMessage, body: Vec<FramePart>) {
         let start = self.tail.len();
+        self.tail.reserve(if start == 0 { INITIAL_TAIL_BYTES } else { 0 });
         append_value(&mut self.tail, message);
         self.tail.write_length(body.iter().map(FramePart::get_length).sum());
         if let PeerMessage::Lane(LaneMessage::Ack { .. })
@@ -320,7 +324,8 @@ impl FrameBuilder {
 
     pub fn finish(&mut self, header: &FrameHeader, floors: &[u8]) -> Frame {
         let Self { mut parts, tail, .. } = mem::take(self);
-        let mut head = encode_value(header);
+        let mut head = Vec::with_capacity(size_of::<FrameHeader>() + floors.len() + 8);
+        append_value(&mut head, header);
         head.write_bytes(floors);
         parts.insert(0, head.into());
         parts.push(tail.into());

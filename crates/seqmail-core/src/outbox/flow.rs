@@ -65,6 +65,10 @@ impl Outbox {
             LaneMessage::Ack { shard, lane_id, section_count, window_bytes }
                 if is_open(shard, lane_id) =>
             {
+                let peer_index = self.lanes[shard.to_index()].peer_index;
+                if std::mem::replace(&mut self.last_acked_peer, peer_index) != peer_index {
+                    self.prefetch_lanes(peer_index);
+                }
                 self.lanes[shard.to_index()].handle_ack(
                     section_count,
                     window_bytes as usize,

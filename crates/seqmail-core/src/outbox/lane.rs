@@ -99,6 +99,13 @@ impl Lane {
         first_run.or_else(|| Some(self.queue.front()?.chunk))
     }
 
+    /// Loads what an ack removes, which is near what a new section adds.
+    #[inline]
+    pub fn prefetch_sections(&self) {
+        self.sections.front().into_iter().for_each(prefetch);
+        prefetch(self.runs.as_slices().0);
+    }
+
     pub fn can_send(&self) -> bool {
         self.target.is_some()
             && self.awaited_table_version.is_none()

@@ -58,6 +58,8 @@ pub(crate) struct Outbox {
     /// Scratch space for the lanes of one data message.
     section_shards: Vec<ShardId>,
     last_lane_id: LaneId,
+    /// A frame has the acks of all its sender's lanes.
+    last_acked_peer: PeerIndex,
     table_version: u64,
     writer: DataMessageWriter,
     next_compaction_at: Instant,
@@ -83,6 +85,7 @@ impl Outbox {
             ready_peers: Vec::new(),
             section_shards: Vec::new(),
             last_lane_id: 0,
+            last_acked_peer: 0,
             table_version: 0,
             writer: DataMessageWriter::default(),
             next_compaction_at: Instant(0),
@@ -232,7 +235,8 @@ impl Outbox {
     fn retarget_lane(&mut self, shard: ShardId, target: Option<(NodeId, Epoch)>) {
         let old_index = self.lanes[shard.to_index()].peer_index;
         self.expand_parts(old_index);
-        self.peer_queues[old_index as usize].ready_lanes.retain(|other| *other != shard);
+        let PeerQueue { shards, ready_lanes, .. } = &mut self.peer_queues[old_index as usize];
+        [shards, ready_lanes].into_iter().for_each(|list| list.retain(|other| *other != shard));
         let peer_index = target.map_or(0, |(peer, _)| {
             *self.peer_indexes.entry(peer).or_insert_with(|| {
                 self.peer_queues.push(PeerQueue::new(Some(peer)));
@@ -241,6 +245,7 @@ impl Outbox {
         });
         let lane = &mut self.lanes[shard.to_index()];
         (lane.target, lane.peer_index, lane.is_ready) = (target, peer_index, false);
+        self.peer_queues[peer_index as usize].shards.push(shard);
         self.chunks.routes.set_peer(shard, peer_index);
         self.reset_lane(shard);
     }

@@ -13,6 +13,7 @@ use crate::format::peer::LaneId;
 use crate::format::tag::{DeliveryKind, DeliveryTag, TagCodec};
 use crate::id::{CLIENT_GROUP, ShardId};
 use crate::placement::{ShardLookup, ShardMap};
+use crate::prefetch::prefetch;
 
 /// The most capacity that one lane or peer keeps for the next compilation.
 const MAX_RETAINED_BYTES: usize = 32 << 10;
@@ -99,6 +100,13 @@ impl Route {
 
     pub fn get_message_runs(&self, part: &Part) -> &[MessageRun] {
         &self.message_runs[part.message_runs.start as usize..part.message_runs.end as usize]
+    }
+
+    #[inline]
+    pub fn prefetch_part(&self, index: u32) {
+        let part = &self.parts[index as usize];
+        prefetch(self.get_segments(part));
+        prefetch(self.get_message_runs(part));
     }
 
     /// Returns how to send the segment on the lane's opening `lane_id`, and the bytes that follow

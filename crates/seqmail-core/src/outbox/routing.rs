@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use super::Outbox;
 use super::chunks::{ChunkKey, ChunkSet};
+use super::lane::Lane;
 use super::route::PeerIndex;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::peer::{LaneMessage, PeerMessage};
@@ -18,12 +19,14 @@ use crate::id::{NodeId, ShardId};
 use crate::image::ChunkId;
 use crate::link::Links;
 use crate::placement::ShardMap;
+use crate::prefetch::prefetch;
 use crate::time::Instant;
 
 /// A peer's queue is not charged to its lanes, so it holds only this fraction of a lane's limit.
 const QUEUE_LIMIT_DIVISOR: usize = 4;
 /// A data message takes parts until it has this multiple of `Limits::part_bytes`, and none is larger.
 const MAX_PART_FACTOR: usize = 3;
+const MAX_PREFETCHED_LANES: usize = 16;
 
 /// The unsent parts for one peer, in commit order.
 #[derive(Default)]
@@ -32,6 +35,8 @@ pub(super) struct PeerQueue {
     pub peer: Option<NodeId>,
     parts: VecDeque<QueuedPart>,
     pub queued_bytes: usize,
+    /// The shards that the peer runs.
+    pub shards: Vec<ShardId>,
     /// Lanes to the peer that may have deliveries to transmit.
     pub ready_lanes: Vec<ShardId>,
     /// It is in `Outbox::ready_peers`.
@@ -99,6 +104,13 @@ impl Outbox {
         peer: NodeId,
         links: &mut Links,
     ) -> bool {
+        let parts = &self.peer_queues[index as usize].parts;
+        if parts.len() > 1 {
+            parts
+                .iter()
+                .for_each(|part| self.chunks.get_route(part.chunk).prefetch_part(part.index));
+            self.prefetch_lanes(index);
+        }
         self.writer.start_message();
         let mut shards = mem::take(&mut self.section_shards);
         let mut is_blocked = false;
@@ -212,6 +224,15 @@ impl Outbox {
                 lane.expand_sections(&self.chunks);
             }
         }
+    }
+
+    /// Loads the peer's lanes. One at a time, each would take two dependent cache misses.
+    #[inline]
+    pub(super) fn prefetch_lanes(&self, peer: PeerIndex) {
+        let shards = self.peer_queues[peer as usize].shards.iter().take(MAX_PREFETCHED_LANES);
+        let lanes = shards.map(|shard| &self.lanes[shard.to_index()]);
+        lanes.clone().for_each(prefetch);
+        lanes.for_each(Lane::prefetch_sections);
     }
 
     /// Call when a lane has grown.

@@ -76,7 +76,8 @@ impl ShardHost {
     ) {
         let DataSection { delivery_count, cost, layout, .. } = section;
         let lane = self.inbox.extend_lane(peer, cost as usize);
-        let (bytes, origin) = (body.clone(), Origin::Lane(lane));
+        // The body moves there after the delivery.
+        let (bytes, origin) = (Bytes::new(), Origin::Lane(lane));
         let section = Section { bytes, reference_count: 1, origin, received_at: now };
         self.arrivals.sections.push(ArrivedSection {
             key: self.inbox.sections.insert(section) as SectionKey,
@@ -110,7 +111,7 @@ impl ShardHost {
         let mut arrivals = mem::take(&mut self.arrivals);
         let Arrivals { sections, batch, routes, .. } = &mut arrivals;
         for index in 0..sections.len() {
-            if let Some(ArrivedSection { layout, body, .. }) = sections.get(index + 1) {
+            if let Some(ArrivedSection { layout, body, .. }) = sections.get(index + 2) {
                 prefetch(layout.get_runs(body));
                 prefetch(layout.get_offsets(body).as_slice());
             }
@@ -129,7 +130,9 @@ impl ShardHost {
             }
         }
         for section in sections.drain(..) {
-            self.inbox.sections[section.key as usize].reference_count += section.added_count;
+            let stored = &mut self.inbox.sections[section.key as usize];
+            stored.bytes = section.body;
+            stored.reference_count += section.added_count;
             self.inbox.release_section(section.key);
         }
         self.arrivals = Arrivals { is_released: false, ..arrivals };
@@ -168,26 +171,19 @@ impl ShardHost {
                 Message::read(&mut Reader::with_offset(body, offset as usize))
             };
             let mut tags = TagCodec::default();
-            let mut read_target = |reader: &mut Reader<'_>| {
-                let (tag, message_index) = read_delivery(reader, &mut tags)?;
-                let slot = self.find_or_create_actor(tag.get_recipient(), log);
-                let target = Target::new(slot, message_index, tag);
-                if tag.get_kind() == DeliveryKind::Close {
-                    self.reclamation.fence_senders(read_message(target)?.payload);
-                }
-                Ok::<_, DecodeError>(target)
-            };
             let name = match form {
                 RunForm::Remainder | RunForm::Listed(_) => {
                     let mut count = if let RunForm::Listed(count) = form { count } else { !0 };
                     while count > 0 && !reader.is_empty() {
-                        batch.extend([stage(read_target(&mut reader)?)]);
+                        let target = self.read_target(&mut reader, &mut tags, read_message, log)?;
+                        batch.extend([stage(target)]);
                         count -= 1;
                     }
                     continue;
                 }
                 RunForm::Installed(count, name) => {
-                    let targets = (0..count).map(|_| read_target(&mut reader));
+                    let targets = (0..count)
+                        .map(|_| self.read_target(&mut reader, &mut tags, read_message, log));
                     routes.install_route(lane.peer, name, targets.collect::<Result<_, _>>()?);
                     name
                 }
@@ -203,5 +199,22 @@ impl ShardHost {
             batch.extend(targets.iter().copied().map(stage));
         }
         Ok(())
+    }
+
+    #[inline(always)]
+    fn read_target<'a>(
+        &mut self,
+        reader: &mut Reader<'_>,
+        tags: &mut TagCodec,
+        read_message: impl Fn(Target) -> Result<Message<'a>, DecodeError>,
+        log: &mut ShardLog,
+    ) -> Result<Target, DecodeError> {
+        let (tag, message_index) = read_delivery(reader, tags)?;
+        let slot = self.find_or_create_actor(tag.get_recipient(), log);
+        let target = Target::new(slot, message_index, tag);
+        if tag.get_kind() == DeliveryKind::Close {
+            self.reclamation.fence_senders(read_message(target)?.payload);
+        }
+        Ok(target)
     }
 }

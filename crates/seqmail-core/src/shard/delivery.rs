@@ -37,9 +37,15 @@ impl ShardHost {
         sections: &mut [ArrivedSection],
         log: &mut ShardLog,
     ) {
+        for position in 0..MESSAGE_PREFETCH_DISTANCE.min(batch.order.len()) {
+            prefetch_header(batch, position, sections);
+        }
+        for distance in (1..=2 * ACTOR_PREFETCH_DISTANCE).rev() {
+            self.prefetch_recipients(batch.recipients, distance.wrapping_neg(), log);
+        }
         let mut position = 0;
         for (rank, &slot) in batch.recipients.iter().enumerate() {
-            self.prefetch_recipients(&batch.recipients[rank..], log);
+            self.prefetch_recipients(batch.recipients, rank, log);
             let end = batch.get_end(slot);
             while position < end {
                 position = self.accept_deliveries(slot, batch, position..end, sections, log);
@@ -52,10 +58,11 @@ impl ShardHost {
         }
     }
 
+    /// Loads the recipients after `rank`, which wraps around before the first one.
     #[inline(always)]
-    fn prefetch_recipients(&self, slots: &[Slot], log: &ShardLog) {
+    fn prefetch_recipients(&self, slots: &[Slot], rank: usize, log: &ShardLog) {
         let find_actor = |level: usize| {
-            let slot = *slots.get(level * ACTOR_PREFETCH_DISTANCE)? as usize;
+            let slot = *slots.get(rank.wrapping_add(level * ACTOR_PREFETCH_DISTANCE))? as usize;
             Some((&self.cells[slot], &log.image.actors[slot]))
         };
         if let Some((cell, actor)) = find_actor(2) {
@@ -70,7 +77,7 @@ impl ShardHost {
                 prefetch(actor);
             }
         }
-        if let Some(slot) = slots.get(1)
+        if let Some(slot) = slots.get(rank.wrapping_add(1))
             && self.cells[*slot as usize].step.is_some()
         {
             log.image.actors[*slot as usize].prefetch_voters();
@@ -96,13 +103,7 @@ impl ShardHost {
         let mut step = step.as_deref_mut().map(|step| (step, actor.get_next_step()));
         let mut position = positions.start;
         while position < positions.end {
-            if let Some(index) = batch.order.get(position + MESSAGE_PREFETCH_DISTANCE) {
-                let StagedDelivery { target, section } = batch.deliveries[*index as usize];
-                let body = sections[section as usize].body.as_ptr();
-                let start = body.wrapping_add(target.message_index as usize);
-                prefetch_line(start);
-                prefetch_line(start.wrapping_add(MAX_HEADER_BYTES - 1));
-            }
+            prefetch_header(batch, position + MESSAGE_PREFETCH_DISTANCE, sections);
             let StagedDelivery { target, section } =
                 batch.deliveries[batch.order[position] as usize];
             let (section, offset) = (&mut sections[section as usize], target.message_index);
@@ -259,4 +260,14 @@ impl ShardHost {
             ActorFault::SequenceGap { sender, recipient, expected, received }
         });
     }
+}
+
+#[inline(always)]
+fn prefetch_header(batch: SortedBatch<'_>, position: usize, sections: &[ArrivedSection]) {
+    let Some(index) = batch.order.get(position) else { return };
+    let StagedDelivery { target, section } = batch.deliveries[*index as usize];
+    let start =
+        sections[section as usize].body.as_ptr().wrapping_add(target.message_index as usize);
+    prefetch_line(start);
+    prefetch_line(start.wrapping_add(MAX_HEADER_BYTES - 1));
 }
