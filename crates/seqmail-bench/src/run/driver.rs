@@ -1,5 +1,6 @@
 //! Starts the mesh on a cluster, watches it run, waits for it to drain, and verifies it.
 
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -268,6 +269,8 @@ fn audit_drained_mesh(
     run: &Run,
     mut audit_mesh: impl FnMut() -> Result<(Totals, Violations)>,
 ) -> Result<(Totals, Violations)> {
+    // A fault that has had to wait must still precede the verification.
+    wait_until(run.options.get_timeout(), || !run.has_pending_fault.load(Ordering::Relaxed));
     let (mut previous_totals, mut progress_time) = (Totals::default(), Instant::now());
     let mut busy_time = progress_time;
     loop {

@@ -47,8 +47,10 @@ pub struct InjectedFault {
     pub machine: Option<usize>,
 }
 
-/// What the latest polls say about the machines that a fault can name by their role.
+/// What the latest polls say about the machines that a fault can hit.
 pub struct FaultTargets {
+    /// The shards and the controller have all their replicas again, since the last fault.
+    pub has_recovered: bool,
     pub leader_address: Option<String>,
     /// Each node's address, and its CPU seconds in the measured window so far.
     pub cpu_seconds: Vec<(String, f64)>,
@@ -59,6 +61,8 @@ pub struct FaultInjector {
     pending: VecDeque<Fault>,
     /// Each machine that is paused or is to restart, and when it runs again.
     resumptions: Vec<(usize, Instant)>,
+    /// A process has been killed, and the cluster has not recovered from that yet.
+    is_recovering: bool,
     rng: fastrand::Rng,
 }
 
@@ -74,11 +78,12 @@ impl Fault {
 impl FaultInjector {
     pub fn new(faults: &[Fault], seed: u64) -> Self {
         let (pending, rng) = (sort_by_time(faults).into(), fastrand::Rng::with_seed(seed));
-        Self { pending, resumptions: Vec::new(), rng }
+        Self { pending, resumptions: Vec::new(), is_recovering: false, rng }
     }
 
     /// Resumes the machines whose outage is over, and injects at most one fault that is due. A fault
-    /// waits until its target is running, and `:leader` until `targets` names one.
+    /// waits until its target is running, and `:leader` until `targets` names one. The loss of a disk
+    /// waits for the recovery from earlier kills, or the cluster could wait for that disk forever.
     pub fn inject_due_fault(
         &mut self,
         cluster: &mut LocalCluster,
@@ -91,10 +96,14 @@ impl FaultInjector {
                 _ => cluster.resume(machine)?,
             }
         }
+        self.is_recovering &= !targets.has_recovered;
         let Some(&Fault { kind, target, .. }) = self.pending.front().filter(|f| f.time <= elapsed)
         else {
             return Ok(None);
         };
+        if self.is_recovering && matches!(kind, FaultKind::Kill | FaultKind::Wipe) {
+            return Ok(None);
+        }
         let mut machine = None;
         if kind != FaultKind::RestartAll {
             machine = self.choose_machine(cluster, target, targets);
@@ -103,6 +112,7 @@ impl FaultInjector {
             }
         }
         self.pending.pop_front();
+        self.is_recovering |= kind != FaultKind::Pause;
         match (kind, machine) {
             (FaultKind::Kill, Some(machine)) => cluster.kill(machine),
             (FaultKind::Pause, Some(machine)) => {

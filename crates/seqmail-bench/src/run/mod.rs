@@ -19,6 +19,7 @@ mod usage;
 
 use std::fmt::Display;
 use std::io::Write;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -39,8 +40,13 @@ pub use report::Report;
 /// Runs the benchmark and prints its report. The exit status is 0 only if it is verified.
 pub fn run_benchmark(options: BenchOptions, command_line: CommandLine) -> Result<u8> {
     options.validate()?;
-    let run =
-        Arc::new(Run { options, command_line, monitor: Monitor::default(), mesh: OnceLock::new() });
+    let run = Arc::new(Run {
+        has_pending_fault: (!options.faults.is_empty()).into(),
+        options,
+        command_line,
+        monitor: Monitor::default(),
+        mesh: OnceLock::new(),
+    });
     let result = supervise_run(&run);
     if let Some(Interrupted(signal)) = result.as_ref().err().and_then(|e| e.downcast_ref()) {
         return Ok(128 + signal);
@@ -64,6 +70,7 @@ struct Run {
     command_line: CommandLine,
     monitor: Monitor,
     mesh: OnceLock<Mesh>,
+    has_pending_fault: AtomicBool,
 }
 
 impl Run {
@@ -159,11 +166,14 @@ fn supervise_driver(
             run.monitor.lock_metrics().redundancy.record_fault(now, read_clock());
             run.print_progress(format!("{:6.1} s  *** {fault} ***", fault.seconds));
             injected_faults.push(fault);
+            run.has_pending_fault.store(injector.get_pending_fault().is_some(), Ordering::Relaxed);
         }
     }
     let outcome = driver.join().map_err(|_| anyhow!("the driver thread panicked"))??;
     if let Some(fault) = injector.get_pending_fault() {
-        bail!("--fault {fault} was not injected: its machine was not running during the run");
+        bail!(
+            "--fault {fault} was not injected: its machine was not running, or the cluster did not recover"
+        );
     }
     let mut metrics = run.monitor.lock_metrics();
     metrics.samples.discard_uncommitted(outcome.totals.max_latency, outcome.totals.max_vote_gap);

@@ -40,7 +40,11 @@ pub struct Metrics {
 impl Metrics {
     pub fn get_fault_targets(&self) -> FaultTargets {
         let cpu_seconds = self.usage.node_cpu_seconds.clone().into_iter().collect();
-        FaultTargets { leader_address: self.cluster.leader_address.clone(), cpu_seconds }
+        FaultTargets {
+            has_recovered: self.redundancy.is_redundant() && self.cluster.is_controller_settled,
+            leader_address: self.cluster.leader_address.clone(),
+            cpu_seconds,
+        }
     }
 }
 
@@ -53,6 +57,7 @@ pub struct ClusterSummary {
     pub leader_address: Option<String>,
     /// Every shard has all its copies, on nodes that answer.
     pub is_redundant: bool,
+    pub is_controller_settled: bool,
     /// Every shard has a running primary, and none has a message in flight.
     pub is_idle: bool,
     pub actor_faults: Vec<String>,
@@ -183,6 +188,7 @@ fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
         leader_address: (leaders.max_by_key(|(_, node)| node.table_version))
             .map(|(address, _)| (*address).clone()),
         is_redundant,
+        is_controller_settled: status.is_controller_settled(),
         is_idle: shard_count == Some(shards().count())
             && shards().all(|shard| shard.mailbox_count == 0 && shard.outbox_bytes == 0),
         actor_faults: shards().flat_map(|shard| &shard.faults).map(|f| format!("{f:?}")).collect(),

@@ -91,6 +91,12 @@ fn lock_step_matches_the_reference_through_faults() {
 }
 
 #[test]
+fn kill_waits_until_the_cluster_has_recovered_from_a_restart() {
+    let report = run_bench("--duration 1 --fault restart-all@0.9 --fault kill@0.9");
+    assert_eq!(report["faults"][1]["kind"], "kill");
+}
+
+#[test]
 fn churn_is_verified_through_a_kill() {
     let report = run_bench("--profile churn --duration 2 --fault kill@1");
     assert_eq!(report["sent"], 100 * 25 * 20);
