@@ -11,7 +11,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from test_code_versions import LAUNCH, read_values, run_python, wait_until, write_files
+from process_support import wait_until
+from test_code_versions import LAUNCH, read_values, run_python, write_files
 
 SCRIPT = """
 import json, os, pathlib
