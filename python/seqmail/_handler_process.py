@@ -19,9 +19,10 @@ from seqmail._user_code import is_user_module
 
 def prepare_handler_process() -> None:
     """Call it before `gc.freeze`, which hides the references that it replaces."""
-    install_stream_proxies("random", "numpy")
     if torch := sys.modules.get("torch"):
-        install_torch_streams(torch)
+        install_torch_streams(torch, "random", "numpy")
+    else:
+        install_stream_proxies("random", "numpy")
     wrap_cached_functions(_find_cached_functions())
     watch_globals()
     # Every first import calls it. A finder would have to replace each module's loader.

@@ -6,6 +6,7 @@ Saved states name the `restore_` and `fill_` functions, so those keep their name
 import functools
 import operator
 import sys
+from collections import OrderedDict
 from typing import Any
 
 import numpy as np
@@ -46,6 +47,8 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return _reduce_record
     if isinstance(value, (set, frozenset)):
         return reduce_set_subclass
+    if type(value) is OrderedDict:
+        return _reduce_ordered_dict
     if is_generator(value) or is_stream_proxy(value):
         return reduce_global_generator
     if is_instance_of_library(value, "torch", "Tensor"):
@@ -55,6 +58,11 @@ def _choose_reducer(value: Any) -> Reducer | None:
     if is_instance_of_library(value, "pandas", "DataFrame", "Series"):
         return functools.partial(_reduce_table, sys.modules["pandas"])
     return None
+
+
+def _reduce_ordered_dict(mapping: OrderedDict[Any, Any]) -> Any:
+    """Its own method searches the class for slots each time. A PyTorch module has a dozen."""
+    return NotImplemented if mapping or vars(mapping) else (OrderedDict, ())
 
 
 def _reduce_record(record: np.void) -> Any:

@@ -16,9 +16,12 @@ _DISPATCH_KEY = "BackendSelect"
 
 
 @functools.cache
-def install_torch_streams(torch: Any) -> Any:
-    """Returns the registration, which lasts as long as the cache keeps it."""
-    install_stream_proxies("torch")
+def install_torch_streams(torch: Any, *other_libraries: str) -> Any:
+    """Also proxies `other_libraries`, so that all share one search for references.
+
+    Returns the registration, which lasts as long as the cache keeps it.
+    """
+    install_stream_proxies("torch", *other_libraries)
     # A new hook would otherwise take the id, and so the entry, of one that was loaded.
     torch.utils.hooks.RemovableHandle.next_id += secrets.randbits(62)
     library = torch.library.Library("aten", "IMPL")

@@ -13,6 +13,7 @@ use smallvec::SmallVec;
 
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
+use super::write_tracker::WriteTracker;
 use crate::address::Address;
 use crate::array::{self, Array};
 use crate::errors::StateError;
@@ -140,7 +141,8 @@ impl Collector {
             #[allow(unsafe_code)]
             // SAFETY: the extent is the union of overlapping ones of `objects`, which are alive,
             // and no Python code has run since they were measured.
-            segment.bytes.assign(unsafe { array::get_memory(extent.clone()) });
+            let memory = unsafe { array::get_memory(extent.clone()) };
+            WriteTracker::update_copy(&mut segment.write_tracker, &mut segment.bytes, memory);
             segment.misalignment = (extent.start % ALIGNMENT_BYTES) as u8;
         }
         snapshot.pickle.assign(&self.pickle);

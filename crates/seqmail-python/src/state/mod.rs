@@ -1,16 +1,18 @@
 //! Saves a Python object: `pickle` for its structure, and the memory of its arrays apart from that.
 //!
-//! Nothing reports a write to an array, so each save compares the arrays with a copy, and records
+//! Each save compares the arrays, or the written pages of a large one, with a copy, and records
 //! the ranges that differ. `seqmail/_state.py` is the other half.
 
 mod collector;
 mod generators;
+mod page_table;
 mod pickler;
 mod segments;
 mod set_layout;
 mod snapshot;
 mod type_filter;
 mod verification;
+mod write_tracker;
 
 use pyo3::intern;
 use pyo3::prelude::*;

@@ -7,6 +7,7 @@ use seqmail_core::turn::{prefetch, prefetch_range};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use super::write_tracker::WriteTracker;
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
 
@@ -66,6 +67,8 @@ pub struct Segment {
     /// The address modulo `ALIGNMENT_BYTES`. An owner is allocated by NumPy instead.
     pub misalignment: u8,
     pub bytes: TrackedBuffer,
+    #[serde(skip)]
+    pub write_tracker: Option<Box<WriteTracker>>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -136,7 +139,7 @@ impl Snapshot {
 
     #[inline]
     pub fn set_generators(&mut self, bytes: TrackedBuffer) {
-        self.segments.push(Segment { bytes, address: 0, misalignment: 0 });
+        self.segments.push(Segment { bytes, ..Segment::default() });
         self.version = Version::WithGenerators;
     }
 

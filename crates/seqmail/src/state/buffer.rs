@@ -69,14 +69,25 @@ impl<T: Pod> TrackedBuffer<T> {
     pub fn assign(&mut self, elements: &[T]) {
         self.truncate(elements.len());
         let (common, added) = elements.split_at(self.len());
-        let old: &mut [u8] = bytemuck::cast_slice_mut(self.elements.to_mut());
+        self.assign_range(0, common);
+        self.extend_from_slice(added);
+    }
+
+    /// Like [`Self::assign`], for the elements from `start` on.
+    ///
+    /// # Panics
+    ///
+    /// If `elements` do not fit.
+    #[inline]
+    pub fn assign_range(&mut self, start: usize, elements: &[T]) {
+        let old = &mut self.elements.to_mut()[start..start + elements.len()];
+        let (old, new) = (bytemuck::cast_slice_mut(old), bytemuck::cast_slice(elements));
         let tracking = self.tracking.get_mut().unwrap_or_else(PoisonError::into_inner);
         if tracking.origin.is_some() {
-            copy_differences(old, bytemuck::cast_slice(common), &mut tracking.dirty_ranges);
+            copy_differences(old, new, start * size_of::<T>(), &mut tracking.dirty_ranges);
         } else {
-            old.copy_from_slice(bytemuck::cast_slice(common));
+            old.copy_from_slice(new);
         }
-        self.extend_from_slice(added);
     }
 
     pub fn push(&mut self, element: T) {
@@ -241,15 +252,15 @@ impl<'de, T: Pod + Deserialize<'de>> Deserialize<'de> for TrackedBuffer<T> {
     }
 }
 
-/// Makes `old` equal to `new`, which has the same length.
-fn copy_differences(old: &mut [u8], new: &[u8], dirty_ranges: &mut DirtyRanges) {
+/// Makes `old` equal to `new`, which has the same length. `start` is their offset in the buffer.
+fn copy_differences(old: &mut [u8], new: &[u8], start: usize, dirty_ranges: &mut DirtyRanges) {
     const BLOCK_BYTES: usize = 2048;
     const CELL_BYTES: usize = 16;
     let blocks = old.chunks_mut(BLOCK_BYTES).zip(new.chunks(BLOCK_BYTES)).enumerate();
     for (block_index, (old, new)) in blocks.filter(|(_, (old, new))| old != new) {
         let (old_cells, old_rest) = old.as_chunks::<CELL_BYTES>();
         let (new_cells, new_rest) = new.as_chunks::<CELL_BYTES>();
-        let mut offset = block_index * BLOCK_BYTES;
+        let mut offset = start + block_index * BLOCK_BYTES;
         for (old_cell, new_cell) in old_cells.iter().zip(new_cells) {
             if old_cell != new_cell {
                 dirty_ranges.insert(offset..offset + CELL_BYTES);
