@@ -37,3 +37,10 @@ double the cost of Python's states, so rows go to a temporary file, with an inde
 | MessagePack (`rmp-serde`) | 3.1 s |
 
 The rest is the dynamic value that each float passes through. Typed arrays in the rendering would remove it.
+
+## Dtypes and shapes
+
+A `float32` array was exported as lists of `float64`, and an empty one lost its axes. Python's renderer now writes
+`{"$dtype", "$shape", "$data"}`, and a column keeps the dtype if every row declares the same. Nested Parquet lists stay the
+storage, so that any reader opens them. Arrow's fixed-shape tensor type would exclude arrays whose length varies by actor.
+pandas reads a matrix as an array of rows, so the shapes are in the file's metadata, for `seqmail.read_table`.

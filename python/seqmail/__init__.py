@@ -31,6 +31,7 @@ from seqmail._native import (
     Timer,
 )
 from seqmail._startup_files import record_startup_files as _record_startup_files
+from seqmail._tables import read_table
 from seqmail._topology import Topology
 
 _record_startup_files()
@@ -60,4 +61,5 @@ __all__ = [
     "Topology",
     "UnknownOutcomeError",
     "declare_cache",
+    "read_table",
 ]

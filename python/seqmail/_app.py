@@ -113,6 +113,11 @@ class App:
         self._hooks.on_start = hook
         return hook
 
+    def on_continue(self, hook: Hook) -> Hook:
+        """Decorates the function that supplies the further input after `launch --from`."""
+        self._hooks.on_continue = hook
+        return hook
+
     def finish_when(self, condition: Hook) -> Hook:
         """Decorates the condition that ends a launch. It is polled once all input is accepted."""
         self._hooks.finish_when = condition
@@ -196,6 +201,7 @@ class ActorType:
 @dataclasses.dataclass
 class Hooks:
     on_start: Callable[[_native.Run], object] | None = None
+    on_continue: Callable[[_native.Run], object] | None = None
     finish_when: Callable[[_native.Run], object] | None = None
     on_finish: Callable[[_native.Run], object] | None = None
 

@@ -1,5 +1,6 @@
 """An actor or an output as JSON, for the `inspect` and `export` subcommands."""
 
+import contextlib
 import enum
 import inspect
 import json
@@ -11,6 +12,7 @@ from types import ModuleType
 from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from seqmail._native import Address
 
@@ -22,14 +24,41 @@ _MAX_REPETITION_FACTOR = 10
 
 
 def render_actor(actor: Any) -> str:
-    return render_value(actor.render_state() if hasattr(type(actor), "render_state") else actor)
+    return render_output(actor.render_state() if hasattr(type(actor), "render_state") else actor)
+
+
+def render_output(value: Any) -> str:
+    """Keeps each array's dtype and shape, in the form that `crates/seqmail/src/render.rs` reads."""
+    return json.dumps(_convert_root(value), default=_TypedArray.describe_array)
 
 
 def render_value(value: Any) -> str:
+    return json.dumps(_convert_root(value), default=_TypedArray.list_elements)
+
+
+def _convert_root(value: Any) -> Any:
     try:
-        return json.dumps(_TreeConverter().convert_value(value))
+        return _TreeConverter().convert_value(value)
     except _TreeSizeError:
-        return json.dumps(_convert_graph(value))
+        return _convert_graph(value)
+
+
+class _TypedArray:
+    """A numeric array, or a NumPy scalar."""
+
+    def __init__(self, array: NDArray[Any]) -> None:
+        self.array = array
+
+    def describe_array(self) -> dict[str, Any]:
+        array = self.array
+        return {"$dtype": array.dtype.name, "$shape": array.shape, "$data": self.list_elements()}
+
+    def list_elements(self) -> Any:
+        if (is_finite := np.isfinite(self.array)).all():
+            return self.array.tolist()
+        elements = self.array.astype(object)
+        elements[~is_finite] = list(map(_convert_level, elements[~is_finite]))
+        return elements.tolist()
 
 
 class _Composite(NamedTuple):
@@ -55,15 +84,15 @@ class _TreeConverter:
         if id(value) in self._ancestors:
             return "<cycle>"
         converted = _convert_level(value)
-        if not isinstance(converted, _Composite | list):
+        if not _is_shareable(converted):
             return converted
         is_repeated = is_repeated or id(value) in self._visited
         self._visited[id(value)] = value
-        size = len(converted.items) if isinstance(converted, _Composite) else np.size(value)
+        size = len(converted.items) if isinstance(converted, _Composite) else converted.array.size
         self._repetition_budget += -size if is_repeated else _MAX_REPETITION_FACTOR * size
         if self._repetition_budget < 0 or len(self._ancestors) == _MAX_DEPTH:
             raise _TreeSizeError
-        if isinstance(converted, list):
+        if isinstance(converted, _TypedArray):
             return converted
         self._ancestors.add(id(value))
         items = converted.items
@@ -87,7 +116,7 @@ def _convert_graph(root: Any) -> Any:
             parent[index] = {"$ref": visited[id(value)][1]}
             continue
         parent[index] = converted = "<too deep>" if depth > _MAX_DEPTH else _convert_level(value)
-        if isinstance(converted, _Composite | list):
+        if _is_shareable(converted):
             visited[id(value)] = (value, pointer)
         if isinstance(converted, _Composite):
             parent[index] = items = converted.items
@@ -97,8 +126,13 @@ def _convert_graph(root: Any) -> Any:
     return result[0]
 
 
+def _is_shareable(converted: Any) -> bool:
+    is_array = isinstance(converted, _TypedArray) and converted.array.ndim > 0
+    return is_array or isinstance(converted, _Composite)
+
+
 def _convert_level(value: Any) -> Any:
-    """Returns a `_Composite` with new containers, or a finished JSON value."""
+    """Returns a `_Composite` with new containers, a `_TypedArray`, or a finished JSON value."""
     if value is None or isinstance(value, bool):
         return value
     if isinstance(value, enum.Enum):
@@ -111,12 +145,9 @@ def _convert_level(value: Any) -> Any:
         return value if math.isfinite(value) else {"$float": json.dumps(value)}
     if isinstance(value, bytes | bytearray):
         return value.hex()
-    if (
-        type(value) is np.ndarray
-        and value.dtype.char in "?bBhHiIlLqQefd"
-        and np.isfinite(value).all()
-    ):
-        return value.tolist()
+    is_array = type(value) is np.ndarray or isinstance(value, np.generic)
+    if is_array and value.dtype.char in "?bBhHiIlLqQefd":
+        return _TypedArray(np.asarray(value))
     if isinstance(value, Mapping):
         return _Composite({_convert_key(key): item for key, item in value.items()})
     if isinstance(value, list | tuple | deque | Set):
@@ -137,6 +168,10 @@ def _simplify_object(value: Any) -> Any:
     if torch and isinstance(value, torch.Tensor) and value.layout is not torch.strided:
         entries = value.detach().to_sparse_coo().coalesce()
         return {"shape": value.shape, "indices": entries.indices(), "values": entries.values()}
+    if torch and isinstance(value, torch.Tensor):
+        # NumPy lacks some dtypes, such as bfloat16.
+        with contextlib.suppress(TypeError):
+            return value.numpy(force=True)
     if hasattr(type(value), "tolist"):
         return value.tolist()
     attributes = _get_attributes(value)
@@ -164,6 +199,8 @@ def _get_attributes(value: Any) -> dict[str, Any] | None:
 
 def _convert_key(key: Any) -> str:
     converted = key if isinstance(key, float) else _convert_level(key)
+    if isinstance(converted, _TypedArray):
+        converted = converted.array.tolist()
     if isinstance(converted, _Composite):
         if _is_plain_key(key):
             return render_value(key)

@@ -22,6 +22,17 @@ TEXTS = ["007", "NaN", "", "=1+1", 'a,"b"\r\nc', "2027-01-08 é\0"]
 OPTIONAL_INTEGERS = [None, 2**63 - 1, -(2**63), 2**53 + 1, None, 0]
 RANDOM_FLOATS = np.random.default_rng(1).standard_normal((len(KEYS), 2, 500)) ** 41
 
+DTYPES = ["bool", "float16", "float32", "int8", "int32", "uint16", "uint32", "uint64"]
+
+
+def build_arrays(index: int) -> dict[str, Any]:
+    bits = np.random.default_rng(index).integers(0, 256, 2 * 3 * 8 * 4, np.uint8)
+    arrays: dict[str, Any] = {dtype: bits.view(dtype)[:24].reshape(2, 3, 4) for dtype in DTYPES}
+    arrays |= {"bool": arrays["int8"] > 0, "scalar": np.float32(0.1)}
+    arrays["float16"] = np.array([[0.1, np.inf, -0.0, index]], np.float16)
+    arrays["float32"] = np.array([[0.1, np.nan], [1e-45, index]], np.float32)
+    return arrays | {"points": np.ones((index, 3), np.float32), "empty": np.ones((0, 2), np.int16)}
+
 
 @app.actor(1)
 class Module:
@@ -34,6 +45,9 @@ class Module:
         self.evidence = RANDOM_FLOATS[index].copy()
         self.history = np.array(FLOATS[:index])
         self.pose = {"is_known": index % 2 == 0, "best": np.nan, "note": "NaN"}
+        self.arrays = build_arrays(index)
+        self.narrow_count = None if index == 0 else np.uint8(255)
+        self.widened = [np.float32(0.1), 0.1][index % 2]
         self.anything = [1, "one"][index % 2]
 
     def handle(self, context: Context, sender: Address, message: int) -> None:
@@ -84,6 +98,19 @@ def test_floats_keep_every_bit(results: Path) -> None:
     assert_same_bits([np.stack(rows) for rows in states["evidence"]], RANDOM_FLOATS)
     for index, history in enumerate(states["history"]):
         assert_same_bits(history, FLOATS[:index])
+
+
+def test_arrays_keep_their_dtype_and_shape(results: Path) -> None:
+    states = seqmail.read_table(results / "states/Module.parquet")
+    for index in range(len(KEYS)):
+        for name, expected in build_arrays(index).items():
+            actual = states[f"arrays.{name}"][index]
+            assert (actual.dtype, actual.shape) == (expected.dtype, expected.shape), name
+            assert actual.tobytes() == expected.tobytes(), name
+    states = pd.read_parquet(results / "states/Module.parquet")
+    assert states["arrays.points"][1][0].dtype == np.float32
+    assert states["narrow_count"].dtype == pd.UInt8Dtype()
+    assert_same_bits(states["widened"], [np.float32(0.1), 0.1] * 3)
 
 
 def test_text_stays_text(results: Path) -> None:

@@ -102,10 +102,27 @@ def test_unfinished_run_is_exported_with_its_stored_outputs(tmp_path: Path) -> N
     assert launch.returncode == 75, log
     command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
     subprocess.run(command, cwd=tmp_path, check=True, timeout=300)
-    emitters = pd.read_parquet(tmp_path / "export/states/Emitter.parquet")
-    outputs = pd.read_parquet(tmp_path / "export/outputs/launch-results.parquet")
+    assert_outputs_match_states(tmp_path / "export")
+
+
+def assert_outputs_match_states(directory: Path) -> None:
+    emitters = pd.read_parquet(directory / "states/Emitter.parquet")
+    outputs = pd.read_parquet(directory / "outputs/launch-results.parquet")
     indexes = outputs.groupby("sender_key")["index"].agg(list).tolist()
     assert indexes == [list(range(count)) for count in emitters["count"] if count]
+
+
+def test_running_launch_is_exported_with_all_outputs_so_far(tmp_path: Path) -> None:
+    (tmp_path / "endless").touch()
+    with start_launch(tmp_path) as launch:
+        while launch.poll() is None and count_stored_files(tmp_path) < 20:
+            time.sleep(0.01)
+        command = [sys.executable, __file__, "export", "--run-dir=run", "export"]
+        export = subprocess.run(command, cwd=tmp_path, timeout=300)
+        (tmp_path / "endless").unlink()
+        _, log = launch.communicate(timeout=300)
+    assert (export.returncode, launch.returncode) == (0, 0), log
+    assert_outputs_match_states(tmp_path / "export")
 
 
 @pytest.mark.parametrize(

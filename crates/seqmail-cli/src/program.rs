@@ -21,6 +21,7 @@ pub struct Program {
     pub(crate) saved_code_command_line: Option<CommandLine>,
     pub(crate) seed: Option<u64>,
     pub(crate) input_hook: Option<Hook<()>>,
+    pub(crate) continuation_hook: Option<Hook<()>>,
     pub(crate) finish_condition: Option<Hook<bool>>,
     pub(crate) results_hook: Option<Hook<()>>,
 }
@@ -33,6 +34,7 @@ impl Program {
             saved_code_command_line: None,
             seed: None,
             input_hook: None,
+            continuation_hook: None,
             finish_condition: None,
             results_hook: None,
         }
@@ -42,6 +44,18 @@ impl Program {
     #[must_use]
     pub fn on_start(mut self, hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static) -> Self {
         self.input_hook = Some(Arc::new(hook));
+        self
+    }
+
+    /// Sets the hook that supplies the further input of a run that `launch --from` has started.
+    /// The earlier runs' hooks precede it, each with its own configuration, and their input is
+    /// skipped. Without it, `on_start` gets the new configuration.
+    #[must_use]
+    pub fn on_continue(
+        mut self,
+        hook: impl Fn(&Run) -> Result<()> + Send + Sync + 'static,
+    ) -> Self {
+        self.continuation_hook = Some(Arc::new(hook));
         self
     }
 

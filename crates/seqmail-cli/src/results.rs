@@ -7,7 +7,7 @@ use anyhow::{Result, ensure};
 use seqmail::{App, AuditReport, Checkpoint, Client, ExportedTable};
 
 use crate::arguments::{ClusterPath, parse_timeout};
-use crate::launch::{Run, SavedRun};
+use crate::launch::{LiveRun, Run, SavedRun};
 use crate::write_output;
 
 #[derive(Debug, clap::Args)]
@@ -40,7 +40,8 @@ struct SourceArguments {
     /// Read a checkpoint instead: a file, or a directory for its newest one
     #[arg(long, value_name = "PATH")]
     checkpoint: Option<PathBuf>,
-    /// Read the newest checkpoint of this `launch` directory instead, with its stored outputs
+    /// Read this `launch` directory instead, with its stored outputs: its running cluster, or else its
+    /// newest checkpoint
     #[arg(long = "run-dir", value_name = "DIRECTORY", conflicts_with = "checkpoint")]
     run_directory: Option<PathBuf>,
     /// How long to wait for the cluster without progress
@@ -52,12 +53,13 @@ enum Source {
     Cluster(Client),
     Checkpoint(Checkpoint),
     Run(SavedRun),
+    LiveRun(LiveRun),
 }
 
 impl AuditArguments {
     pub(crate) fn run(self) -> Result<()> {
         let report = match self.source.open()? {
-            Source::Cluster(client) => client.audit()?,
+            Source::Cluster(client) | Source::LiveRun(LiveRun { client, .. }) => client.audit()?,
             Source::Checkpoint(checkpoint) | Source::Run(SavedRun { checkpoint, .. }) => {
                 checkpoint.audit()?
             }
@@ -79,6 +81,7 @@ impl ExportArguments {
         let tables = match self.source.open()? {
             Source::Cluster(client) => client.export_results(app, directory)?,
             Source::Checkpoint(checkpoint) => checkpoint.export_results(app, directory)?,
+            Source::LiveRun(run) => run.export_results(app, directory)?,
             Source::Run(run) => run.export_results(app, directory)?,
         };
         for ExportedTable { name, path, row_count, acknowledged_count, render_error, .. } in tables
@@ -110,6 +113,10 @@ impl SourceArguments {
             let checkpoint = Checkpoint::open(path)?;
             return report_checkpoint(&checkpoint).map(|()| Source::Checkpoint(checkpoint));
         } else if let Some(path) = self.run_directory {
+            if let Some(run) = LiveRun::connect(&path, self.timeout)? {
+                return write_output("Reading the running cluster.\n")
+                    .map(|()| Source::LiveRun(run));
+            }
             let run = SavedRun::open(&path)?;
             return report_checkpoint(&run.checkpoint).map(|()| Source::Run(run));
         }

@@ -85,7 +85,7 @@ impl ActorLoader for Loader {
 pub fn render_output(payload: &[u8]) -> Result<serde_json::Value, CodecError> {
     render_as_json(|py| {
         let output = Format::Pickle.decode(py, payload)?;
-        import_cached!(py, "seqmail._render", "render_value")?.call1((output,))?.extract()
+        import_cached!(py, "seqmail._render", "render_output")?.call1((output,))?.extract()
     })
 }
 

@@ -90,8 +90,17 @@ impl Run {
         &self,
         parameter_type: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        import_cached!(parameter_type.py(), "seqmail._parameters", "parse_parameters")?
-            .call1((self.run.get_config().get_text(), parameter_type))
+        parse_parameters(self.run.get_config(), parameter_type)
+    }
+
+    /// For `on_continue`: like `parse_parameters`, for the run that this one continues.
+    fn parse_previous_parameters<'py>(
+        &self,
+        parameter_type: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PyAny>> {
+        let config = (self.run.get_previous_config())
+            .ok_or_else(|| PyValueError::new_err("only on_continue has previous parameters"))?;
+        parse_parameters(config, parameter_type)
     }
 
     /// Supplies one input message, exactly once in the life of the run.
@@ -173,6 +182,7 @@ fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>>
 #[derive(FromPyObject)]
 pub struct Hooks {
     on_start: Option<Py<PyAny>>,
+    on_continue: Option<Py<PyAny>>,
     finish_when: Option<Py<PyAny>>,
     on_finish: Option<Py<PyAny>>,
 }
@@ -182,6 +192,9 @@ impl Hooks {
         if let Some(hook) = self.on_start {
             program = program.on_start(wrap_hook(hook, registry.clone(), |_| Ok(())));
         }
+        if let Some(hook) = self.on_continue {
+            program = program.on_continue(wrap_hook(hook, registry.clone(), |_| Ok(())));
+        }
         if let Some(hook) = self.finish_when {
             program = program.finish_when(wrap_hook(hook, registry.clone(), |end| end.is_truthy()));
         }
@@ -190,6 +203,14 @@ impl Hooks {
         }
         program
     }
+}
+
+fn parse_parameters<'py>(
+    config: &Config,
+    parameter_type: &Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    import_cached!(parameter_type.py(), "seqmail._parameters", "parse_parameters")?
+        .call1((config.get_text(), parameter_type))
 }
 
 /// An exception becomes an error that holds its traceback.

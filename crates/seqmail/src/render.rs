@@ -9,6 +9,24 @@ use crate::CodecError;
 /// The only key of an object that stands for a float that is not finite.
 const FLOAT_KEY: &str = "$float";
 
+/// The keys of an object that stands for an array or a scalar with a declared element type.
+const DTYPE_KEY: &str = "$dtype";
+const SHAPE_KEY: &str = "$shape";
+const DATA_KEY: &str = "$data";
+
+/// The parts of such an object. `data` is nested lists.
+pub(crate) struct TypedArray<'a> {
+    pub dtype: &'a str,
+    pub shape: &'a [Value],
+    pub data: &'a Value,
+}
+
+pub(crate) fn parse_typed_array(value: &Value) -> Option<TypedArray<'_>> {
+    let fields = value.as_object().filter(|fields| fields.len() == 3)?;
+    let (dtype, shape) = (fields.get(DTYPE_KEY)?.as_str()?, fields.get(SHAPE_KEY)?.as_array()?);
+    Some(TypedArray { dtype, shape, data: fields.get(DATA_KEY)? })
+}
+
 /// A map key that is not a string becomes its JSON text, and an integer beyond 64 bits a string.
 pub(crate) fn render_value(value: &impl Serialize) -> Result<Value, CodecError> {
     (Cbor::serialized(value).map(convert_value))
@@ -20,10 +38,11 @@ pub(crate) fn parse_non_finite(value: &Value) -> Option<f64> {
     fields.get(FLOAT_KEY)?.as_str()?.parse().ok()
 }
 
-/// Replaces each float that is not finite by its name.
+/// Replaces each float that is not finite by its name, and each typed array by its data.
 pub(crate) fn convert_to_plain_json(mut value: Value) -> Value {
     match value {
         _ if parse_non_finite(&value).is_some() => value[FLOAT_KEY].take(),
+        _ if parse_typed_array(&value).is_some() => convert_to_plain_json(value[DATA_KEY].take()),
         Value::Array(elements) => elements.into_iter().map(convert_to_plain_json).collect(),
         Value::Object(fields) => {
             fields.into_iter().map(|(name, field)| (name, convert_to_plain_json(field))).collect()

@@ -24,6 +24,7 @@ use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
+use super::origin::supply_input;
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
@@ -192,9 +193,7 @@ impl Driver {
         record_parameters(&run, program.seed)?;
         run.open_input_log(directory)?;
         self.start_storing_outputs()?;
-        if let Some(supply_input) = &program.input_hook {
-            supply_input(&run).context("the input hook failed")?;
-        }
+        supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");
         let Some(is_finished) = &program.finish_condition else {

@@ -45,7 +45,8 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
         };
         ensure!(
             outcome.status != Status::Finished,
-            "the run in {} has finished; pass another --run-dir to start a new one",
+            "the run in {0} has finished; pass another --run-dir to start a new one, and \
+             `--from {0}` to continue this one there",
             request.run_directory.display()
         );
         let number = launch.number + 1;

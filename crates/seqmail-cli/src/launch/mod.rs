@@ -15,6 +15,7 @@ mod lease;
 mod monitor;
 mod node_log;
 mod nodes;
+mod origin;
 mod outage;
 mod outcome;
 pub(crate) mod output_log;
@@ -48,7 +49,7 @@ pub use self::outcome::OutcomeArguments;
 use self::records::{LaunchDirectory, Outcome, Plan, Status};
 use self::rendezvous::{Registration, poll_cluster_file};
 pub use self::run::Run;
-pub(crate) use self::saved_run::SavedRun;
+pub(crate) use self::saved_run::{LiveRun, SavedRun};
 use self::signals::StopSignals;
 use self::supervisor::Supervisor;
 use crate::arguments::ConfigPath;
@@ -61,6 +62,9 @@ pub struct LaunchArguments {
     /// The run's key, logs, checkpoints and results, on storage that every host shares
     #[arg(long = "run-dir", value_name = "DIRECTORY")]
     run_directory: PathBuf,
+    /// Start from the newest checkpoint of the run in that directory, which may have finished
+    #[arg(long = "from", value_name = "DIRECTORY")]
+    origin_directory: Option<PathBuf>,
     #[command(flatten)]
     config: ConfigPath,
     #[command(flatten)]
@@ -115,6 +119,7 @@ impl LaunchArguments {
         if !self.code.keeps_other_code(&self.run_directory, &own_code)? {
             parameters::check_seed(&self.run_directory, program.seed)?;
         }
+        origin::import_origin(&self.run_directory, self.origin_directory.as_deref(), program.seed)?;
         self.code.end_replaced_launch(&self.run_directory, &own_code)?;
         let (directory, plan) = history::choose_launch(&history::Request {
             run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,

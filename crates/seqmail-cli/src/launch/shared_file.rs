@@ -141,6 +141,21 @@ pub fn list_numbers(directory: &Path, prefix: &str, suffix: &str) -> Result<BTre
     Ok(list_names(directory)?.into_iter().filter_map(parse).collect())
 }
 
+/// Gives `source` the name `target` unless that exists, or copies it from another file system.
+pub fn link_file(source: &Path, target: &Path) -> Result<()> {
+    let copy_file = |_| {
+        let mut copy = tempfile::NamedTempFile::new_in(get_parent(target))?;
+        io::copy(&mut File::open(source)?, copy.as_file_mut())?;
+        copy.as_file().sync_all()?;
+        fs::hard_link(copy.path(), target)
+    };
+    let ignore_existing = |error| if target.exists() { Ok(()) } else { Err(error) };
+    (fs::hard_link(source, target).or_else(ignore_existing).or_else(copy_file))
+        .or_else(ignore_existing)
+        .and_then(|()| sync_parent(target))
+        .with_context(|| format!("cannot copy {} to {}", source.display(), target.display()))
+}
+
 pub fn create_directory(path: &Path) -> Result<()> {
     (fs::create_dir_all(path).and_then(|()| sync_parent(path)))
         .with_context(|| format!("cannot create directory {}", path.display()))

@@ -29,9 +29,10 @@ pub struct PageTable {
 impl PageTable {
     pub fn open() -> io::Result<Self> {
         let flags = libc::O_CLOEXEC as u32 | UFFD_USER_MODE_ONLY;
-        // SAFETY: the call takes no pointer, and returns a new descriptor or -1.
+        // SAFETY: the call takes no pointer.
         let fault_descriptor = match unsafe { libc::syscall(libc::SYS_userfaultfd, flags) } {
             -1 => return Err(io::Error::last_os_error()),
+            // SAFETY: nothing else owns the new descriptor.
             descriptor => unsafe { OwnedFd::from_raw_fd(descriptor as i32) },
         };
         let features = (UFFD_FEATURE_WP_ASYNC | UFFD_FEATURE_WP_UNPOPULATED).into();

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use parquet::basic::{LogicalType, Repetition, Type as PhysicalType};
-use parquet::data_type::{BoolType, ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::data_type::{
+    BoolType, ByteArray, ByteArrayType, DataType, DoubleType, FloatType, Int32Type, Int64Type,
+};
 use parquet::errors::Result;
 use parquet::file::writer::SerializedColumnWriter;
 use parquet::schema::types::Type;
 use serde_json::{Value, json};
 
 use super::shape::{ColumnType, ScalarType};
-use crate::render::{convert_to_plain_json, parse_non_finite};
+use crate::render::{convert_to_plain_json, parse_non_finite, parse_typed_array};
 
 pub(super) struct Column {
     name: String,
@@ -21,7 +23,9 @@ pub(super) struct Column {
     // Only the one for the scalar type is used.
     booleans: Vec<bool>,
     integers: Vec<i64>,
+    small_integers: Vec<i32>,
     floats: Vec<f64>,
+    small_floats: Vec<f32>,
     texts: Vec<ByteArray>,
 }
 
@@ -35,7 +39,9 @@ impl Column {
             repetition_levels: Vec::new(),
             booleans: Vec::new(),
             integers: Vec::new(),
+            small_integers: Vec::new(),
             floats: Vec::new(),
+            small_floats: Vec::new(),
             texts: Vec::new(),
         }
     }
@@ -47,18 +53,23 @@ impl Column {
     /// Returns the entry for pandas' own metadata, if one is needed. Without it, pandas reads an
     /// integer column with a missing value as floats, and rounds it.
     pub fn describe_for_pandas(&self) -> Option<Value> {
-        let (pandas_type, numpy_type) = match self.column_type.scalar {
-            _ if !self.has_null || self.column_type.list_depth > 0 => return None,
-            ScalarType::Bool => ("bool", "boolean"),
-            ScalarType::Signed => ("int64", "Int64"),
-            ScalarType::Unsigned => ("uint64", "UInt64"),
-            ScalarType::Float | ScalarType::Text | ScalarType::Json => return None,
+        let is_nullable = self.has_null && self.column_type.list_depth == 0;
+        let pandas_type = self.column_type.scalar.get_dtype().filter(|_| is_nullable)?;
+        let numpy_type = match pandas_type.split_once("int") {
+            Some((prefix, bit_count)) => format!("{}Int{bit_count}", prefix.to_uppercase()),
+            None => (pandas_type == "bool").then(|| "boolean".to_owned())?,
         };
         let name = &self.name;
         Some(json!({
             "name": name, "field_name": name, "metadata": null,
             "pandas_type": pandas_type, "numpy_type": numpy_type,
         }))
+    }
+
+    /// Returns the column's name, and the dtype and the shape of its cells if they are numeric.
+    pub fn describe_array(&self, lengths: Vec<Option<u64>>) -> Option<(String, Value)> {
+        let dtype = self.column_type.scalar.get_dtype()?;
+        Some((self.name.clone(), json!({"dtype": dtype, "shape": lengths})))
     }
 
     /// `value` must be one from which the column's type was inferred.
@@ -75,6 +86,12 @@ impl Column {
             ScalarType::Signed | ScalarType::Unsigned => {
                 write_batch::<Int64Type>(writer, &mut self.integers, levels)
             }
+            ScalarType::SmallInteger { .. } => {
+                write_batch::<Int32Type>(writer, &mut self.small_integers, levels)
+            }
+            ScalarType::Float16 | ScalarType::Float32 => {
+                write_batch::<FloatType>(writer, &mut self.small_floats, levels)
+            }
             ScalarType::Float => write_batch::<DoubleType>(writer, &mut self.floats, levels),
             ScalarType::Text | ScalarType::Json => {
                 write_batch::<ByteArrayType>(writer, &mut self.texts, levels)
@@ -87,6 +104,7 @@ impl Column {
 
     /// Each enclosing list adds two definition levels: it exists, and it has an element.
     fn push_nested(&mut self, value: &Value, depth: i16, repetition_level: i16) {
+        let value = parse_typed_array(value).map_or(value, |array| array.data);
         let is_scalar = depth == self.column_type.list_depth;
         match value {
             Value::Array(elements) if !is_scalar && !elements.is_empty() => {
@@ -104,11 +122,18 @@ impl Column {
     }
 
     fn push_scalar(&mut self, value: &Value) {
+        let parse_float = || value.as_f64().or(parse_non_finite(value));
         match self.column_type.scalar {
             ScalarType::Bool => self.booleans.extend(value.as_bool()),
             ScalarType::Signed => self.integers.extend(value.as_i64()),
             ScalarType::Unsigned => self.integers.extend(value.as_u64().map(u64::cast_signed)),
-            ScalarType::Float => self.floats.extend(value.as_f64().or(parse_non_finite(value))),
+            ScalarType::SmallInteger { .. } => {
+                self.small_integers.extend(value.as_i64().map(|integer| integer as i32))
+            }
+            ScalarType::Float => self.floats.extend(parse_float()),
+            ScalarType::Float16 | ScalarType::Float32 => {
+                self.small_floats.extend(parse_float().map(|float| float as f32))
+            }
             ScalarType::Text => self.texts.extend(value.as_str().map(ByteArray::from)),
             ScalarType::Json => self
                 .texts
@@ -133,6 +158,10 @@ impl Column {
                 ScalarType::Unsigned => {
                     (PhysicalType::INT64, Some(LogicalType::integer(64, false)))
                 }
+                ScalarType::SmallInteger { bit_count, is_signed } => {
+                    (PhysicalType::INT32, Some(LogicalType::integer(bit_count, is_signed)))
+                }
+                ScalarType::Float16 | ScalarType::Float32 => (PhysicalType::FLOAT, None),
                 ScalarType::Float => (PhysicalType::DOUBLE, None),
                 ScalarType::Text | ScalarType::Json => {
                     (PhysicalType::BYTE_ARRAY, Some(LogicalType::String))

@@ -24,7 +24,7 @@ use crate::data_directory::{PathContext, create_directory, sync_path};
 use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
 
 /// The version of the files' layout and columns.
-const EXPORT_VERSION: u32 = 1;
+const EXPORT_VERSION: u32 = 2;
 const SUMMARY_FILE: &str = "run.json";
 /// In the order of publication: the summary marks an export as complete.
 const ENTRY_NAMES: [&str; 3] = ["states", "outputs", SUMMARY_FILE];
@@ -69,13 +69,31 @@ impl Client {
         app: &App,
         output_directory: impl AsRef<Path>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        let directory = output_directory.as_ref();
+        Ok(self.collect_rows(app, output_directory.as_ref())?.publish()?)
+    }
+
+    /// Like [`Checkpoint::export_results_with_outputs`], for a cut of the running cluster.
+    pub fn export_results_with_outputs(
+        &self,
+        app: &App,
+        output_directory: impl AsRef<Path>,
+        client_name: &str,
+        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+    ) -> Result<Vec<ExportedTable>, CheckpointError> {
+        let mut export = self.collect_rows(app, output_directory.as_ref())?;
+        export.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
+        Ok(export.publish()?)
+    }
+
+    fn collect_rows<'a>(
+        &self,
+        app: &'a App,
+        directory: &'a Path,
+    ) -> Result<PendingExport<'a>, CheckpointError> {
         check_unused(directory)?;
         let start = |manifest: &Manifest| PendingExport::create(app, manifest, directory);
         let content = SnapshotContent::Everything;
-        Ok(self
-            .fold_snapshot("export_results", content, start, PendingExport::add_record)?
-            .publish()?)
+        self.fold_snapshot("export_results", content, start, PendingExport::add_record)
     }
 }
 

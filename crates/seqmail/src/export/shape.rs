@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde_json::Value;
 
-use crate::render::parse_non_finite;
+use crate::render::{TypedArray, parse_non_finite, parse_typed_array};
 
 /// An object with more distinct keys or columns than this is a map, and is not split into columns.
 const MAX_FIELD_COUNT: usize = 256;
@@ -22,7 +22,7 @@ pub(super) enum Shape {
     Bool,
     Number(NumberRange),
     Text,
-    List(Box<Shape>),
+    List(Box<Shape>, Common<u64>),
     Object(BTreeMap<String, Shape>),
     Mixed,
 }
@@ -32,6 +32,16 @@ pub(super) struct NumberRange {
     has_float: bool,
     min_integer: i64,
     max_integer: u64,
+    declared_type: Common<ScalarType>,
+}
+
+/// The length of an axis, or the declared type of the elements, in all rows so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) enum Common<T> {
+    #[default]
+    Unset,
+    Value(T),
+    Varying,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,6 +50,13 @@ pub(super) enum ScalarType {
     Signed,
     Unsigned,
     Float,
+    /// Stored as 32 bits.
+    Float16,
+    Float32,
+    SmallInteger {
+        bit_count: i8,
+        is_signed: bool,
+    },
     Text,
     Json,
 }
@@ -55,13 +72,54 @@ const JSON_COLUMN: ColumnType = ColumnType { scalar: ScalarType::Json, list_dept
 
 impl Shape {
     pub fn add_value(&mut self, value: &Value) {
+        match parse_typed_array(value) {
+            Some(TypedArray { dtype, shape, data }) => {
+                self.add_declaration(ScalarType::parse_dtype(dtype), shape);
+                self.add_plain_value(data, true);
+            }
+            None => self.add_plain_value(value, false),
+        }
+    }
+
+    /// Returns the length of each axis of the column at `path`, or `None` where they differ.
+    pub fn get_lengths(&self, path: &[String]) -> Vec<Option<u64>> {
+        match (self, path) {
+            (Self::Object(shapes), [name, rest @ ..]) => shapes[name].get_lengths(rest),
+            (Self::List(element, length), _) => {
+                [vec![length.get_value()], element.get_lengths(path)].concat()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    /// It gives an empty array its type and its inner axes too.
+    fn add_declaration(&mut self, scalar: Option<ScalarType>, lengths: &[Value]) {
+        if let Self::Null = self {
+            *self = match (scalar, lengths) {
+                (_, [_, ..]) => Self::List(Box::default(), Common::Unset),
+                (Some(ScalarType::Bool), []) => Self::Bool,
+                (_, []) => Self::Number(NumberRange::default()),
+            };
+        }
+        match (&mut *self, lengths) {
+            (Self::List(element, length), [first, rest @ ..]) => {
+                length.add_value(first.as_u64());
+                element.add_declaration(scalar, rest);
+            }
+            (Self::Number(range), []) => range.declared_type.add_value(scalar),
+            (Self::Bool, []) if scalar == Some(ScalarType::Bool) => {}
+            _ => *self = Self::Mixed,
+        }
+    }
+
+    fn add_plain_value(&mut self, value: &Value, is_declared: bool) {
         let is_non_finite = parse_non_finite(value).is_some();
         if let Self::Null = self {
             *self = match value {
                 Value::Null => Self::Null,
                 Value::Bool(_) => Self::Bool,
                 Value::String(_) => Self::Text,
-                Value::Array(_) => Self::List(Box::default()),
+                Value::Array(_) => Self::List(Box::default(), Common::Unset),
                 Value::Object(_) if !is_non_finite => Self::Object(BTreeMap::new()),
                 Value::Number(_) | Value::Object(_) => Self::Number(NumberRange::default()),
             };
@@ -69,11 +127,18 @@ impl Shape {
         match (&mut *self, value) {
             (_, Value::Null) | (Self::Bool, Value::Bool(_)) | (Self::Text, Value::String(_)) => {}
             (Self::Number(range), _) if is_non_finite || value.is_number() => {
+                if !is_declared {
+                    range.declared_type.add_value(None);
+                }
                 range.has_float |= is_non_finite || value.is_f64();
                 range.min_integer = range.min_integer.min(value.as_i64().unwrap_or(0));
                 range.max_integer = range.max_integer.max(value.as_u64().unwrap_or(0));
             }
-            (Self::List(shape), Value::Array(elements)) => {
+            (Self::List(shape, _), Value::Array(elements)) if is_declared => {
+                elements.iter().for_each(|element| shape.add_plain_value(element, true))
+            }
+            (Self::List(shape, length), Value::Array(elements)) => {
+                length.add_value(Some(elements.len() as u64));
                 elements.iter().for_each(|element| shape.add_value(element))
             }
             (Self::Object(shapes), Value::Object(fields)) if !is_non_finite => {
@@ -106,7 +171,7 @@ impl Shape {
             Self::Null | Self::Text => ScalarType::Text,
             Self::Bool => ScalarType::Bool,
             Self::Number(range) => range.find_exact_type()?,
-            Self::List(shape) => {
+            Self::List(shape, _) => {
                 let inner =
                     shape.find_exact_type().filter(|inner| inner.list_depth < MAX_LIST_DEPTH)?;
                 return Some(ColumnType { list_depth: inner.list_depth + 1, ..inner });
@@ -117,9 +182,48 @@ impl Shape {
     }
 }
 
+impl<T: Copy + PartialEq> Common<T> {
+    fn add_value(&mut self, value: Option<T>) {
+        let other = value.map_or(Self::Varying, Self::Value);
+        *self = if *self == Self::Unset || *self == other { other } else { Self::Varying };
+    }
+
+    fn get_value(self) -> Option<T> {
+        if let Self::Value(value) = self { Some(value) } else { None }
+    }
+}
+
+impl ScalarType {
+    /// NumPy's name of each.
+    const DTYPES: [(&str, Self); 12] = [
+        ("bool", Self::Bool),
+        ("float16", Self::Float16),
+        ("float32", Self::Float32),
+        ("float64", Self::Float),
+        ("int8", Self::SmallInteger { bit_count: 8, is_signed: true }),
+        ("int16", Self::SmallInteger { bit_count: 16, is_signed: true }),
+        ("int32", Self::SmallInteger { bit_count: 32, is_signed: true }),
+        ("int64", Self::Signed),
+        ("uint8", Self::SmallInteger { bit_count: 8, is_signed: false }),
+        ("uint16", Self::SmallInteger { bit_count: 16, is_signed: false }),
+        ("uint32", Self::SmallInteger { bit_count: 32, is_signed: false }),
+        ("uint64", Self::Unsigned),
+    ];
+
+    pub fn get_dtype(self) -> Option<&'static str> {
+        Self::DTYPES.iter().find(|(_, scalar)| *scalar == self).map(|(name, _)| *name)
+    }
+
+    fn parse_dtype(dtype: &str) -> Option<Self> {
+        Self::DTYPES.iter().find(|(name, _)| *name == dtype).map(|(_, scalar)| *scalar)
+    }
+}
+
 impl NumberRange {
     fn find_exact_type(self) -> Option<ScalarType> {
-        if self.has_float {
+        if let Some(scalar) = self.declared_type.get_value() {
+            Some(scalar)
+        } else if self.has_float {
             let magnitude = self.max_integer.max(self.min_integer.unsigned_abs());
             (magnitude <= MAX_EXACT_INTEGER).then_some(ScalarType::Float)
         } else if i64::try_from(self.max_integer).is_ok() {

@@ -108,7 +108,12 @@ impl Table {
         }
         let descriptions: Vec<_> = columns.iter().filter_map(Column::describe_for_pandas).collect();
         let metadata = json!({"index_columns": [], "columns": descriptions});
-        for (key, value) in [("pandas", &metadata), ("PANDAS_ATTRS", attributes)] {
+        let arrays = (columns[self.fixed_columns.len()..].iter().zip(&paths))
+            .filter_map(|(column, path)| column.describe_array(self.shape.get_lengths(path)));
+        let arrays = Value::Object(arrays.collect());
+        for (key, value) in
+            [("pandas", &metadata), ("PANDAS_ATTRS", attributes), ("seqmail.arrays", &arrays)]
+        {
             writer.append_key_value_metadata(KeyValue::new(key.to_owned(), value.to_string()));
         }
         writer.close()?;

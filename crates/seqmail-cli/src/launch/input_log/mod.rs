@@ -97,7 +97,8 @@ impl InputLog {
             "the first {} input messages to actor {recipient} differ from those that it has \
              accepted. Restore the input files, or pass another --run-dir. The hook must seed its \
              random numbers, take any other varying value from run.record, and send no type whose \
-             encoding varies, such as a HashMap",
+             encoding varies, such as a HashMap. After --from, send changed parameters from \
+             on_continue",
             prefix.count
         );
         Ok(())

@@ -27,7 +27,11 @@ use crate::Config;
 
 /// A connection to a launched run. Clones share it.
 #[derive(Clone)]
-pub struct Run(Arc<Shared>);
+pub struct Run {
+    shared: Arc<Shared>,
+    config: Arc<Config>,
+    previous_config: Option<Arc<Config>>,
+}
 
 impl Run {
     /// The name of [`Run::get_client`], for `Context::emit`.
@@ -56,15 +60,15 @@ impl Run {
         // A test of the hooks has no run directory.
         let store =
             OutputStore::new(results_directory.join(".received"), Writer::default(), &config)?;
-        Ok(Self(Arc::new(Shared {
+        let shared = Arc::new(Shared {
             client: Arc::new(client),
-            config,
             results_directory,
             input: Mutex::new(Input::new(input_client.clone(), recorder.clone(), counts.accepted)),
             inbox: Mutex::new(Inbox::new(input_client, counts.handled_total, store)),
             recorder,
             request_count: AtomicU64::new(0),
-        })))
+        });
+        Ok(Self { shared, config: Arc::new(config), previous_config: None })
     }
 
     /// Returns a client for `place_graph`, reads, queries and outputs. It refuses sends, which would
@@ -73,17 +77,22 @@ impl Run {
     /// In the input hook, each read is recorded as by [`Run::record`], and requests are refused
     /// outside `record` and `wait_until`: use [`Run::request`].
     pub fn get_client(&self) -> &Arc<Client> {
-        &self.0.client
+        &self.shared.client
     }
 
     pub fn get_config(&self) -> &Config {
-        &self.0.config
+        &self.config
+    }
+
+    /// In `on_continue`, returns the configuration of the run that this one continues.
+    pub fn get_previous_config(&self) -> Option<&Config> {
+        self.previous_config.as_deref()
     }
 
     /// Returns this driver's directory, which starts with the files of the previous driver and
     /// becomes `results` in the run directory. Its path differs for each driver.
     pub fn get_results_directory(&self) -> &Path {
-        &self.0.results_directory
+        &self.shared.results_directory
     }
 
     /// Supplies one input message, exactly once in the life of the run.
@@ -119,7 +128,7 @@ impl Run {
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<Received> {
         check_not_skippable()?;
-        let number = self.0.request_count.fetch_add(1, Ordering::Relaxed);
+        let number = self.shared.request_count.fetch_add(1, Ordering::Relaxed);
         let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
         self.send_to(recipient, build_message(reply_to).borrow())?;
         self.wait_for_message(|inbox| inbox.replies.remove(&number))
@@ -144,7 +153,7 @@ impl Run {
 
     /// Like [`Run::record`], for a value that is already encoded.
     pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        self.0.recorder.record_call(&[], compute)?
+        self.shared.recorder.record_call(&[], compute)?
     }
 
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
@@ -159,7 +168,7 @@ impl Run {
 
     /// Waits until all input is accepted. No more can be sent.
     pub fn close_input(&self) -> Result<()> {
-        self.0.recorder.is_closed.store(true, Ordering::Relaxed);
+        self.shared.recorder.is_closed.store(true, Ordering::Relaxed);
         self.lock_input().close()
     }
 
@@ -169,23 +178,33 @@ impl Run {
         let may_lack_digests = !config.get_launch_settings().should_verify_input;
         let directory = launch.get_input_directory();
         let log = InputLog::open(&directory, &launch.writer, &input.skip_counts, may_lack_digests)?;
-        *self.0.recorder.lock_log() = Some(log);
+        *self.shared.recorder.lock_log() = Some(log);
         let store = OutputStore::new(directory.join("received"), launch.writer.clone(), config)?;
         self.lock_inbox().set_store(store);
         let (notifier, notifications) = mpsc::channel();
         input.hold_notifier = Some(notifier);
         // The hook may not call again for a long time.
-        let shared = Arc::downgrade(&self.0);
+        let shared = Arc::downgrade(&self.shared);
         thread::Builder::new().name("input-sync".to_owned()).spawn(move || {
             while notifications.recv().is_ok() {
                 thread::sleep(MAX_HOLD_TIME);
                 notifications.try_iter().for_each(drop);
-                if let Some(run) = shared.upgrade().map(Self) {
-                    run.lock_input().send_held_messages();
+                if let Some(shared) = shared.upgrade() {
+                    shared
+                        .input
+                        .lock()
+                        .unwrap_or_else(PoisonError::into_inner)
+                        .send_held_messages();
                 }
             }
         })?;
         Ok(())
+    }
+
+    pub(super) fn with_configs(&self, config: &Config, previous_config: Option<&Config>) -> Self {
+        let (shared, previous_config) =
+            (self.shared.clone(), previous_config.cloned().map(Arc::new));
+        Self { shared, config: Arc::new(config.clone()), previous_config }
     }
 
     /// Meaningful before the first send.
@@ -209,11 +228,11 @@ impl Run {
     }
 
     fn lock_inbox(&self) -> MutexGuard<'_, Inbox> {
-        self.0.inbox.lock().unwrap_or_else(PoisonError::into_inner)
+        self.shared.inbox.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     fn lock_input(&self) -> MutexGuard<'_, Input> {
-        self.0.input.lock().unwrap_or_else(PoisonError::into_inner)
+        self.shared.input.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -235,7 +254,6 @@ const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
 
 struct Shared {
     client: Arc<Client>,
-    config: Config,
     results_directory: PathBuf,
     input: Mutex<Input>,
     inbox: Mutex<Inbox>,
