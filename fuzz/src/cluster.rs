@@ -20,7 +20,7 @@ use seqmail_core::id::{ConnectionId, Incarnation, NodeId};
 use seqmail_core::io::{CloseReason, NetworkCommand, NetworkEvent};
 use seqmail_core::node::{Node, Output};
 use seqmail_core::time::{Instant, Now};
-use seqmail_core::turn::{Application, Turn};
+use seqmail_core::turn::{Application, TurnBatch};
 
 use crate::interceptor::{Interceptor, Mutation, Traffic, is_peer_frame};
 use crate::journal::Disk;
@@ -190,10 +190,10 @@ impl Cluster {
 
     /// Returns whether the node wrote to its journal.
     fn run_node(&mut self, index: usize) -> bool {
-        let (node, mut turn) = (&mut self.nodes[index].node, Turn::default());
-        while node.start_turn(&mut turn) {
-            turn.run(&self.application, &AtomicBool::new(false));
-            node.finish_turn(&mut turn);
+        let (node, mut batch) = (&mut self.nodes[index].node, TurnBatch::default());
+        while node.start_turns(&mut batch) {
+            batch.run(&self.application, &AtomicBool::new(false));
+            node.finish_turns(&mut batch);
         }
         node.flush();
         let mut has_written = false;

@@ -60,6 +60,8 @@ pub struct WorkloadConfig {
     pub max_client_interval: Duration,
     pub max_payload_bytes: usize,
     pub max_state_bytes: usize,
+    /// If set, every group has a batch handler.
+    pub max_batch_length: Option<usize>,
     pub panic_probability: f64,
     pub slow_turn_probability: f64,
     /// The share of the clients' random sends that start a `Reaction::Amplify`.
@@ -111,6 +113,7 @@ impl WorldConfig {
                 max_client_interval: millis(200),
                 max_payload_bytes: 256,
                 max_state_bytes: 256,
+                max_batch_length: None,
                 panic_probability: 0.0,
                 slow_turn_probability: 0.0,
                 amplification_probability: 0.0,
@@ -162,6 +165,7 @@ impl WorldConfig {
                 max_payload_bytes: rng.draw_scaled(MIN_PAYLOAD_BYTES, 20_000),
                 max_state_bytes: [rng.draw_scaled(1, 20_000), 12_000]
                     [usize::from(rng.draw_bool(0.1))],
+                max_batch_length: [None, None, Some(3), Some(256)][rng.usize(..4)],
                 panic_probability: [0.0, 0.002, 0.05][rng.usize(..3)],
                 slow_turn_probability: [0.0, 0.001, 0.01][rng.usize(..3)],
                 amplification_probability: [0.0, 0.0, 0.05][rng.usize(..3)],

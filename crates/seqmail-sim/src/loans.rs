@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use seqmail_core::node::{Node, ShardLoan};
 use seqmail_core::time::Instant;
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 use crate::random::{Draw, micros, millis};
 use crate::world::Environment;
@@ -19,11 +19,11 @@ pub(crate) struct Loans {
 }
 
 impl Loans {
-    /// Returns the loan that has started `turn`, if any has.
-    pub fn start_turn(
+    /// Returns the loan that has started `batch`, if any has.
+    pub fn start_turns(
         &mut self,
         node: &mut Node,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
         environment: &mut Environment,
     ) -> Option<LoanNumber> {
         let Environment { config, rng, scheduler, .. } = environment;
@@ -39,13 +39,13 @@ impl Loans {
         }
         self.loans
             .iter_mut()
-            .find_map(|(number, (loan, _))| loan.start_turn(turn).then_some(*number))
+            .find_map(|(number, (loan, _))| loan.start_turns(batch).then_some(*number))
     }
 
     /// Returns false if the node must finish the turn.
-    pub fn finish_turn(&mut self, number: Option<LoanNumber>, turn: &mut Turn) -> bool {
+    pub fn finish_turns(&mut self, number: Option<LoanNumber>, batch: &mut TurnBatch) -> bool {
         let loan = number.and_then(|number| self.loans.get_mut(&number));
-        loan.is_some_and(|(loan, _)| loan.finish_turn(turn))
+        loan.is_some_and(|(loan, _)| loan.finish_turns(batch))
     }
 
     /// Returns their number.

@@ -7,7 +7,7 @@ use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation};
 use seqmail_core::node::{Node, Output, RecoveryError};
 use seqmail_core::time::{Instant, Now, WallTime};
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 use crate::checker::{Violation, ensure, violation};
 use crate::config::draw_controller_timeouts;
@@ -53,15 +53,15 @@ struct Run {
     /// The simulated time at which the node's monotonic clock was 0.
     origin: Instant,
     max_wall: WallTime,
-    turns: Vec<RunningTurn>,
-    idle_turns: Vec<Turn>,
+    turns: Vec<RunningBatch>,
+    idle_batches: Vec<TurnBatch>,
     loans: Loans,
     checked_table_version: u64,
     spin_count: u32,
 }
 
-struct RunningTurn {
-    turn: Turn,
+struct RunningBatch {
+    batch: TurnBatch,
     end: Instant,
     /// A slow turn holds no worker: the production pool moves the others to another thread.
     is_slow: bool,
@@ -137,15 +137,15 @@ impl NodeProcess {
         }
         run.check_table(environment)?;
         event_count += run.start_turns(self.index, self.crashing_actor, wall, environment)?;
-        let mut turns = run.turns.iter().map(|running| &running.turn);
-        if let Some(turn) = turns.find(|turn| Some(turn.get_actor()) == self.crashing_actor) {
+        let mut batches = run.turns.iter().map(|running| &running.batch);
+        if let Some(batch) = batches.find(|batch| has_actor(batch, self.crashing_actor)) {
             self.stored_crashes.push(Crash {
-                actor: turn.get_actor(),
-                source: turn.get_source(),
+                actor: batch.get_first_actor(),
+                source: batch.get_source(),
                 node_id: self.disk.image.node_id,
                 incarnation: run.incarnation,
                 machine: format!("machine{}", self.machine_index),
-                signal: Some("SIGSEGV".into()),
+                signal: (batch.get_length() == 1).then(|| "SIGSEGV".into()),
             });
             self.handler_crash_count += 1;
             self.set_state(HostState::Stopped, environment)?;
@@ -220,7 +220,7 @@ impl NodeProcess {
             origin,
             max_wall: now.wall,
             turns: Vec::new(),
-            idle_turns: Vec::new(),
+            idle_batches: Vec::new(),
             loans: Loans::default(),
             checked_table_version: 0,
             spin_count: 0,
@@ -258,12 +258,13 @@ impl Run {
 
     fn finish_turns(&mut self, time: Instant) -> usize {
         let running_count = self.turns.len();
-        for RunningTurn { mut turn, loan, .. } in self.turns.extract_if(.., |turn| turn.end <= time)
+        for RunningBatch { mut batch, loan, .. } in
+            self.turns.extract_if(.., |batch| batch.end <= time)
         {
-            if !self.loans.finish_turn(loan, &mut turn) {
-                self.node.finish_turn(&mut turn);
+            if !self.loans.finish_turns(loan, &mut batch) {
+                self.node.finish_turns(&mut batch);
             }
-            self.idle_turns.push(turn);
+            self.idle_batches.push(batch);
         }
         running_count - self.turns.len() + self.loans.end_due_loans(time, &mut self.node)
     }
@@ -280,34 +281,35 @@ impl Run {
         let max_count = environment.rng.draw_scaled(1, 64);
         let mut count = 0;
         while count < max_count && self.has_free_worker(environment) {
-            let mut turn = self.idle_turns.pop().unwrap_or_default();
-            let loan = self.loans.start_turn(&mut self.node, &mut turn, environment);
-            if loan.is_none() && !(self.node.has_ready_turn() && self.node.start_turn(&mut turn)) {
-                self.idle_turns.push(turn);
+            let mut batch = self.idle_batches.pop().unwrap_or_default();
+            let loan = self.loans.start_turns(&mut self.node, &mut batch, environment);
+            if loan.is_none() && !(self.node.has_ready_turn() && self.node.start_turns(&mut batch))
+            {
+                self.idle_batches.push(batch);
                 break;
             }
             count += 1;
-            if Some(turn.get_actor()) == crashing_actor {
-                self.turns.push(RunningTurn { turn, end: Instant::NEVER, is_slow: false, loan });
+            if has_actor(&batch, crashing_actor) {
+                self.turns.push(RunningBatch { batch, end: Instant::NEVER, is_slow: false, loan });
                 break;
             }
             let Environment { workload, application, config, rng, .. } = environment;
             workload.lock().turn =
                 TurnEnvironment { node_index, time, wall, max_wall, ..Default::default() };
-            turn.run(application, &AtomicBool::new(rng.draw_bool(0.1)));
+            batch.run(application, &AtomicBool::new(rng.draw_bool(0.1)));
             let TurnEnvironment { duration, violation, .. } =
                 std::mem::take(&mut workload.lock().turn);
             violation.map_or(Ok(()), Err)?;
             let max_time = config.process.max_turn_time;
             let end = time + duration.unwrap_or_else(|| rng.draw_duration(max_time / 64, max_time));
-            self.turns.push(RunningTurn { turn, end, is_slow: duration.is_some(), loan });
+            self.turns.push(RunningBatch { batch, end, is_slow: duration.is_some(), loan });
             self.finish_turns(time);
         }
         Ok(count)
     }
 
     fn has_free_worker(&self, environment: &Environment) -> bool {
-        let busy_count = self.turns.iter().filter(|turn| !turn.is_slow).count();
+        let busy_count = self.turns.iter().filter(|batch| !batch.is_slow).count();
         busy_count < environment.config.process.worker_count
     }
 
@@ -330,8 +332,12 @@ impl Run {
         let deadline = Instant(self.node.get_deadline().0.saturating_add(self.origin.0));
         self.turns
             .iter()
-            .map(|turn| turn.end)
+            .map(|batch| batch.end)
             .chain(self.loans.iter_ends())
             .fold(deadline, Instant::min)
     }
+}
+
+fn has_actor(batch: &TurnBatch, actor: Option<ActorId>) -> bool {
+    batch.iter_actors().any(|other| Some(other) == actor)
 }

@@ -5,11 +5,14 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::turn::{self, Behavior, Messages, Placement, SaveFormat, TurnContext};
+use seqmail_core::turn::{
+    self, Behavior, Call, Input, MessageCursor, Messages, Placement, SaveFormat, TurnContext,
+};
 
 use crate::state::{StateSaver, load_state};
-use crate::step::StepFunction;
-use crate::{CodecError, Context, Payload, State, Timer};
+use crate::step::StepFunctions;
+use crate::turn::{ActorHolder, TurnInput, run_turns};
+use crate::{CodecError, Context, MessageTurn, Payload, State, Timer, TimerTurn};
 
 /// An actor type. The value is the actor's durable state.
 ///
@@ -31,6 +34,11 @@ pub trait Actor: State + Send + Sized + 'static {
     /// does not copy a large [`TrackedBuffer`](crate::TrackedBuffer), which reads as zeros.
     const SHOULD_VERIFY_EVERY_SAVE: bool = Self::HAS_FALLIBLE_ROUND_TRIP;
 
+    /// The most turns that one call of a batch handler gets: [`Actor::handle_message_turns`],
+    /// [`Actor::handle_timer_turns`] or [`StepActor::handle_step_turns`](crate::StepActor::handle_step_turns).
+    /// With `None`, those are never called.
+    const MAX_BATCH_TURNS: Option<usize> = None;
+
     type Message: Payload + ?Sized;
 
     /// Returns the state before the first message.
@@ -49,6 +57,21 @@ pub trait Actor: State + Send + Sized + 'static {
 
     fn handle_timer(&mut self, context: &mut Context, timer: Timer) {
         let _ = (context, timer);
+    }
+
+    /// Handles the waiting messages of several actors, if [`Actor::MAX_BATCH_TURNS`] is set. After
+    /// a panic, the turns run again in halves until the failing actor is alone.
+    fn handle_message_turns(turns: &mut [MessageTurn<'_, Self>]) {
+        for turn in turns {
+            turn.actor.handle_batch(&mut turn.context, &mut turn.input);
+        }
+    }
+
+    /// Like [`Actor::handle_message_turns`], for one due timer of each actor.
+    fn handle_timer_turns(turns: &mut [TimerTurn<'_, Self>]) {
+        for turn in turns {
+            turn.actor.handle_timer(&mut turn.context, turn.input);
+        }
     }
 }
 
@@ -96,12 +119,46 @@ impl<'a, M: ?Sized> Batch<'a, M> {
     }
 }
 
+impl<'a, M: ?Sized> TurnInput<'a> for Batch<'a, M> {
+    #[inline]
+    fn from_input(input: &Input<'a>) -> Option<Self> {
+        let Input::Messages(messages) = input else { return None };
+        Some(Self { messages: messages.clone(), error: None, message_type: PhantomData })
+    }
+
+    #[inline]
+    fn into_cursor(self) -> Result<Option<MessageCursor>, String> {
+        self.error.map_or(Ok(Some(self.messages.get_cursor())), Err)
+    }
+}
+
 /// What the application knows about an actor type beyond its `Actor` implementation.
 pub(crate) struct Role<A> {
     /// `None` unless the type is registered as a step actor.
-    pub run_step: Option<StepFunction<A>>,
+    pub step_functions: Option<StepFunctions<A>>,
     /// The groups of step actors for which this type's messages are votes.
     pub voted_groups: Box<[GroupId]>,
+}
+
+impl<A: Actor> Role<A> {
+    pub fn run_batch(&self, calls: &mut [Call<'_>]) -> Result<(), String> {
+        let outcomes = match calls[0].input {
+            Input::Messages(_) => run_turns::<Activation<A>, _>(calls, |turns| {
+                A::handle_message_turns(turns);
+                Ok(())
+            }),
+            Input::Timer(_) => run_turns::<Activation<A>, _>(calls, |turns| {
+                A::handle_timer_turns(turns);
+                Ok(())
+            }),
+            Input::Step(_) => (self.get_step_functions()?.run_step_turns)(calls),
+        };
+        outcomes.map(|outcomes| outcomes.apply(calls))
+    }
+
+    fn get_step_functions(&self) -> Result<&StepFunctions<A>, &'static str> {
+        self.step_functions.as_ref().ok_or("the type is not registered as a step actor")
+    }
 }
 
 /// Builds the actor `key` from its saved state, or a new one if it has none.
@@ -119,10 +176,19 @@ pub(crate) fn load_behavior<A: Actor>(
     Ok(Box::new(Activation { actor, saver, role }))
 }
 
-struct Activation<A> {
+pub(crate) struct Activation<A> {
     actor: A,
     saver: StateSaver,
     role: Arc<Role<A>>,
+}
+
+impl<A: Actor> ActorHolder for Activation<A> {
+    type Actor = A;
+
+    #[inline(always)]
+    fn split<'a>(&'a mut self, turn: &'a mut TurnContext) -> (&'a mut A, Context<'a>) {
+        (&mut self.actor, Context { turn, voted_groups: &self.role.voted_groups })
+    }
 }
 
 impl<A: Actor> Behavior for Activation<A> {
@@ -131,13 +197,13 @@ impl<A: Actor> Behavior for Activation<A> {
         turn: &mut TurnContext,
         messages: &mut Messages<'_>,
     ) -> Result<(), String> {
-        let mut context = Context { turn, voted_groups: &self.role.voted_groups };
-        Batch::lend(messages, |batch| self.actor.handle_batch(&mut context, batch))
+        let (actor, mut context) = self.split(turn);
+        Batch::lend(messages, |batch| actor.handle_batch(&mut context, batch))
     }
 
     fn handle_timer(&mut self, turn: &mut TurnContext, timer: turn::Timer) -> Result<(), String> {
-        let mut context = Context { turn, voted_groups: &self.role.voted_groups };
-        self.actor.handle_timer(&mut context, timer.into());
+        let (actor, mut context) = self.split(turn);
+        actor.handle_timer(&mut context, timer.into());
         Ok(())
     }
 
@@ -146,7 +212,7 @@ impl<A: Actor> Behavior for Activation<A> {
         turn: &mut TurnContext,
         votes: &mut Messages<'_>,
     ) -> Result<(), String> {
-        let run_step = self.role.run_step.ok_or("the type is not registered as a step actor")?;
+        let run_step = self.role.get_step_functions()?.run_step;
         run_step(&mut self.actor, turn, &self.role.voted_groups, votes.clone())
     }
 

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
-use seqmail_core::turn::{Application, Group};
+use seqmail_core::turn::{Application, BatchHandler, Group};
 
 use crate::actor::{Role, load_behavior};
-use crate::dynamic::load_dynamic_behavior;
+use crate::dynamic::{build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
 use crate::render::convert_to_plain_json;
 use crate::state::load_state;
-use crate::step::{StepFunction, run_step};
+use crate::step::StepFunctions;
 use crate::{Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, StepActor, TurnCheck};
 
 /// An application: a name, a version and its actor types.
@@ -79,7 +79,7 @@ impl App {
                 groups = rest;
             }
         };
-        self.add_static_group::<A>(Some(run_step::<A>), A::VOTER_GROUPS)
+        self.add_static_group::<A>(Some(StepFunctions::new), A::VOTER_GROUPS)
     }
 
     /// Adds an actor type that is defined at run time, as a language binding does.
@@ -95,10 +95,16 @@ impl App {
             render_state: Arc::new(move |key, bytes| renderer.render_state(key, bytes)),
             build_group: Arc::new(move |voted_groups| {
                 let (loader, voted_groups) = (loader.clone(), Arc::<[_]>::from(voted_groups));
+                let batch_handler = build_batch_handler(loader.clone());
                 let load = move |key, state: Option<&[u8]>| {
                     load_dynamic_behavior(&*loader, voted_groups.clone(), key, state)
                 };
-                Group { placement, voter_groups: voter_groups.clone(), load: Box::new(load) }
+                Group {
+                    placement,
+                    voter_groups: voter_groups.clone(),
+                    load: Box::new(load),
+                    batch_handler,
+                }
             }),
         })
     }
@@ -195,7 +201,7 @@ impl App {
     #[track_caller]
     fn add_static_group<A: Actor>(
         self,
-        run_step: Option<StepFunction<A>>,
+        build_step_functions: Option<fn() -> StepFunctions<A>>,
         voter_groups: &'static [GroupId],
     ) -> Self {
         const { assert!(A::GROUP != CLIENT_GROUP, "Actor::GROUP must not be 0, the client group") };
@@ -203,11 +209,20 @@ impl App {
             info: GroupInfo { voter_groups: voter_groups.to_vec(), ..GroupInfo::of::<A>() },
             render_state: Arc::new(|_, bytes| load_state::<A>(bytes)?.0.render()),
             build_group: Arc::new(move |voted_groups| {
-                let role = Arc::new(Role { run_step, voted_groups });
+                let step_functions = build_step_functions.map(|build| build());
+                let role = Arc::new(Role { step_functions, voted_groups });
+                let batch_handler = A::MAX_BATCH_TURNS.map(|max_length| {
+                    let role = role.clone();
+                    BatchHandler {
+                        max_length,
+                        handle: Box::new(move |calls| role.run_batch(calls)),
+                    }
+                });
                 Group {
                     placement: A::PLACEMENT,
                     voter_groups: voter_groups.to_vec(),
                     load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
+                    batch_handler,
                 }
             }),
         };

@@ -28,6 +28,7 @@ mod step;
 pub mod testing;
 mod topology;
 mod transport;
+mod turn;
 
 pub use seqmail_core::checkpoint::{
     AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError,
@@ -60,7 +61,7 @@ pub use context::{Context, Refusals, Timer};
 pub use data_directory::{
     DataDirectoryError, check_file_system, find_shared_file_system, verify_journal,
 };
-pub use dynamic::{ActorLoader, DynamicActor};
+pub use dynamic::{ActorLoader, DynamicActor, DynamicTurn};
 pub use export::{ExportedTable, TableKind};
 pub use group::{AddressError, GroupInfo};
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
@@ -70,6 +71,7 @@ pub use reply::ReplyTo;
 pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
 pub use topology::{EdgeListOptions, EdgeSink, Topology, TopologyError};
+pub use turn::{MessageTurn, StepTurn, TimerTurn, Turn};
 
 /// Private decoders, for `fuzz/`.
 #[cfg(feature = "fuzzing")]

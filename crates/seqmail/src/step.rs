@@ -3,9 +3,11 @@
 use std::marker::PhantomData;
 
 use seqmail_core::id::{ActorId, GroupId};
-use seqmail_core::turn::{Messages, TurnContext, Vote};
+use seqmail_core::turn::{Call, Input, MessageCursor, Messages, TurnContext, Vote};
 
-use crate::{Actor, CodecError, Context, Payload};
+use crate::actor::Activation;
+use crate::turn::{Outcomes, TurnInput, run_turns};
+use crate::{Actor, CodecError, Context, Payload, StepTurn};
 
 /// An actor that runs in lock-step with its voters. Register it with
 /// [`App::register_step_actor`](crate::App::register_step_actor).
@@ -22,6 +24,13 @@ pub trait StepActor: Actor {
     /// Runs one step. The step waits until its sends have room, so they are not refused for a
     /// backlog. It consumes all of `votes`, whether it reads them or not.
     fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, Self::Vote>);
+
+    /// Like [`Actor::handle_message_turns`], for one step of each actor. Their step numbers may differ.
+    fn handle_step_turns(turns: &mut [StepTurn<'_, Self>]) {
+        for turn in turns {
+            turn.actor.handle_step(&mut turn.context, &mut turn.input);
+        }
+    }
 }
 
 /// One step's voters and their votes, sorted by voter. `None` is an empty vote.
@@ -65,10 +74,40 @@ impl<'a, V: ?Sized> Votes<'a, V> {
     }
 }
 
-pub(crate) type StepFunction<A> =
-    fn(&mut A, &mut TurnContext, &[GroupId], Messages<'_>) -> Result<(), String>;
+impl<'a, V: ?Sized> TurnInput<'a> for Votes<'a, V> {
+    #[inline]
+    fn from_input(input: &Input<'a>) -> Option<Self> {
+        if let Input::Step(votes) = input { Some(Self::new(votes.clone())) } else { None }
+    }
 
-pub(crate) fn run_step<A: StepActor>(
+    #[inline]
+    fn into_cursor(self) -> Result<Option<MessageCursor>, String> {
+        self.error.map_or(Ok(None), Err)
+    }
+}
+
+type StepFunction<A> = fn(&mut A, &mut TurnContext, &[GroupId], Messages<'_>) -> Result<(), String>;
+
+/// The handlers of a [`StepActor`], for code that knows it only as an [`Actor`].
+pub(crate) struct StepFunctions<A> {
+    pub run_step: StepFunction<A>,
+    pub run_step_turns: fn(&mut [Call<'_>]) -> Result<Outcomes, String>,
+}
+
+impl<A: StepActor> StepFunctions<A> {
+    pub fn new() -> Self {
+        Self { run_step, run_step_turns: run_step_turns::<A> }
+    }
+}
+
+fn run_step_turns<A: StepActor>(calls: &mut [Call<'_>]) -> Result<Outcomes, String> {
+    run_turns::<Activation<A>, _>(calls, |turns| {
+        A::handle_step_turns(turns);
+        Ok(())
+    })
+}
+
+fn run_step<A: StepActor>(
     actor: &mut A,
     turn: &mut TurnContext,
     voted_groups: &[GroupId],

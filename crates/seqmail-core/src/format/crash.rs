@@ -10,7 +10,7 @@ use crate::id::{ActorId, Incarnation, NodeId};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Crash {
     pub actor: ActorId,
-    /// What `Turn::get_source` returned.
+    /// What `TurnBatch::get_source` returned.
     pub source: Option<NonZeroU64>,
     pub node_id: NodeId,
     pub incarnation: Incarnation,

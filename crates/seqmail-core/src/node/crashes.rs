@@ -18,7 +18,7 @@ use crate::link::Links;
 use crate::placement::Table;
 use crate::storage::Storage;
 use crate::time::Instant;
-use crate::turn::{Turn, TurnOwner};
+use crate::turn::{TurnBatch, TurnOwner};
 
 const REPEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A suspect that lives this long under one primary is cleared. The fatal message would have been
@@ -105,6 +105,13 @@ impl Crashes {
         !self.ledger.is_empty()
     }
 
+    /// Returns the suspects whose turns in `batch` have succeeded.
+    #[cold]
+    pub fn list_survivors(&self, batch: &mut TurnBatch) -> Vec<ActorId> {
+        let successes = batch.get_turns().iter().filter(|turn| turn.error.is_none());
+        successes.map(|turn| turn.get_actor()).filter(|id| self.ledger.is_suspect(*id)).collect()
+    }
+
     fn has_crashed_on(&self, actor: ActorId, source: Option<NonZeroU64>) -> bool {
         self.ledger.iter_actor_crashes(actor).any(|crash| is_cleared_by(crash, source))
     }
@@ -153,13 +160,14 @@ impl Node {
 
     /// Returns whether a turn that has been started may run. If not, its actor is suspended.
     #[cold]
-    pub(super) fn admit_turn(&mut self, turn: &mut Turn) -> bool {
+    pub(super) fn admit_turn(&mut self, batch: &mut TurnBatch) -> bool {
+        let [turn] = batch.get_turns() else { unreachable!("suspects are not batched") };
         let (actor, owner, now) = (turn.get_actor(), turn.owner, self.environment.now);
         let (host, _) = self.shards.get_host(owner.shard).expect("the host has started the turn");
         if self.crashes.ledger.count_crashes(actor) >= MIN_ISOLATING_CRASH_COUNT {
             host.isolate_message(turn);
         }
-        let source = turn.get_source();
+        let (source, turn) = (batch.get_source(), &mut batch.get_turns()[0]);
         let mut verdict = self.crashes.ledger.get_verdict(actor, source);
         if let Some(hold) = self.crashes.holds.get_mut(&actor)
             && hold.owner.primary_epoch == owner.primary_epoch
@@ -191,21 +199,19 @@ impl Node {
         false
     }
 
-    /// Like `Shards::finish_turn`, and notes the progress of a suspect.
+    /// Notes the progress of `suspects`, whose turns in `batch` have been finished.
     #[cold]
-    pub(super) fn finish_turn_among_suspects(&mut self, turn: &mut Turn) {
-        let (actor, owner, source) = (turn.get_actor(), turn.owner, turn.get_source());
-        let is_success = turn.error.is_none() && self.crashes.ledger.is_suspect(actor);
-        self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
-        let Some((_, log)) = self.shards.get_host(owner.shard).filter(|_| is_success) else {
-            return;
-        };
-        if turn.should_save && self.crashes.has_crashed_on(actor, source) {
-            log.request_commit();
-            let index = log.get_covering_index();
-            self.crashes.successes.entry((actor, source)).or_insert((owner, index));
+    pub(super) fn record_survivors(&mut self, suspects: Vec<ActorId>, batch: &mut TurnBatch) {
+        let (source, turn) = (batch.get_source(), &batch.get_turns()[0]);
+        for actor in suspects {
+            let Some((_, log)) = self.shards.get_owner(turn.owner) else { return };
+            if turn.should_save && self.crashes.has_crashed_on(actor, source) {
+                log.request_commit();
+                let index = log.get_covering_index();
+                self.crashes.successes.entry((actor, source)).or_insert((turn.owner, index));
+            }
+            self.advance_probation(actor, turn.owner.primary_epoch);
         }
-        self.advance_probation(actor, owner.primary_epoch);
     }
 
     pub(super) fn process_crashes(&mut self) {

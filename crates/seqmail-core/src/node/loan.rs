@@ -13,7 +13,7 @@ use crate::config::Limits;
 use crate::format::peer::{PeerMessage, ReplicationMessage};
 use crate::id::{ActorId, Epoch, NodeId, Position, ShardId};
 use crate::time::Now;
-use crate::turn::{Admission, Turn};
+use crate::turn::{Admission, TurnBatch};
 
 /// The node may recall the shard at any time, and does so at every tick and table change. A recall
 /// waits for no handler. Pass the loan to [`Node::end_loan`] after about a millisecond, since a lent
@@ -38,27 +38,29 @@ pub(super) struct DeferredAck {
 }
 
 impl ShardLoan {
-    /// Like [`Node::start_turn`]. It also returns false after a recall.
+    /// Like [`Node::start_turns`]. It also returns false after a recall.
     #[inline]
-    pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
+    pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
         let Ok(mut slot) = self.slot.lock() else { return false };
         slot.as_mut().is_some_and(|local| {
             local.has_ready_turn(&self.limits)
-                && local.start_turn(self.now.wall, &self.limits, &self.admission, turn)
+                && local.start_turns(self.now.wall, &self.limits, &self.admission, true, batch)
         })
     }
 
-    /// Takes the effects of a turn that this loan has started. After a recall it returns false, and
-    /// the turn must go to [`Node::finish_turn`].
+    /// Takes the effects of turns that this loan has started. After a recall it returns false, and
+    /// they must go to [`Node::finish_turns`].
     #[inline]
     #[must_use]
-    pub fn finish_turn(&mut self, turn: &mut Turn) -> bool {
+    pub fn finish_turns(&mut self, batch: &mut TurnBatch) -> bool {
         let Ok(mut slot) = self.slot.lock() else { return false };
         let Some(local) = slot.as_mut() else { return false };
-        assert_eq!(turn.owner.shard, self.shard, "the turn is of another shard");
-        let (host, log) = local.get_owner(turn).expect("a primary stops only after its recall");
-        self.summaries.push(TurnSummary::new(turn, Some(host)));
-        host.finish_turn(self.now, &self.limits, log, turn);
+        let owner = batch.get_turns()[0].owner;
+        assert_eq!(owner.shard, self.shard, "the turns are of another shard");
+        let (host, log) = local.get_owner(owner).expect("a primary stops only after its recall");
+        host.finish_turns(self.now, &self.limits, log, batch, |turn, host| {
+            self.summaries.push(TurnSummary::new(turn, Some(host)));
+        });
         true
     }
 
@@ -75,7 +77,7 @@ impl Node {
         self.shards.count_ready_shards(&self.environment.config.limits)
     }
 
-    /// Whether ready turns can run under loans. The suspects of a crash need [`Node::start_turn`].
+    /// Whether ready turns can run under loans. The suspects of a crash need [`Node::start_turns`].
     pub fn can_lend(&self) -> bool {
         self.admission.is_some() && !self.crashes.has_suspects()
     }

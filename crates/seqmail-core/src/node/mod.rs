@@ -42,6 +42,7 @@ use self::schedule::CommitSchedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
 use self::timer_admission::TimerAdmission;
+use self::turn_summary::TurnSummary;
 use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
@@ -63,7 +64,7 @@ use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Admission, Application, Turn, TurnContext};
+use crate::turn::{Admission, Application, TurnBatch, TurnContext};
 
 /// Something for the driver to do.
 #[derive(Debug)]
@@ -98,6 +99,8 @@ pub struct Node {
     admission: Option<Arc<Admission>>,
     admission_count: u64,
     shards: Shards,
+    /// Empty between two calls.
+    turn_summaries: Vec<TurnSummary>,
     deferred_acks: Vec<DeferredAck>,
     /// Probes that wait for their epoch to arrive in the table and become durable.
     probes: BTreeMap<ShardId, (Epoch, NodeId, u64)>,
@@ -177,6 +180,7 @@ impl Node {
             admission_count: 0,
             shards: Shards::new(replicas),
             deferred_acks: Vec::new(),
+            turn_summaries: Vec::new(),
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
             outbox: Outbox::new(&environment.config),
@@ -264,26 +268,49 @@ impl Node {
         self.admission.is_some() && self.shards.has_ready_turn(&self.environment.config.limits)
     }
 
-    /// Fills `turn` and returns true if an actor is ready. It can return false after
-    /// `has_ready_turn`, if what had arrived needs no turn. Any number of turns may be in progress.
+    /// Fills `batch` and returns true if an actor is ready. It can return false after
+    /// `has_ready_turn`, if what had arrived needs no turn. Any number of batches may be in progress.
     #[inline]
-    pub fn start_turn(&mut self, turn: &mut Turn) -> bool {
+    pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
         let Some(admission) = &self.admission else { return false };
-        self.shards.start_turn(self.wall_time, &self.environment.config.limits, admission, turn)
-            && (!self.crashes.has_suspects() || self.admit_turn(turn))
+        // Only the crash of a single turn names its actor.
+        let (limits, may_batch) = (&self.environment.config.limits, !self.crashes.has_suspects());
+        self.shards.start_turns(self.wall_time, limits, admission, may_batch, batch)
+            && (may_batch || self.admit_turn(batch))
     }
 
-    /// Takes the effects of a turn that has run. They are dropped if its shard has moved.
+    /// Takes the effects of turns that have run. They are dropped if their shard has moved, or
+    /// if the run has stopped.
     #[inline]
-    pub fn finish_turn(&mut self, turn: &mut Turn) {
-        let summary = self.shards.summarize_turn(turn);
-        self.record_summary(&summary);
-        if !self.run.is_running() {
-            return self.discard_turn(turn);
-        } else if self.crashes.has_suspects() {
-            return self.finish_turn_among_suspects(turn);
+    pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
+        let (now, owner) = (self.get_now(), batch.get_turns()[0].owner);
+        let suspects = self.crashes.has_suspects().then(|| self.crashes.list_survivors(batch));
+        let mut summaries = std::mem::take(&mut self.turn_summaries);
+        match self.shards.get_owner(owner) {
+            Some((host, log)) if self.run.is_running() => {
+                host.finish_turns(
+                    now,
+                    &self.environment.config.limits,
+                    log,
+                    batch,
+                    |turn, host| {
+                        summaries.push(TurnSummary::new(turn, Some(host)));
+                    },
+                );
+            }
+            mut owner => {
+                for turn in batch.get_turns() {
+                    summaries.push(TurnSummary::new(turn, None));
+                    turn.behavior = None;
+                    owner.iter_mut().for_each(|(host, _)| host.discard_turn(turn));
+                }
+            }
         }
-        self.shards.finish_turn(self.get_now(), &self.environment.config.limits, turn);
+        summaries.drain(..).for_each(|summary| self.record_summary(&summary));
+        self.turn_summaries = summaries;
+        if let Some(suspects) = suspects.filter(|_| self.run.is_running()) {
+            self.record_survivors(suspects, batch);
+        }
     }
 
     /// Drain after each [`Node::flush`].

@@ -4,7 +4,6 @@ use super::Node;
 use super::shards::LocalShard;
 use crate::format::client::Administration;
 use crate::placement::{PAUSE_LEASE, RunPhase};
-use crate::turn::Turn;
 
 impl Node {
     pub(super) fn apply_run_state(&mut self) {
@@ -30,17 +29,6 @@ impl Node {
         {
             let (expected, phase) = (self.run, RunPhase::Running);
             self.controller.handle_administration(Administration::SetRunPhase { expected, phase });
-        }
-    }
-
-    /// A turn that began before a pause must not change what the final checkpoint has.
-    #[cold]
-    pub(super) fn discard_turn(&mut self, turn: &mut Turn) {
-        match self.shards.get_host(turn.owner.shard) {
-            Some((host, _)) if host.primary_epoch == turn.owner.primary_epoch => {
-                host.discard_turn(turn)
-            }
-            _ => turn.behavior = None,
         }
     }
 }

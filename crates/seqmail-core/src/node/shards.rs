@@ -7,14 +7,13 @@ use std::cell::OnceCell;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
 use crate::replication::Replica;
 use crate::shard::ShardHost;
-use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Admission, Turn};
+use crate::time::{Instant, WallTime};
+use crate::turn::{Admission, TurnBatch, TurnOwner};
 
 /// Turns that one shard takes in a row, while its data is in the cache.
 const TURNS_PER_VISIT: u32 = 512;
@@ -77,21 +76,23 @@ impl LocalShard {
     }
 
     #[inline]
-    pub fn start_turn(
+    pub fn start_turns(
         &mut self,
         now: WallTime,
         limits: &Limits,
         admission: &Arc<Admission>,
-        turn: &mut Turn,
+        may_batch: bool,
+        batch: &mut TurnBatch,
     ) -> bool {
-        self.get_host()
-            .is_some_and(|(host, log)| host.start_turn(now, admission, limits, log, turn))
+        self.get_host().is_some_and(|(host, log)| {
+            host.start_turns(now, admission, limits, may_batch, log, batch)
+        })
     }
 
-    /// Returns the host that has started `turn`, if it still runs.
+    /// Returns the host that `owner` names, if it still runs.
     #[inline]
-    pub fn get_owner(&mut self, turn: &Turn) -> Option<(&mut ShardHost, &mut ShardLog)> {
-        self.get_host().filter(|(host, _)| host.primary_epoch == turn.owner.primary_epoch)
+    pub fn get_owner(&mut self, owner: TurnOwner) -> Option<(&mut ShardHost, &mut ShardLog)> {
+        self.get_host().filter(|(host, _)| host.primary_epoch == owner.primary_epoch)
     }
 }
 
@@ -263,41 +264,34 @@ impl Shards {
 
     /// Skips the lent shards.
     #[inline]
-    pub fn start_turn(
+    pub fn start_turns(
         &mut self,
         now: WallTime,
         limits: &Limits,
         admission: &Arc<Admission>,
-        turn: &mut Turn,
+        may_batch: bool,
+        batch: &mut TurnBatch,
     ) -> bool {
         loop {
             let is_ready = |entry: &Entry| entry.has_ready_turn(limits);
-            if self.visit_turn_count == TURNS_PER_VISIT
+            if self.visit_turn_count >= TURNS_PER_VISIT
                 || !self.entries.get(self.current_index).is_some_and(is_ready)
             {
                 let Some(index) = self.find_next_index(is_ready) else { return false };
                 (self.current_index, self.visit_turn_count) = (index, 0);
             }
-            self.visit_turn_count += 1;
             let local = self.entries[self.current_index].recall_mut();
-            if local.start_turn(now, limits, admission, turn) {
+            if local.start_turns(now, limits, admission, may_batch, batch) {
+                self.visit_turn_count += batch.get_length() as u32;
                 return true;
             }
         }
     }
 
+    /// Returns the host that `owner` names, if it still runs.
     #[inline]
-    pub fn summarize_turn(&mut self, turn: &mut Turn) -> TurnSummary {
-        let owner = self.get_mut(turn.owner.shard).and_then(|local| local.get_owner(turn));
-        TurnSummary::new(turn, owner.map(|(host, _)| &*host))
-    }
-
-    #[inline]
-    pub fn finish_turn(&mut self, now: Now, limits: &Limits, turn: &mut Turn) {
-        match self.get_mut(turn.owner.shard).and_then(|local| local.get_owner(turn)) {
-            Some((host, log)) => host.finish_turn(now, limits, log, turn),
-            None => turn.behavior = None,
-        }
+    pub fn get_owner(&mut self, owner: TurnOwner) -> Option<(&mut ShardHost, &mut ShardLog)> {
+        self.get_mut(owner.shard)?.get_owner(owner)
     }
 
     #[inline]

@@ -107,8 +107,14 @@ impl Node {
                 is_placed: group.placement == Placement::Hash
                     || table.shard_map.graphs.contains_key(&id),
                 is_reclaimable: group.voter_groups.is_empty(),
+                max_batch_length: group.batch_handler.as_ref().map(|handler| handler.max_length),
             });
-            let clients = GroupRule { id: CLIENT_GROUP, is_placed: true, is_reclaimable: false };
+            let clients = GroupRule {
+                id: CLIENT_GROUP,
+                is_placed: true,
+                is_reclaimable: false,
+                max_batch_length: None,
+            };
             Arc::new(Admission {
                 version: self.admission_count,
                 shard_map: table.shard_map.clone(),

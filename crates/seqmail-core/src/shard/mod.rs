@@ -5,11 +5,13 @@
 //! [`ShardHost::release_responses`] for a response.
 
 mod arrivals;
+mod batch_budget;
 mod cut;
 mod delays;
 mod delivery;
 mod delivery_batch;
 mod drain_rate;
+mod failures;
 mod flow;
 mod inbox;
 mod inspection;
@@ -42,6 +44,7 @@ pub(crate) use self::window::WindowBudget;
 
 use self::arrivals::Arrivals;
 use self::cut::OutputHold;
+use self::failures::Failures;
 use self::flow::FlowControl;
 use self::inbox::{Inbox, LaneSection};
 use self::mailbox::Mailbox;
@@ -51,7 +54,6 @@ use self::requests::Session;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::step_cohorts::StepCohorts;
 use self::steps::StepState;
-use self::turns::Failures;
 use crate::format::client::Response;
 use crate::format::encode_value;
 use crate::id::{ActorId, ConnectionId, Epoch, ShardId};

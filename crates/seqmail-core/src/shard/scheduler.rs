@@ -37,6 +37,8 @@ pub(super) struct Schedule {
     pub is_behind: bool,
     pub is_waiting_for_room: bool,
     is_late: bool,
+    /// The bit length of the size of the last recorded turn's outputs, if the actor is batched.
+    pub output_bit_length: u8,
     /// A copy, so that starting a turn does not touch the actor's image.
     pub id: ActorId,
     pub unrecorded_since: Option<Instant>,
@@ -69,6 +71,11 @@ impl Scheduler {
     #[inline]
     pub fn pop_ready_actor(&mut self) -> Option<Slot> {
         self.run_queue.pop_front()
+    }
+
+    /// Undoes the calls of `pop_ready_actor` that have returned `slots`.
+    pub fn restore_ready_actors(&mut self, slots: &[Slot]) {
+        slots.iter().rev().for_each(|slot| self.run_queue.push_front(*slot));
     }
 
     pub fn get_ready_count(&self) -> usize {

@@ -6,6 +6,7 @@
 use std::mem;
 use std::sync::Arc;
 
+use super::batch_budget::{self, BatchBudget};
 use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
@@ -18,26 +19,15 @@ use crate::image::{SavedState, ShardLog, Slot};
 use crate::prefetch::prefetch;
 use crate::time::{Instant, Now, WallTime};
 use crate::turn::{
-    Admission, MESSAGE_PREFETCH_DISTANCE, Pacing, SaveFormat, Timer, Turn, TurnOwner,
-    prefetch_message,
+    Admission, InputBuffers, MESSAGE_PREFETCH_DISTANCE, Pacing, SaveFormat, Timer, Turn, TurnBatch,
+    TurnOwner, prefetch_message,
 };
 
-/// Bounds a batch, so that one busy actor cannot hold a thread or its own timers for long.
-const MAX_BATCH_LENGTH: usize = 1024;
+/// Bounds a turn, so that one busy actor cannot hold a thread or its own timers for long.
+const MAX_TURN_MESSAGE_COUNT: usize = 1024;
 /// An actor's due timers fire without a pause until they have filled this fraction of the outbox.
 const TIMER_BURST_DIVISOR: usize = 8;
-const MAX_ATTEMPTS: u32 = 3;
 const MAX_PREFETCHED_VOTES: usize = 40;
-
-/// The recent handler failures of one actor.
-#[derive(Default)]
-pub(super) struct Failures {
-    /// This many more messages run one to a turn, each recorded, to isolate the one that fails.
-    pub isolated_count: usize,
-    message_failure_count: u32,
-    timer_failure_count: u32,
-    pub suspension_error: Option<String>,
-}
 
 impl ShardHost {
     #[inline]
@@ -70,23 +60,95 @@ impl ShardHost {
         }
     }
 
-    /// Fills `turn` with the next ready actor's work. Returns false if there is none.
+    /// Fills `batch` with the next ready actor's turn and, if `may_batch` is set and its group has
+    /// a batch handler, with those of the group's other ready actors. Returns false if none is ready.
     #[inline]
-    pub fn start_turn(
+    pub fn start_turns(
+        &mut self,
+        now: WallTime,
+        admission: &Arc<Admission>,
+        limits: &Limits,
+        may_batch: bool,
+        log: &mut ShardLog,
+        batch: &mut TurnBatch,
+    ) -> bool {
+        self.deliver_arrivals(log);
+        let Some(mut slot) = self.pop_ready_actor(log) else { return false };
+        let first = &self.cells[slot as usize];
+        let mut budget = (admission.get_max_batch_length(first.schedule.id.group))
+            .map(|max_length| BatchBudget::new(first, if may_batch { max_length } else { 1 }));
+        batch.clear();
+        loop {
+            let (turn, buffers) = batch.add_turn();
+            turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
+            turn.is_batched = budget.is_some();
+            self.start_turn(now, admission, limits, log, turn, buffers);
+            match budget.as_mut().and_then(|budget| self.pop_batch_member(budget, log)) {
+                Some(next) => slot = next,
+                None => return true,
+            }
+        }
+    }
+
+    /// Takes the effects of `batch`. `visit` sees each turn just before.
+    #[inline]
+    pub fn finish_turns(
+        &mut self,
+        now: Now,
+        limits: &Limits,
+        log: &mut ShardLog,
+        batch: &mut TurnBatch,
+        mut visit: impl FnMut(&mut Turn, &Self),
+    ) {
+        let max_open_bytes = log.get_open_bytes() + batch_budget::MAX_RECORDED_BYTES;
+        let turns = batch.get_turns();
+        for index in 0..turns.len() {
+            if let Some(next) = turns.get(index + 1).filter(|next| next.should_save) {
+                let actor = &log.image.actors[next.owner.slot as usize];
+                actor.prefetch_tables();
+                actor.prefetch_state();
+            }
+            let turn = &mut turns[index];
+            if turn.is_batched {
+                batch_budget::record_output_bytes(&mut self.cells[turn.owner.slot as usize], turn);
+            }
+            if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
+                self.discard_turn(turn);
+            } else {
+                visit(turn, self);
+                self.finish_turn(now, limits, log, turn);
+            }
+        }
+    }
+
+    /// Returns the next ready actor that fits in the batch. The others keep their order.
+    fn pop_batch_member(&mut self, budget: &mut BatchBudget, log: &ShardLog) -> Option<Slot> {
+        while !budget.is_exhausted()
+            && let Some(slot) = self.pop_ready_actor(log)
+        {
+            if budget.try_add(slot, &self.cells[slot as usize]) {
+                return Some(slot);
+            }
+        }
+        self.scheduler.restore_ready_actors(budget.get_skipped_slots());
+        None
+    }
+
+    #[inline(always)]
+    fn start_turn(
         &mut self,
         now: WallTime,
         admission: &Arc<Admission>,
         limits: &Limits,
         log: &mut ShardLog,
         turn: &mut Turn,
-    ) -> bool {
-        self.deliver_arrivals(log);
-        let Some(slot) = self.pop_ready_actor(log) else { return false };
+        buffers: &mut InputBuffers,
+    ) {
+        let slot = turn.owner.slot;
         self.prefetch_next_actors(log);
         let room = Room::new(admission, limits, self.shard, log);
         let cell = &mut self.cells[slot as usize];
         (cell.schedule.state, cell.schedule.started_at) = (TurnState::Running, now);
-        turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
         turn.context.reset(cell.schedule.id, admission, room.outbox_bytes);
         turn.behavior = cell.behavior.take();
         if turn.behavior.is_none() {
@@ -94,7 +156,7 @@ impl ShardHost {
                 log.image.actors[slot as usize].state.as_mut().map(SavedState::share_bytes);
         }
         turn.inputs.clear();
-        (turn.is_step, turn.error) = (false, None);
+        (turn.is_step, turn.error, turn.failed_batch_length) = (false, None, 0);
         // Also for a timer's turn, since `remove_excess` keeps the selection of any running turn.
         cell.step.iter_mut().for_each(|step| step.selection.clear());
         let is_isolating =
@@ -104,7 +166,7 @@ impl ShardHost {
             || self.inbox.is_congested()
             || cell.step.is_some()
             || cell.mailbox.parked_count > 0
-            || cell.mailbox.handled_count as usize >= MAX_BATCH_LENGTH;
+            || cell.mailbox.handled_count as usize >= MAX_TURN_MESSAGE_COUNT;
         turn.timer =
             if cell.schedule.is_timer_due { self.take_timer(now, slot, room, log) } else { None };
         self.cells[slot as usize].schedule.was_timer_turn = turn.timer.is_some();
@@ -117,21 +179,23 @@ impl ShardHost {
             }
             None => match self.discard_stale_votes(slot, limits, log) {
                 Ok(()) => {
-                    let max_count = if is_isolating { 1 } else { MAX_BATCH_LENGTH };
-                    self.take_messages(slot, max_count, room, log, turn);
+                    let max_count = if is_isolating { 1 } else { MAX_TURN_MESSAGE_COUNT };
+                    self.take_messages(slot, max_count, room, log, turn, buffers);
                 }
                 Err(error) => turn.error = Some(error),
             },
+        }
+        if let Some(failures) = &self.cells[slot as usize].failures {
+            turn.should_save |= failures.is_split(turn);
         }
         if self.cells[slot as usize].step.is_some() {
             let progress = log.image.actors[slot as usize].get_step_progress();
             turn.context.numbering.start_turn(progress, turn.is_step);
         }
-        true
     }
 
-    #[inline]
-    pub fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
+    #[inline(always)]
+    fn finish_turn(&mut self, now: Now, limits: &Limits, log: &mut ShardLog, turn: &mut Turn) {
         let slot = turn.owner.slot;
         let cell = &mut self.cells[slot as usize];
         cell.schedule.state = TurnState::Idle;
@@ -149,8 +213,8 @@ impl ShardHost {
                     }
                 }
             }
-            cell.schedule.is_behind =
-                turn.handled_count < turn.inputs.len() || turn.handled_count == MAX_BATCH_LENGTH;
+            cell.schedule.is_behind = turn.handled_count < turn.inputs.len()
+                || turn.handled_count == MAX_TURN_MESSAGE_COUNT;
             if let Some(failures) = &mut cell.failures {
                 failures.record_success(turn);
             }
@@ -243,12 +307,12 @@ impl ShardHost {
         room: Room<'_>,
         log: &ShardLog,
         turn: &mut Turn,
+        buffers: &mut InputBuffers,
     ) {
         let cell = &mut self.cells[slot as usize];
         let mailbox = &mut cell.mailbox;
         let to_input = |envelope: &Envelope| {
-            turn.buffers
-                .retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
+            buffers.retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
             (envelope.section, envelope.offset)
         };
         let Some(step) = &mut cell.step else {
@@ -364,19 +428,11 @@ impl ShardHost {
     /// Returns the actor to its last appended record. Its unrecorded messages run again.
     #[cold]
     fn roll_back(&mut self, slot: Slot, error: String, turn: &mut Turn) {
-        turn.behavior = None;
-        let cell = &mut self.cells[slot as usize];
+        let undone_count =
+            self.cells[slot as usize].mailbox.handled_count as usize + turn.inputs.len();
+        let cell = self.undo_turn(turn);
         let failures = cell.failures.get_or_insert_default();
-        let undone_count = mem::take(&mut cell.mailbox.handled_count) as usize + turn.inputs.len();
-        failures.isolated_count = failures.isolated_count.max(undone_count);
-        (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
-        cell.schedule.is_timer_due |= turn.timer.is_some();
-        let failure_count = match turn.timer {
-            Some(_) => &mut failures.timer_failure_count,
-            None => &mut failures.message_failure_count,
-        };
-        *failure_count += 1;
-        if *failure_count >= MAX_ATTEMPTS {
+        if failures.record_failure(turn, undone_count) {
             tracing::error!(actor = %cell.schedule.id, error, "suspended an actor");
             cell.schedule.state = TurnState::Suspended;
             failures.suspension_error = Some(error);
@@ -397,16 +453,5 @@ fn find_patch_error(turn: &Turn, log: &ShardLog) -> Option<String> {
         Ok(_) if reader.is_empty() => None,
         Ok(_) => Some("the saved patches are followed by other bytes".into()),
         Err(error) => Some(format!("the state was not saved: {error}")),
-    }
-}
-
-impl Failures {
-    fn record_success(&mut self, turn: &Turn) {
-        if turn.timer.is_some() {
-            self.timer_failure_count = 0;
-        } else if turn.handled_count > 0 {
-            self.message_failure_count = 0;
-            self.isolated_count = self.isolated_count.saturating_sub(turn.handled_count);
-        }
     }
 }

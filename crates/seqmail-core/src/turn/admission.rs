@@ -55,6 +55,8 @@ pub(crate) struct GroupRule {
     /// A client resolves its sends by its pairs' counts, and a step actor's voters are pairs, so a
     /// pair that ends at either is never reclaimed.
     pub is_reclaimable: bool,
+    /// `None` unless the group has a batch handler.
+    pub max_batch_length: Option<usize>,
 }
 
 #[derive(Default, PartialEq)]
@@ -94,6 +96,11 @@ impl Admission {
 
     pub fn is_reclaimable(&self, recipient: ActorId) -> bool {
         self.find_rule(recipient.group).is_some_and(|rule| rule.is_reclaimable)
+    }
+
+    #[inline]
+    pub fn get_max_batch_length(&self, group: GroupId) -> Option<usize> {
+        self.find_rule(group)?.max_batch_length
     }
 
     #[inline]

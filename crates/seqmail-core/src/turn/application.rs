@@ -1,12 +1,13 @@
 //! The type-erased actor types that a node runs.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 
-use super::{Messages, Timer, TurnContext};
+use super::{Call, Messages, Timer, TurnContext};
 use crate::id::GroupId;
 
 /// One live actor. An error or a panic rolls it back to its last recorded state.
-pub trait Behavior: Send {
+pub trait Behavior: Any + Send {
     /// Handles at least one of `messages`.
     fn handle_messages(
         &mut self,
@@ -48,6 +49,19 @@ pub struct Group {
     pub voter_groups: Vec<GroupId>,
     /// Builds the actor with a key from its saved state, or a new one if it has none.
     pub load: Box<LoadFunction>,
+    /// If present, it replaces the handlers of [`Behavior`].
+    pub batch_handler: Option<BatchHandler>,
+}
+
+type BatchFunction = dyn Fn(&mut [Call<'_>]) -> Result<(), String> + Send + Sync;
+
+/// Runs the turns of several actors of one shard in one call.
+pub struct BatchHandler {
+    /// The most turns in one call.
+    pub max_length: usize,
+    /// Gets at least one call, and all have the same kind of input. After an error or a panic, they
+    /// run again in halves.
+    pub handle: Box<BatchFunction>,
 }
 
 /// How a group's keys map to shards.

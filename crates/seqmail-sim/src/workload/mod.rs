@@ -15,8 +15,8 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::placement::ShardMap;
 use seqmail_core::time::{Instant, WallTime};
 use seqmail_core::turn::{
-    Application, Behavior, Group, Messages, Pacing, Placement, SaveFormat, Timer, TimerId,
-    TurnContext,
+    Application, BatchHandler, Behavior, Call, Group, Messages, Pacing, Placement, SaveFormat,
+    Timer, TimerId, TurnContext,
 };
 use serde::{Deserialize, Serialize};
 
@@ -162,7 +162,13 @@ impl SharedWorkload {
             };
             let voter_groups =
                 if group == STEP_GROUP { vec![STEP_GROUP, SOURCE_GROUP] } else { vec![] };
-            (group, Group { placement, voter_groups, load: Box::new(load) })
+            let workload = self.clone();
+            let batch_handler =
+                self.lock().config.max_batch_length.map(|max_length| BatchHandler {
+                    max_length,
+                    handle: Box::new(move |calls| workload.run_batch(calls)),
+                });
+            (group, Group { placement, voter_groups, load: Box::new(load), batch_handler })
         };
         let groups = [
             (HASH_GROUP, Placement::Hash),
@@ -171,6 +177,15 @@ impl SharedWorkload {
             (SOURCE_GROUP, Placement::Hash),
         ];
         Application { version: "simulator".into(), groups: groups.map(build_group).into() }
+    }
+
+    /// A call that never returns would block all of its actors, so a slow actor fails a shared one.
+    fn run_batch(&self, calls: &mut [Call<'_>]) -> Result<(), String> {
+        let is_slow = |call: &Call| self.lock().slow_actors.contains_key(&call.context.get_actor());
+        if calls.len() > 1 && calls.iter().any(is_slow) {
+            return Err("a slow actor shares the batch".into());
+        }
+        calls.iter_mut().try_for_each(Call::run)
     }
 
     /// Runs `check` inside a turn. A violation fails the turn and is left for the simulator.

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use seqmail_core::id::ActorId;
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 /// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
 pub(super) const MAX_WORKER_COUNT: usize = 512;
@@ -52,13 +52,13 @@ pub(super) struct Scheduler {
     role_counts: [usize; 5],
     slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
-    deferred_turns: [VecDeque<Box<Turn>>; 2],
+    deferred_turns: [VecDeque<Box<TurnBatch>>; 2],
 }
 
 pub(super) enum Task {
     Loop,
     Loans,
-    SlowTurn(Box<Turn>, Workload),
+    SlowTurn(Box<TurnBatch>, Workload),
 }
 
 /// Why a turn is slow.
@@ -146,11 +146,13 @@ impl Scheduler {
         self.slow_actors.clone()
     }
 
-    /// Takes the turn of a slow actor, for another thread. Returns false for any other actor.
+    /// Takes a batch that starts with a slow actor, for another thread. Returns false for any other.
     #[inline]
-    pub fn try_defer_turn(&mut self, turn: &mut Turn) -> bool {
-        let workload = self.get_workload(turn.get_actor());
-        workload.map(|workload| self.defer_turn(Box::new(std::mem::take(turn)), workload)).is_some()
+    pub fn try_defer_turns(&mut self, batch: &mut TurnBatch) -> bool {
+        let workload = self.get_workload(batch.get_first_actor());
+        workload
+            .map(|workload| self.defer_turn(Box::new(std::mem::take(batch)), workload))
+            .is_some()
     }
 
     /// Whether turns should run under loans. Longer turns run in parallel even within one shard.
@@ -189,7 +191,7 @@ impl Scheduler {
         true
     }
 
-    fn defer_turn(&mut self, turn: Box<Turn>, workload: Workload) {
+    fn defer_turn(&mut self, turn: Box<TurnBatch>, workload: Workload) {
         self.deferred_turns[workload as usize].push_back(turn);
         self.dispatch_deferred_turns();
     }

@@ -3,20 +3,21 @@
 use std::time::Duration;
 
 use seqmail_core::node::ShardLoan;
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::SlowActors;
 
-/// No lock is held from a successful `start_turn` until `finish_turn`.
+/// No lock is held from a successful `start_turns` until `finish_turns`.
 pub(super) trait TurnSource {
     /// Returns false if no turn can start. The turns of slow actors go to other threads.
-    fn start_turn(&mut self, turn: &mut Turn) -> Result<bool, Stopped>;
+    fn start_turns(&mut self, batch: &mut TurnBatch) -> Result<bool, Stopped>;
 
-    /// `is_late` is set if much time may have passed since the slice began.
-    fn finish_turn(
+    /// `duration` is the mean of the turns. `is_late` is set if much time may have passed since the
+    /// slice began.
+    fn finish_turns(
         &mut self,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
         duration: Option<Duration>,
         is_late: bool,
     ) -> Result<(), Stopped>;
@@ -45,10 +46,10 @@ impl<'a> NodeSource<'a> {
 
 impl TurnSource for NodeSource<'_> {
     #[inline(always)]
-    fn start_turn(&mut self, turn: &mut Turn) -> Result<bool, Stopped> {
+    fn start_turns(&mut self, batch: &mut TurnBatch) -> Result<bool, Stopped> {
         let state = self.state.as_mut().ok_or(Stopped)?;
-        while state.scheduler.allows_loop_turns() && state.core.start_turn(turn) {
-            if !state.scheduler.try_defer_turn(turn) {
+        while state.scheduler.allows_loop_turns() && state.core.start_turns(batch) {
+            if !state.scheduler.try_defer_turns(batch) {
                 self.state = None;
                 return Ok(true);
             }
@@ -57,20 +58,20 @@ impl TurnSource for NodeSource<'_> {
     }
 
     #[inline(always)]
-    fn finish_turn(
+    fn finish_turns(
         &mut self,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
         duration: Option<Duration>,
         is_late: bool,
     ) -> Result<(), Stopped> {
         let state = self.state.insert(self.runtime.lock_state()?);
         if let Some(duration) = duration {
-            state.core.record_turn_duration(turn.get_actor(), duration);
+            state.core.record_turn_duration(batch.get_first_actor(), duration);
         }
         if is_late {
             state.core.set_time(self.runtime.clock.get_now());
         }
-        state.finish_turn(turn);
+        state.finish_turns(batch);
         Ok(())
     }
 }
@@ -83,11 +84,11 @@ impl<'a> LoanSource<'a> {
 
 impl TurnSource for LoanSource<'_> {
     #[inline(always)]
-    fn start_turn(&mut self, turn: &mut Turn) -> Result<bool, Stopped> {
-        while !self.runtime.is_stopping() && self.loan.start_turn(turn) {
-            let may_be_slow =
-                !self.slow_actors.is_empty() && self.slow_actors.contains_key(&turn.get_actor());
-            if !(may_be_slow && self.runtime.lock_state()?.scheduler.try_defer_turn(turn)) {
+    fn start_turns(&mut self, batch: &mut TurnBatch) -> Result<bool, Stopped> {
+        while !self.runtime.is_stopping() && self.loan.start_turns(batch) {
+            let may_be_slow = !self.slow_actors.is_empty()
+                && self.slow_actors.contains_key(&batch.get_first_actor());
+            if !(may_be_slow && self.runtime.lock_state()?.scheduler.try_defer_turns(batch)) {
                 return Ok(true);
             }
         }
@@ -95,19 +96,19 @@ impl TurnSource for LoanSource<'_> {
     }
 
     #[inline(always)]
-    fn finish_turn(
+    fn finish_turns(
         &mut self,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
         duration: Option<Duration>,
         _is_late: bool,
     ) -> Result<(), Stopped> {
         if let Some(duration) = duration {
-            self.loan.record_turn_duration(turn.get_actor(), duration);
+            self.loan.record_turn_duration(batch.get_first_actor(), duration);
         }
-        if !self.loan.finish_turn(turn) {
+        if !self.loan.finish_turns(batch) {
             let mut state = self.runtime.lock_state()?;
             state.core.set_time(self.runtime.clock.get_now());
-            state.finish_turn(turn);
+            state.finish_turns(batch);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use seqmail_core::id::ActorId;
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 use super::runtime::{Runtime, State, StateGuard, Stopped};
 
@@ -16,15 +16,16 @@ pub trait TurnCheck: Send + Sync {
     /// Whether the turn of `actor` that has just returned needs [`Self::check_turns`].
     fn is_pending(&self, actor: ActorId) -> bool;
 
-    /// Returns the result of the pending turn of each of `actors`. An error fails that turn.
+    /// Returns the result of the last turn of each of `actors`. An error fails that turn. The
+    /// turns of a batch come together, even if only some are pending.
     fn check_turns(&self, actors: &[ActorId]) -> Vec<Result<(), String>>;
 }
 
 pub(super) struct UncheckedTurns {
     check: Option<Arc<dyn TurnCheck>>,
-    turns: Vec<Turn>,
+    turns: Vec<TurnBatch>,
     /// Finished turns, whose buffers are reused.
-    free_turns: Vec<Turn>,
+    free_turns: Vec<TurnBatch>,
     due_time: Instant,
 }
 
@@ -39,14 +40,17 @@ impl UncheckedTurns {
 }
 
 impl State {
-    /// Records the effects of `turn`, or moves it to the unchecked turns.
+    /// Records the effects of `batch`, or moves it to the unchecked turns.
     #[inline]
-    pub fn finish_turn(&mut self, turn: &mut Turn) {
+    pub fn finish_turns(&mut self, batch: &mut TurnBatch) {
         let UncheckedTurns { check, turns, free_turns, .. } = &mut self.unchecked_turns;
-        if check.as_ref().is_some_and(|check| check.is_pending(turn.get_actor())) {
-            turns.push(std::mem::replace(turn, free_turns.pop().unwrap_or_default()));
+        if check
+            .as_ref()
+            .is_some_and(|check| batch.iter_actors().any(|actor| check.is_pending(actor)))
+        {
+            turns.push(std::mem::replace(batch, free_turns.pop().unwrap_or_default()));
         } else {
-            self.core.finish_turn(turn);
+            self.core.finish_turns(batch);
         }
     }
 
@@ -67,17 +71,22 @@ impl Runtime {
         };
         let mut turns = std::mem::take(&mut state.unchecked_turns.turns);
         drop(state);
-        let actors: Vec<_> = turns.iter().map(Turn::get_actor).collect();
+        let actors: Vec<_> = turns.iter().flat_map(TurnBatch::iter_actors).collect();
         let start_time = Instant::now();
         let results = check.check_turns(&actors);
         let duration = start_time.elapsed();
-        assert_eq!(results.len(), turns.len(), "check_turns must return one result for each actor");
+        assert_eq!(
+            results.len(),
+            actors.len(),
+            "check_turns must return one result for each actor"
+        );
         let mut state = self.lock_state()?;
         state.core.set_time(self.clock.get_now());
-        for (turn, result) in turns.iter_mut().zip(results) {
-            result.unwrap_or_else(|error| turn.fail(error));
-            state.core.finish_turn(turn);
-            turn.release_buffers();
+        let mut results = results.into_iter();
+        for batch in &mut turns {
+            batch.apply_results(&mut results);
+            state.core.finish_turns(batch);
+            batch.release_buffers();
         }
         state.unchecked_turns.free_turns = turns;
         state.unchecked_turns.due_time = Instant::now() + duration * CHECK_INTERVAL_FACTOR;

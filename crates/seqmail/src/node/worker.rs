@@ -5,7 +5,7 @@ use std::sync::{Arc, TryLockError};
 use std::time::{Duration, Instant};
 
 use seqmail_core::id::ActorId;
-use seqmail_core::turn::Turn;
+use seqmail_core::turn::TurnBatch;
 
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
@@ -35,7 +35,7 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
         state = match task {
             Task::Loop => worker.run_loop(state)?,
             Task::Loans => worker.run_loans(state)?,
-            Task::SlowTurn(turn, _) => worker.run_slow_turn(state, turn)?,
+            Task::SlowTurn(batch, _) => worker.run_slow_turn(state, batch)?,
         };
         state.scheduler.end_task(index);
         runtime.interrupt_poll(&mut state);
@@ -62,7 +62,7 @@ impl<'a> Worker<'a> {
         if state.scheduler.has_global_lock() {
             return self.run_turns(state);
         }
-        let mut turn = Turn::default();
+        let mut batch = TurnBatch::default();
         loop {
             match self.runtime.io.try_lock() {
                 Ok(mut io) => state = io.as_mut().ok_or(Stopped)?.run_pass(self.runtime, state)?,
@@ -73,7 +73,7 @@ impl<'a> Worker<'a> {
                 Err(TryLockError::Poisoned(_)) => return Err(Stopped),
             }
             if state.can_start_turn() && !state.is_lending() {
-                match self.run_slice(state, &mut turn)? {
+                match self.run_slice(state, &mut batch)? {
                     ControlFlow::Continue(guard) => state = guard,
                     ControlFlow::Break(guard) => return Ok(guard),
                 }
@@ -83,13 +83,13 @@ impl<'a> Worker<'a> {
 
     /// Runs slices while turns are ready, beside the thread that does the I/O.
     fn run_turns(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
-        let (mut turn, mut woken_at) = (Turn::default(), Instant::now());
+        let (mut batch, mut woken_at) = (TurnBatch::default(), Instant::now());
         while state.can_start_turn() {
             if woken_at.elapsed() >= IO_WAKE_INTERVAL {
                 self.runtime.interrupt_poll(&mut state);
                 woken_at = Instant::now();
             }
-            match self.run_slice(state, &mut turn)? {
+            match self.run_slice(state, &mut batch)? {
                 ControlFlow::Continue(guard) => state = guard,
                 ControlFlow::Break(guard) => return Ok(guard),
             }
@@ -101,11 +101,11 @@ impl<'a> Worker<'a> {
     fn run_slice(
         &self,
         mut state: StateGuard<'a>,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
     ) -> Result<ControlFlow<StateGuard<'a>, StateGuard<'a>>, Stopped> {
         self.monitor.begin_slice(self.runtime, &mut state);
         let mut source = NodeSource::new(self.runtime, state);
-        let slice = self.run_source(&mut source, turn)?;
+        let slice = self.run_source(&mut source, batch)?;
         let mut state = source.into_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state = self.runtime.check_turns(state)?;
@@ -124,13 +124,13 @@ impl<'a> Worker<'a> {
 
     /// Runs a slice of one lent shard after another, while the node lends any.
     fn run_loans(&self, mut state: StateGuard<'a>) -> Result<StateGuard<'a>, Stopped> {
-        let mut turn = Turn::default();
+        let mut batch = TurnBatch::default();
         while let Some(loan) = state.borrow_shard(self.runtime) {
             let start_time = Instant::now();
             let mut source = LoanSource::new(self.runtime, loan, state.scheduler.get_slow_actors());
             self.monitor.begin_slice(self.runtime, &mut state);
             drop(state);
-            let slice = self.run_source(&mut source, &mut turn)?;
+            let slice = self.run_source(&mut source, &mut batch)?;
             let duration = start_time.elapsed();
             state = self.runtime.lock_state()?;
             self.monitor.end_slice(self.runtime, &mut state);
@@ -154,33 +154,35 @@ impl<'a> Worker<'a> {
     fn run_source(
         &self,
         source: &mut impl TurnSource,
-        turn: &mut Turn,
+        batch: &mut TurnBatch,
     ) -> Result<Option<Slice>, Stopped> {
         let (start_time, is_timed) = (Instant::now(), self.monitor.is_slice_timed());
         let (mut turn_count, mut last_actor, mut is_over) = (0_u32, None, false);
         let (mut sampled_duration, mut sample_count) = (Duration::ZERO, 0);
-        while !is_over && source.start_turn(turn)? {
-            turn_count += 1;
-            last_actor = Some(turn.get_actor());
-            let is_clock_due =
-                turn_count.is_power_of_two() || turn_count.is_multiple_of(CLOCK_STRIDE);
+        while !is_over && source.start_turns(batch)? {
+            let length = batch.get_length() as u32;
+            turn_count += length;
+            last_actor = Some(batch.get_first_actor());
+            let is_clock_due = length > 1
+                || turn_count.is_power_of_two()
+                || turn_count.is_multiple_of(CLOCK_STRIDE);
             let turn_start = (is_timed || is_clock_due).then(Instant::now);
-            self.run_turn(turn);
+            self.run_batch(batch);
             is_over = self.monitor.should_yield();
             let duration = match turn_start {
                 Some(turn_start) => {
                     let now = Instant::now();
                     sampled_duration += now - turn_start;
-                    sample_count += 1;
+                    sample_count += length;
                     is_over |= now - start_time >= SLICE_DURATION;
-                    Some(now - turn_start)
+                    Some((now - turn_start) / length)
                 }
                 // The slice's duration is also that of a turn that stalled it.
                 None => is_over.then(|| start_time.elapsed()),
             };
-            source.finish_turn(turn, duration, is_over)?;
+            source.finish_turns(batch, duration, is_over)?;
         }
-        turn.release_buffers();
+        batch.release_buffers();
         Ok(last_actor.map(|last_actor| Slice {
             last_actor,
             mean_turn_duration: sampled_duration / sample_count,
@@ -188,28 +190,31 @@ impl<'a> Worker<'a> {
     }
 
     #[inline]
-    fn run_turn(&self, turn: &mut Turn) {
-        self.marker.begin_turn(turn.get_actor(), turn.get_source());
-        turn.run(&self.runtime.application, self.monitor.get_yield_flag());
+    fn run_batch(&self, batch: &mut TurnBatch) {
+        match batch.get_length() {
+            1 => self.marker.begin_turn(batch.get_first_actor(), batch.get_source()),
+            _ => self.marker.begin_batch(batch.get_first_actor()),
+        }
+        batch.run(&self.runtime.application, self.monitor.get_yield_flag());
         self.marker.end_turn();
     }
 
     fn run_slow_turn(
         &self,
         mut state: StateGuard<'a>,
-        mut turn: Box<Turn>,
+        mut batch: Box<TurnBatch>,
     ) -> Result<StateGuard<'a>, Stopped> {
-        let actor = turn.get_actor();
+        let actor = batch.get_first_actor();
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
         let start_time = Instant::now();
-        self.run_turn(&mut turn);
+        self.run_batch(&mut batch);
         let duration = start_time.elapsed();
         state = self.runtime.lock_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
-        state.core.record_turn_duration(actor, duration);
-        state.finish_turn(&mut turn);
+        state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
+        state.finish_turns(&mut batch);
         state.scheduler.handle_slow_turn_end(self.index, actor, duration);
         Ok(state)
     }

@@ -27,6 +27,8 @@ const MARKER_COUNT: usize = 2 * MAX_WORKER_COUNT;
 const FILE_BYTES: usize = MARKER_COUNT * size_of::<Marker>();
 
 const RUNNING_FLAG: u64 = 1 << 32;
+/// The actor is only the first of several, so a signal is not counted against it.
+const BATCH_FLAG: u64 = 1 << 33;
 const SIGNAL_SHIFT: u32 = 16;
 
 pub(super) struct TurnMarkers {
@@ -38,7 +40,7 @@ pub(super) struct TurnMarkers {
 /// Aligned so that workers share no cache line.
 #[repr(C, align(64))]
 pub(super) struct Marker {
-    /// Zero between turns. Otherwise the actor's group, any fatal signal, and `RUNNING_FLAG`.
+    /// Zero between turns. Otherwise the actor's group, any fatal signal, and the flags.
     state: AtomicU64,
     key: AtomicU64,
     source: AtomicU64,
@@ -131,9 +133,19 @@ impl TurnMarkers {
 impl Marker {
     #[inline]
     pub fn begin_turn(&self, actor: ActorId, source: Option<NonZeroU64>) {
+        self.write(actor, source, RUNNING_FLAG);
+    }
+
+    #[inline]
+    pub fn begin_batch(&self, first_actor: ActorId) {
+        self.write(first_actor, None, RUNNING_FLAG | BATCH_FLAG);
+    }
+
+    #[inline]
+    fn write(&self, actor: ActorId, source: Option<NonZeroU64>, flags: u64) {
         self.source.store(source.map_or(0, NonZeroU64::get), Relaxed);
         self.key.store(actor.key, Relaxed);
-        self.state.store(RUNNING_FLAG | u64::from(actor.group), Relaxed);
+        self.state.store(flags | u64::from(actor.group), Relaxed);
         // The process can end at any instruction of the handler.
         compiler_fence(SeqCst);
     }
@@ -143,12 +155,15 @@ impl Marker {
         self.state.store(0, Relaxed);
     }
 
-    /// Returns the running actor, if there is one.
-    fn record_signal(&self, signal: u8) -> Option<ActorId> {
+    /// Returns the running actor, if there is one, and whether it is the first of a batch.
+    fn record_signal(&self, signal: u8) -> Option<(ActorId, bool)> {
         let (actor, ..) = self.read()?;
-        let state = RUNNING_FLAG | u64::from(signal) << SIGNAL_SHIFT | u64::from(actor.group);
-        self.state.store(state, Relaxed);
-        Some(actor)
+        let is_batch = self.state.load(Relaxed) & BATCH_FLAG != 0;
+        if !is_batch {
+            let state = RUNNING_FLAG | u64::from(signal) << SIGNAL_SHIFT | u64::from(actor.group);
+            self.state.store(state, Relaxed);
+        }
+        Some((actor, is_batch))
     }
 
     fn read(&self) -> Option<(ActorId, Incarnation, u8)> {

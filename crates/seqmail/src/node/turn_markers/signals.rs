@@ -87,11 +87,12 @@ extern "C" fn handle_signal(signal: c_int, info: *mut libc::siginfo_t, _: *mut c
             && (is_fault || (*info).si_pid() as u32 == state.process_id)
             && let Some(marker) =
                 libc::pthread_getspecific(state.marker_key).cast::<Marker>().as_ref()
-            && let Some(actor) = marker.record_signal(signal as u8)
+            && let Some((actor, is_batch)) = marker.record_signal(signal as u8)
         {
             let mut line = Cursor::new([0; 128]);
             let name = get_name(signal as u8).unwrap_or_default();
-            let _ = writeln!(line, "error: the handler of actor {actor} raised {name}");
+            let subject = if is_batch { "the batch that starts with" } else { "the handler of" };
+            let _ = writeln!(line, "error: {subject} actor {actor} raised {name}");
             libc::write(2, line.get_ref().as_ptr().cast(), line.position() as usize);
         }
         // A faulting instruction runs again, and so gives the previous action its true address.

@@ -1,0 +1,128 @@
+//! A turn as its handler sees it.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use bytes::Bytes;
+
+use super::{Behavior, Timer, TurnContext};
+use crate::format::message::Message;
+use crate::prefetch::prefetch_line;
+
+/// How many messages ahead of the handler their payloads are loaded.
+pub(crate) const MESSAGE_PREFETCH_DISTANCE: usize = 10;
+
+/// The arguments of one turn's handler.
+pub struct Call<'a> {
+    pub behavior: &'a mut dyn Behavior,
+    pub context: &'a mut TurnContext,
+    pub input: Input<'a>,
+    /// A batch handler sets this to fail only this turn.
+    pub error: Option<String>,
+}
+
+/// What a turn handles.
+pub enum Input<'a> {
+    Messages(Messages<'a>),
+    Timer(Timer),
+    /// One vote from each voter, sorted by sender.
+    Step(Messages<'a>),
+}
+
+/// The messages of a turn, in pair order. Those that are not taken stay in the mailbox.
+#[derive(Clone)]
+pub struct Messages<'a> {
+    buffers: &'a [Bytes],
+    inputs: &'a [(u32, u32)],
+    taken_count: usize,
+    should_yield: &'a AtomicBool,
+}
+
+/// How far a copy of [`Messages`] has been read.
+#[derive(Clone, Copy)]
+pub struct MessageCursor {
+    inputs: *const (u32, u32),
+    taken_count: usize,
+}
+
+impl Call<'_> {
+    /// Calls the behavior's own handler for the input.
+    #[inline(always)]
+    pub fn run(&mut self) -> Result<(), String> {
+        match &mut self.input {
+            Input::Messages(messages) => self.behavior.handle_messages(self.context, messages),
+            Input::Timer(timer) => self.behavior.handle_timer(self.context, *timer),
+            Input::Step(votes) => self.behavior.handle_step(self.context, votes),
+        }
+    }
+
+    /// Returns the number of messages that the handler has consumed.
+    #[inline(always)]
+    pub(super) fn into_outcome(self) -> Result<usize, String> {
+        self.error.map_or(Ok(()), Err)?;
+        match self.input {
+            Input::Messages(Messages { taken_count: 0, .. }) => {
+                Err("the batch handler returned without taking a message".into())
+            }
+            Input::Messages(messages) => Ok(messages.taken_count),
+            Input::Timer(_) => Ok(0),
+            Input::Step(votes) => Ok(votes.inputs.len()),
+        }
+    }
+}
+
+impl<'a> Messages<'a> {
+    #[inline(always)]
+    pub(super) fn new(
+        buffers: &'a [Bytes],
+        inputs: &'a [(u32, u32)],
+        should_yield: &'a AtomicBool,
+    ) -> Self {
+        Self { buffers, inputs, taken_count: 0, should_yield }
+    }
+
+    #[inline]
+    pub fn get_cursor(&self) -> MessageCursor {
+        MessageCursor { inputs: self.inputs.as_ptr(), taken_count: self.taken_count }
+    }
+
+    /// # Panics
+    ///
+    /// If `cursor` is of another turn's messages.
+    #[inline]
+    pub fn set_cursor(&mut self, cursor: MessageCursor) {
+        assert!(cursor.inputs == self.inputs.as_ptr(), "two turns have exchanged their inputs");
+        self.taken_count = cursor.taken_count;
+    }
+}
+
+impl<'a> Iterator for Messages<'a> {
+    type Item = Message<'a>;
+
+    #[inline(always)]
+    fn next(&mut self) -> Option<Message<'a>> {
+        let &(buffer, offset) = self.inputs.get(self.taken_count)?;
+        if self.taken_count > 0 && self.should_yield.load(Ordering::Relaxed) {
+            return None;
+        }
+        if let Some(&(buffer, offset)) =
+            self.inputs.get(self.taken_count + MESSAGE_PREFETCH_DISTANCE)
+        {
+            prefetch_message(&self.buffers[buffer as usize], offset);
+        }
+        self.taken_count += 1;
+        Some(Message::read_validated(&self.buffers[buffer as usize], offset))
+    }
+
+    /// The upper bound is exact for a step.
+    fn size_hint(&self) -> (usize, Option<usize>) {
+        (0, Some(self.inputs.len() - self.taken_count))
+    }
+}
+
+/// Loads as much as a typical message fills. Its length is not known without a cache miss.
+#[inline(always)]
+pub(crate) fn prefetch_message(buffer: &[u8], offset: u32) {
+    for distance in [0, 64, 128, 192, 208] {
+        prefetch_line(buffer.as_ptr().wrapping_add(offset as usize + distance));
+    }
+}
