@@ -3,7 +3,7 @@
 use anyhow::Result;
 use bytemuck::cast_slice;
 use fastrand::Rng;
-use seqmail_bench::mesh::lock_step::{Cell, Computation, read_vote};
+use seqmail_bench::mesh::lock_step::{Cell, Computation, Output, StepSettings, read_vote};
 use seqmail_bench::mesh::voter::{VoteSink, Voter};
 use seqmail_bench::mesh::workload::Workload;
 use seqmail_bench::verify::{LedgerAudit, ReferenceRun, Totals, Violations};
@@ -102,8 +102,8 @@ impl MeshActor for Cell {
     #[inline]
     fn send_votes(&mut self, key: u32, payloads: &mut Column, _: &mut Rng, buffer: &mut Vec<u8>) {
         self.vote_count += 1;
-        if self.computation.get_vote().is_some() {
-            self.computation.write_vote(&self.workload, key, buffer);
+        if self.computation.output.get_vote().is_some() {
+            self.computation.output.write_vote(&self.workload, key, buffer);
         } else {
             buffer.resize(self.workload.payload_bytes as usize, 0);
             buffer[..EMPTY_VOTE_PREFIX.len()].copy_from_slice(&EMPTY_VOTE_PREFIX);
@@ -113,7 +113,7 @@ impl MeshActor for Cell {
 
     #[inline]
     fn handle_votes<'a>(&mut self, votes: impl Iterator<Item = (u32, &'a [u8])>) {
-        let step = self.computation.step_count;
+        let step = self.computation.output.step_count;
         self.computation.run_step(votes.map(|(sender, vote)| {
             self.handled_count += 1;
             if vote.starts_with(&EMPTY_VOTE_PREFIX) {
@@ -127,7 +127,7 @@ impl MeshActor for Cell {
 
     #[inline]
     fn save_changes(&self, states: &mut Column) {
-        let Computation { value, step_count, digest, model } = &self.computation;
+        let Computation { output: Output { value, step_count, digest }, model } = &self.computation;
         states.append_item([
             cast_slice(&[value.to_bits(), *digest, self.handled_count]),
             cast_slice(&[*step_count, self.error_count]),
@@ -143,11 +143,11 @@ impl MeshActor for Cell {
         workload: Workload,
         states: impl Iterator<Item = &'a Vec<u8>>,
     ) -> Result<(Totals, Violations)> {
-        let mut reference = ReferenceRun::new(workload);
+        let mut reference = ReferenceRun::new(workload, StepSettings::default());
         let (mut totals, mut violations) = Default::default();
         for (key, state) in workload.get_keys().zip(states) {
             let cell: Self = postcard::from_bytes(state)?;
-            reference.advance_to(cell.computation.step_count);
+            reference.advance_to(cell.computation.output.step_count);
             reference.check_cell(key, &cell, &mut totals, &mut violations);
         }
         Ok((totals, violations))

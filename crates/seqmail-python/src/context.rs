@@ -2,9 +2,9 @@
 
 use std::ptr::NonNull;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
-use pyo3::exceptions::{PyRuntimeError, PyTypeError};
+use pyo3::exceptions::{PyRuntimeError, PyTypeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use seqmail::{ActorId, Refusals, SendError, TimerId};
@@ -141,6 +141,23 @@ impl Context {
     /// Makes `step` the actor's next step, so that it can join a model that is already running.
     fn skip_to_step(&self, step: u64) -> PyResult<()> {
         self.use_context(|context| context.skip_to_step(step))
+    }
+
+    /// Delays the actor's votes for `actor_type` by `delay` steps. Its vote before the first step,
+    /// which must follow this call, is for each of the first `delay` steps.
+    fn set_vote_delay(&self, actor_type: &Bound<'_, PyAny>, delay: u64) -> PyResult<()> {
+        let group = extract_group(actor_type)?;
+        self.use_context(|context| context.set_vote_delay_to(group, delay))
+    }
+
+    /// Limits the actor to `rate` steps a second. `None`, the default, removes the limit.
+    fn set_step_rate(&self, rate: Option<f64>) -> PyResult<()> {
+        let rate = rate.unwrap_or(f64::INFINITY);
+        let period = Duration::try_from_secs_f64(rate.recip()).ok().filter(|_| rate > 0.0);
+        let period = period.ok_or_else(|| {
+            PyValueError::new_err(format!("rate must be a positive number or None, not {rate}"))
+        })?;
+        self.use_context(|context| context.set_step_period(period))
     }
 
     /// Appends `output` to the durable inbox of the client `client_name`, exactly once.

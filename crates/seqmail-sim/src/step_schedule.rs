@@ -24,6 +24,7 @@ fn draw_config(seed: u64) -> WorldConfig {
         *graph = StepGraph::draw(rng);
     }
     graph.step_count = 40;
+    graph.step_period /= 8;
     for vertex in &mut graph.vertices {
         vertex.step_time /= 8;
         if rng.draw_bool(0.4) {

@@ -122,6 +122,26 @@ impl Context<'_> {
         self.turn.skip_to_step(step);
     }
 
+    /// Delays the running step actor's votes for `A` by `delay` steps, from 1 to [`MAX_VOTE_DELAY`]:
+    /// its vote in step `n` is for step `n + delay`, and its vote before the first step is for each
+    /// of the first `delay` steps. Call it before that vote, or the turn fails.
+    ///
+    /// [`MAX_VOTE_DELAY`]: crate::MAX_VOTE_DELAY
+    pub fn set_vote_delay<A: StepActor>(&mut self, delay: u64) {
+        self.set_vote_delay_to(A::GROUP, delay);
+    }
+
+    /// Like [`Context::set_vote_delay`], for the actors of `group`.
+    pub fn set_vote_delay_to(&mut self, group: GroupId, delay: u64) {
+        self.turn.set_vote_delay(group, delay);
+    }
+
+    /// Limits the running step actor to one step in each `period` of the wall clock: 100 ms gives
+    /// 10 Hz. Steps that a stall has cost are not made up. Zero, the default, removes the limit.
+    pub fn set_step_period(&mut self, period: Duration) {
+        self.turn.set_step_period(period);
+    }
+
     /// Replaces the actors whose votes make the running step actor's next steps. Each step discards
     /// the votes that other actors have sent for it. A voter outside `VOTER_GROUPS` fails the turn.
     pub fn set_voters(&mut self, voters: impl IntoIterator<Item = impl Into<ActorId>>) {

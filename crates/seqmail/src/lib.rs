@@ -44,7 +44,7 @@ pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{Assignment, Member, RunPhase, RunState, ShardHealth, Table};
 pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus, summarize_error};
-pub use seqmail_core::turn::{Pacing, Placement, SaveFormat, SendError, TimerId};
+pub use seqmail_core::turn::{MAX_VOTE_DELAY, Pacing, Placement, SaveFormat, SendError, TimerId};
 
 pub use actor::{Actor, Batch};
 pub use address::Address;

@@ -1,6 +1,9 @@
 //! The `lock-step` profile: step actors that run as fast as their votes arrive.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::mem;
+use std::time::Duration;
 
 use fastrand::Rng;
 use seqmail::{Actor, ActorId, Address, Context, StepActor, Timer, TrackedBuffer, Votes};
@@ -16,25 +19,43 @@ use super::workload::{Workload, read_clock, to_system_time};
 /// A vote is the cell's value, then the checksummed bytes of an ordinary vote.
 pub const MIN_STEP_VOTE_BYTES: usize = size_of::<f64>() + MIN_VOTE_BYTES;
 
-/// The deterministic part of a cell, which the single-process reference runs too.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Computation {
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct StepSettings {
+    pub vote_delay: u32,
+    /// In microseconds. 0 if the steps have no rate limit.
+    pub step_period: u64,
+}
+
+/// The result of a cell's latest step, which determines its vote.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Output {
     pub value: f64,
     pub step_count: u32,
     /// Covers every earlier `value`.
     pub digest: u64,
+}
+
+/// The deterministic part of a cell, which the single-process reference runs too.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Computation {
+    pub output: Output,
     pub model: TrackedBuffer<u64>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Cell {
     pub workload: Workload,
+    pub settings: StepSettings,
     pub recipients: Vec<u32>,
+    /// Empty from the first vote on.
+    pub initial_voters: Vec<u32>,
     pub final_step_count: u32,
     /// Votes that were refused, or that had a wrong checksum, sender or step.
     pub error_count: u32,
-    /// For each recipient. One more than the steps, except while the cell waits for `Finish`.
+    /// For each recipient. It exceeds the steps by the vote delay, until the window ends.
     pub vote_count: u32,
+    /// The votes that wait for `Finish`.
+    pub unsent_outputs: VecDeque<Output>,
     pub handled_count: u64,
     pub measured_step_count: u32,
     pub last_step_time: u64,
@@ -42,20 +63,20 @@ pub struct Cell {
     pub computation: Computation,
 }
 
-impl Computation {
-    pub fn new(workload: &Workload, key: u32) -> Self {
-        let mut rng = Rng::with_seed(workload.seed ^ u64::from(key - workload.first_key) << 32);
-        let model = create_model(workload.state_bytes, &mut rng);
-        Self { value: rng.f64(), model, ..Self::default() }
+impl Default for StepSettings {
+    fn default() -> Self {
+        Self { vote_delay: 1, step_period: 0 }
     }
+}
 
+impl Output {
     /// One vote in 16 is empty.
     #[inline]
     pub fn get_vote(&self) -> Option<f64> {
         (self.digest >> 60 != 1).then_some(self.value)
     }
 
-    /// Makes `buffer` the next step's vote of the cell `sender`, if that vote is not empty.
+    /// Makes `buffer` the vote of the cell `sender`, if that vote is not empty.
     #[inline]
     pub fn write_vote(&self, workload: &Workload, sender: u32, buffer: &mut Vec<u8>) {
         buffer.resize(workload.payload_bytes as usize, 0);
@@ -65,22 +86,31 @@ impl Computation {
         let mut rng = Rng::with_seed(self.digest);
         header.write_prefixed_vote(self.value.to_bits(), rest, &mut rng, workload.is_exact());
     }
+}
+
+impl Computation {
+    pub fn new(workload: &Workload, key: u32) -> Self {
+        let mut rng = Rng::with_seed(workload.seed ^ u64::from(key - workload.first_key) << 32);
+        let model = create_model(workload.state_bytes, &mut rng);
+        Self { output: Output { value: rng.f64(), ..Output::default() }, model }
+    }
 
     /// The fold is chaotic, so a missing, repeated or reordered vote changes every later value.
     #[inline]
     pub fn run_step(&mut self, votes: impl Iterator<Item = Option<f64>>) {
+        let Output { value, step_count, digest } = &mut self.output;
         for vote in votes {
-            let sum = self.value * 3.7 + vote.unwrap_or(std::f64::consts::FRAC_1_PI);
-            self.value = sum - f64::from(sum as i32);
+            let sum = *value * 3.7 + vote.unwrap_or(std::f64::consts::FRAC_1_PI);
+            *value = sum - f64::from(sum as i32);
         }
-        self.digest = (self.digest ^ self.value.to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
-        self.step_count += 1;
-        update_model(&mut self.model, &mut Rng::with_seed(self.digest));
+        *digest = (*digest ^ value.to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        *step_count += 1;
+        update_model(&mut self.model, &mut Rng::with_seed(*digest));
     }
 
     pub fn is_bit_identical(&self, other: &Self) -> bool {
-        let list_fields = |it: &Self| (it.value.to_bits(), it.step_count, it.digest);
-        list_fields(self) == list_fields(other) && self.model == other.model
+        let list_fields = |it: Output| (it.value.to_bits(), it.step_count, it.digest);
+        list_fields(self.output) == list_fields(other.output) && self.model == other.model
     }
 }
 
@@ -111,12 +141,12 @@ impl Actor for Cell {
     fn handle(&mut self, context: &mut Context, _: ActorId, command: &Command) {
         let key = context.get_key() as u32;
         match command {
-            Command::Start { workload, voters } => {
-                self.workload = *workload;
+            Command::Start { workload, voters, settings } => {
+                (self.workload, self.settings) = (*workload, *settings);
                 self.computation = Computation::new(workload, key);
                 self.recipients = compute_neighbors(workload, key);
                 self.recipients.extend(voters.contains(&key).then_some(key));
-                context.set_voters(voters.iter().map(to_address));
+                self.initial_voters = voters.clone();
             }
             Command::Finish { step_count } => self.final_step_count = *step_count,
             Command::Cancel => self.workload.is_cancelled = 1,
@@ -125,7 +155,14 @@ impl Actor for Cell {
     }
 
     fn handle_timer(&mut self, context: &mut Context, _: Timer) {
-        self.send_due_vote(context, read_clock());
+        if self.vote_count == 0 {
+            context.set_voters(mem::take(&mut self.initial_voters).iter().map(to_address));
+            context.set_step_period(Duration::from_micros(self.settings.step_period));
+            context.set_vote_delay::<Self>(self.settings.vote_delay.into());
+            self.vote_count = self.settings.vote_delay;
+            self.send_vote(context, self.computation.output);
+        }
+        self.send_due_votes(context, read_clock());
     }
 }
 
@@ -133,9 +170,9 @@ impl StepActor for Cell {
     type Vote = [u8];
 
     fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, [u8]>) {
-        // Every voter can be ready before this cell's own timer has fired.
-        self.send_vote_once(context);
-        let (step, mut vote_count) = (self.computation.step_count, 0);
+        let step =
+            (self.computation.output.step_count + 1).saturating_sub(self.settings.vote_delay);
+        let mut vote_count = 0;
         self.computation.run_step(votes.map(|(voter, vote)| {
             vote_count += 1;
             let value = read_vote(vote?, voter.key, step);
@@ -143,40 +180,37 @@ impl StepActor for Cell {
             value
         }));
         let now = read_clock();
-        let previous_time = std::mem::replace(&mut self.last_step_time, now);
+        let previous_time = mem::replace(&mut self.last_step_time, now);
         self.handled_count += u64::from(vote_count);
         self.meter.record_votes(&self.workload, previous_time, now, vote_count);
         self.measured_step_count += u32::from(self.workload.get_measured_window().contains(&now));
-        self.send_due_vote(context, now);
+        self.unsent_outputs.push_back(self.computation.output);
+        self.send_due_votes(context, now);
     }
 }
 
 impl Cell {
-    fn send_due_vote(&mut self, context: &mut Context, now: u64) {
+    fn send_due_votes(&mut self, context: &mut Context, now: u64) {
         let is_running = now < self.workload.get_measured_window().end;
-        if (is_running || self.vote_count < self.final_step_count)
+        while (is_running || self.vote_count < self.final_step_count)
             && self.workload.is_cancelled == 0
+            && let Some(output) = self.unsent_outputs.pop_front()
         {
-            self.send_vote_once(context);
+            self.vote_count += 1;
+            self.send_vote(context, output);
         }
     }
 
-    /// Sends the vote for the next step, unless it has been sent.
-    fn send_vote_once(&mut self, context: &mut Context) {
+    fn send_vote(&mut self, context: &mut Context, output: Output) {
         thread_local! {
             static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
         }
-        let step_count = self.computation.step_count;
-        if self.vote_count > step_count {
-            return;
-        }
-        self.vote_count += 1;
         let recipients = self.recipients.iter().map(to_address);
-        let result = match self.computation.get_vote() {
-            None => context.send_empty_vote_for_step(step_count.into(), recipients),
+        let result = match output.get_vote() {
+            None => context.send_empty_vote(recipients),
             Some(_) => BUFFER.with_borrow_mut(|buffer| {
-                self.computation.write_vote(&self.workload, context.get_key() as u32, buffer);
-                context.send_vote_for_step(step_count.into(), recipients, buffer)
+                output.write_vote(&self.workload, context.get_key() as u32, buffer);
+                context.send_vote(recipients, buffer)
             }),
         };
         self.error_count += result.err().map_or(0, |refusals| refusals.0.len() as u32);
@@ -187,7 +221,7 @@ fn to_address(key: &u32) -> Address<Cell> {
     Address::new((*key).into())
 }
 
-/// Returns `None` unless `vote` is an intact vote of `voter` for `step`.
+/// Returns `None` unless `vote` is an intact vote of `voter` after `step` steps.
 #[inline]
 pub fn read_vote(vote: &[u8], voter: u64, step: u32) -> Option<f64> {
     let (value, rest) = vote.split_first_chunk()?;

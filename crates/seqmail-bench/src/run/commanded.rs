@@ -40,7 +40,7 @@ pub fn start_actors(mesh: &Mesh) -> Result<()> {
         if workload.profile == Profile::LockStep { compute_voters(&workload) } else { vec![] };
     send_commands(mesh, |key| {
         let voters = voters.get((key - workload.first_key) as usize).cloned().unwrap_or_default();
-        Command::Start { workload, voters }
+        Command::Start { workload, voters, settings: mesh.step_settings }
     })
 }
 
@@ -68,7 +68,8 @@ pub fn send_commands(mesh: &Mesh, build_command: impl Fn(u32) -> Command) -> Res
 /// Reads the cells, has them all continue to the furthest one's step, and compares them with the
 /// reference. Until they have, there are violations.
 pub fn build_cell_audit(mesh: &Mesh) -> impl FnMut() -> Result<(Totals, Violations)> {
-    let (mut reference, mut final_step_count) = (ReferenceRun::new(mesh.workload), 0);
+    let (mut reference, mut final_step_count) =
+        (ReferenceRun::new(mesh.workload, mesh.step_settings), 0);
     move || {
         let (mut totals, mut violations) = (Totals::default(), Violations::default());
         let mut step_count = final_step_count;

@@ -15,7 +15,7 @@ use crate::mesh::actor::{Control, VoterActor, build_app};
 use crate::mesh::churn::ChurnActor;
 use crate::mesh::command::Command;
 use crate::mesh::graph::compute_neighbors;
-use crate::mesh::lock_step::Cell;
+use crate::mesh::lock_step::{Cell, StepSettings};
 use crate::mesh::voter::{Header, Voter};
 use crate::mesh::workload::{Profile, Workload, read_clock};
 use crate::verify::{LedgerAudit, Totals, Violations};
@@ -34,6 +34,7 @@ pub struct Outcome {
 pub struct Mesh {
     pub client: Client,
     pub workload: Workload,
+    pub step_settings: StepSettings,
 }
 
 pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
@@ -233,7 +234,7 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
     client.query_nodes(&[])?;
     let start_delay = START_DELAY + START_DELAY_PER_ACTOR * u64::from(workload.actor_count);
     workload.start_time = read_clock() + start_delay;
-    Ok((Mesh { client, workload }, node_count))
+    Ok((Mesh { client, workload, step_settings: run.options.build_step_settings() }, node_count))
 }
 
 /// Returns the first key after the group's earlier runs. Fails if one of them is still ticking.

@@ -8,11 +8,13 @@ use clap::{Parser, value_parser};
 
 use super::faults::{Fault, validate_faults};
 use crate::mesh::irregular::Share;
-use crate::mesh::lock_step::MIN_STEP_VOTE_BYTES;
+use crate::mesh::lock_step::{MIN_STEP_VOTE_BYTES, StepSettings};
 use crate::mesh::vote::MIN_VOTE_BYTES;
 use crate::mesh::workload::{
     EXACT_VOTES, MAX_PAYLOAD_FACTOR, MAX_VOTES_PER_NEIGHBOR, Profile, TYPED_VOTES, Workload,
 };
+
+const MAX_DELAY: i64 = seqmail::MAX_VOTE_DELAY as i64;
 
 #[derive(Clone, Debug, Parser)]
 pub struct BenchOptions {
@@ -66,6 +68,12 @@ pub struct BenchOptions {
     /// Compare every byte of each vote instead of its checksum. Any --fault implies it
     #[arg(long)]
     pub exact: bool,
+    /// For `lock-step`: step n takes the votes of step n - STEPS [default: 1]
+    #[arg(long, value_name = "STEPS", value_parser = value_parser!(u32).range(1..=MAX_DELAY))]
+    pub vote_delay: Option<u32>,
+    /// For `lock-step`: the most steps per second [default: no limit]
+    #[arg(long)]
+    pub step_rate: Option<f64>,
     /// Local nodes that share a machine label, and fail together
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     pub nodes_per_machine: u32,
@@ -222,6 +230,13 @@ impl BenchOptions {
         })
     }
 
+    pub fn build_step_settings(&self) -> StepSettings {
+        StepSettings {
+            vote_delay: self.vote_delay.unwrap_or(1),
+            step_period: self.step_rate.map_or(0, |rate| (1e6 / rate).round() as u64),
+        }
+    }
+
     pub fn get_timeout(&self) -> Duration {
         self.timeout.unwrap_or(Duration::from_secs(if self.connect.is_some() { 600 } else { 60 }))
     }
@@ -262,6 +277,13 @@ impl BenchOptions {
                     && self.large_bytes.is_none()),
             "--typed needs --payload-bytes {payload_bytes} to be a multiple of 8 up to {MAX_TYPED_BYTES}, and no --large-bytes"
         );
+        ensure!(
+            profile == Profile::LockStep || (self.vote_delay.is_none() && self.step_rate.is_none()),
+            "--vote-delay and --step-rate need --profile lock-step"
+        );
+        if let Some(rate) = self.step_rate {
+            ensure!((0.1..=10_000.0).contains(&rate), "--step-rate {rate} is not in 0.1..=10000");
+        }
         let step_vote_bytes = MIN_STEP_VOTE_BYTES as i64..MAX_PAYLOAD_BYTES;
         ensure!(
             profile != Profile::LockStep || step_vote_bytes.contains(&payload_bytes.into()),

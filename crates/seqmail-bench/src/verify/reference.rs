@@ -1,31 +1,37 @@
 //! Compares the cells of a `lock-step` run with the same computation in a single thread.
 
+use std::collections::VecDeque;
+
 use super::{Totals, Violation, Violations};
-use crate::mesh::lock_step::{Cell, Computation, compute_voters};
+use crate::mesh::lock_step::{Cell, Computation, StepSettings, compute_voters};
 use crate::mesh::workload::Workload;
 
 pub struct ReferenceRun {
     workload: Workload,
     voters: Vec<Vec<u32>>,
     computations: Vec<Computation>,
+    /// Each cell's vote, for each of the next `vote_delay` steps.
+    votes: VecDeque<Vec<Option<f64>>>,
     step_count: u32,
 }
 
 impl ReferenceRun {
-    pub fn new(workload: Workload) -> Self {
-        let computations =
+    pub fn new(workload: Workload, settings: StepSettings) -> Self {
+        let computations: Vec<_> =
             workload.get_keys().map(|key| Computation::new(&workload, key)).collect();
-        Self { workload, voters: compute_voters(&workload), computations, step_count: 0 }
+        let votes = vec![list_votes(&computations); settings.vote_delay as usize].into();
+        Self { workload, voters: compute_voters(&workload), computations, votes, step_count: 0 }
     }
 
     /// Does nothing if the reference has run that many steps.
     pub fn advance_to(&mut self, step_count: u32) {
         while self.step_count < step_count {
-            let votes: Vec<_> = self.computations.iter().map(Computation::get_vote).collect();
+            let votes = self.votes.pop_front().expect("vote_delay is at least 1");
             let get_vote = |voter: &u32| votes[(voter - self.workload.first_key) as usize];
             for (computation, voters) in self.computations.iter_mut().zip(&self.voters) {
                 computation.run_step(voters.iter().map(get_vote));
             }
+            self.votes.push_back(list_votes(&self.computations));
             self.step_count += 1;
         }
     }
@@ -43,7 +49,7 @@ impl ReferenceRun {
         totals.add_meter(cell.meter);
         totals.max_vote_gap = totals.max_latency;
         let reference = &self.computations[(actor - self.workload.first_key) as usize];
-        let (actual, expected) = (cell.computation.step_count, self.step_count);
+        let (actual, expected) = (cell.computation.output.step_count, self.step_count);
         if cell.error_count > 0 {
             violations.push(Violation::CorruptMessages { actor, count: cell.error_count });
         } else if actual != expected || cell.vote_count != expected {
@@ -54,6 +60,10 @@ impl ReferenceRun {
     }
 }
 
+fn list_votes(computations: &[Computation]) -> Vec<Option<f64>> {
+    computations.iter().map(|computation| computation.output.get_vote()).collect()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -62,13 +72,13 @@ mod tests {
     fn one_swap_drop_or_lost_model_change_is_caught() {
         let workload =
             Workload { actor_count: 20, fan_out: 5, state_bytes: 4096, ..Default::default() };
-        let mut reference = ReferenceRun::new(workload);
+        let mut reference = ReferenceRun::new(workload, StepSettings::default());
         let (initial, voters) = (reference.computations.clone(), reference.voters[0].clone());
         reference.advance_to(1);
         let count_violations = |change_votes: fn(&mut Vec<_>),
                                 change_state: fn(&mut Computation)| {
             let mut votes =
-                voters.iter().map(|voter| initial[*voter as usize].get_vote()).collect();
+                voters.iter().map(|voter| initial[*voter as usize].output.get_vote()).collect();
             change_votes(&mut votes);
             let mut cell =
                 Cell { vote_count: 1, computation: initial[0].clone(), ..Cell::default() };
@@ -82,6 +92,9 @@ mod tests {
         assert_eq!(count_violations(|votes| votes.swap(0, 1), |_| {}), 1);
         assert_eq!(count_violations(|votes| votes[0] = None, |_| {}), 1);
         assert_eq!(count_violations(|_| {}, |state| state.model[100] ^= 1), 1);
-        assert_eq!(count_violations(|_| {}, |state| state.value = state.value.next_up()), 1);
+        assert_eq!(
+            count_violations(|_| {}, |state| state.output.value = state.output.value.next_up()),
+            1
+        );
     }
 }

@@ -23,6 +23,8 @@ fn impossible_arguments_are_rejected() {
         ("--rewire-period 5", "--rewire-share"),
         ("--rewire-share 0.1 --slow-actors 1", "cannot be used with"),
         ("--profile lock-step --skip-share 0.1", "takes none of"),
+        ("--vote-delay 2", "need --profile lock-step"),
+        ("--profile lock-step --step-rate 0", "--step-rate 0 is not in"),
         ("--fault kill", "expected KIND@SECONDS"),
         ("--fault crash@1", "the kind \"crash\""),
         ("--fault kill@-1", "not a number of seconds"),

@@ -97,6 +97,11 @@ fn kill_waits_until_the_cluster_has_recovered_from_a_restart() {
 }
 
 #[test]
+fn delayed_and_rate_limited_steps_match_the_reference_through_a_kill() {
+    run_bench("--profile lock-step --vote-delay 3 --step-rate 200 --duration 2 --fault kill@1");
+}
+
+#[test]
 fn churn_is_verified_through_a_kill() {
     let report = run_bench("--profile churn --duration 2 --fault kill@1");
     assert_eq!(report["sent"], 100 * 25 * 20);

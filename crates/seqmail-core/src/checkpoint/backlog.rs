@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Auditor, Record};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::turn::Application;
+use crate::turn::{Application, StepProgress};
 
 /// Takes a cut's records in order.
 #[derive(Default)]
@@ -15,15 +15,18 @@ pub struct BacklogCounter {
 
 struct StepActor {
     next_step: u64,
+    progress: StepProgress,
     /// Sorted.
     voters: Vec<ActorId>,
     /// The voters that have a queued vote.
     present_count: usize,
-    /// One of them that is no step actor. Its vote is input, and not a result of the last step.
+    /// One of them that is no step actor or has run more steps. Its vote is input, and not a result
+    /// of the last step.
     input_voter: Option<ActorId>,
 }
 
-/// The queued messages, without outputs and without the votes for the step after an actor's last.
+/// The queued messages, without outputs and without the votes for the step after an actor's last, or
+/// for as many steps after it as their vote delay.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Backlog {
     pub message_count: u64,
@@ -45,8 +48,10 @@ impl BacklogCounter {
                 Some(progress) => progress.next_step,
                 None => voter_pairs.map(|(_, count)| *count).max().unwrap_or(0),
             };
-            let voters = actor.voters.clone();
-            let step_actor = StepActor { next_step, voters, present_count: 0, input_voter: None };
+            let (voters, progress) =
+                (actor.voters.clone(), actor.step_progress.clone().unwrap_or_default());
+            let step_actor =
+                StepActor { next_step, progress, voters, present_count: 0, input_voter: None };
             self.step_actors.insert(actor.id, step_actor);
         }
     }
@@ -62,17 +67,19 @@ impl BacklogCounter {
             } else if !get_voter_groups(recipient).contains(&sender.group) {
                 return backlog.add_messages((sender, recipient), queued_count, 0);
             }
-            let mut next_step = 0;
+            let voter = self.step_actors.get(&sender);
+            let delay = voter.and_then(|voter| voter.progress.find_vote_delay(recipient.group));
+            let (voter_step, mut next_step) = (voter.map_or(0, |voter| voter.next_step), 0);
             if let Some(actor) = self.step_actors.get_mut(&recipient) {
                 next_step = actor.next_step;
                 if actor.voters.binary_search(&sender).is_ok() {
                     actor.present_count += 1;
-                    let input_voter = get_voter_groups(sender).is_empty().then_some(sender);
-                    actor.input_voter = actor.input_voter.or(input_voter);
+                    let is_input = get_voter_groups(sender).is_empty() || voter_step > next_step;
+                    actor.input_voter = actor.input_voter.or(is_input.then_some(sender));
                 }
             }
-            let step_limit = next_step.saturating_add(queued_count - 1);
-            backlog.add_messages((sender, recipient), queued_count - 1, step_limit);
+            let count = queued_count.saturating_sub(delay.unwrap_or(1));
+            backlog.add_messages((sender, recipient), count, next_step.saturating_add(count));
         });
         for (&id, actor) in &self.step_actors {
             if let Some(voter) =

@@ -222,12 +222,14 @@ fn encoding_is_stable() {
         next_step: 5,
         first_step: 3,
         voters_step: 4,
-        vote_leads: vec![(1, 2)].into(),
+        vote_leads: vec![crate::turn::VoteLead { group: 1, step_count: 2, is_declared: true }]
+            .into(),
+        step_period: 6,
     });
     let file = write_file(&[&cut.list_records()]);
     assert_eq!(
         (file.len(), u64::from_le_bytes(*file.last_chunk().unwrap())),
-        (363, 12901081018110994535)
+        (365, 8974172644025861289)
     );
 }
 

@@ -6,8 +6,13 @@ use super::{ActorImage, ShardLog, Slot};
 use crate::prefetch::prefetch;
 use crate::turn::{StepProgress, TurnContext, VoterKind};
 
-static INITIAL_PROGRESS: StepProgress =
-    StepProgress { next_step: 0, first_step: 0, voters_step: 0, vote_leads: SmallVec::new_const() };
+static INITIAL_PROGRESS: StepProgress = StepProgress {
+    next_step: 0,
+    first_step: 0,
+    voters_step: 0,
+    vote_leads: SmallVec::new_const(),
+    step_period: 0,
+};
 
 impl ActorImage {
     /// Returns `None` for a step actor that format version 1 has stored: any later version records
@@ -20,6 +25,11 @@ impl ActorImage {
     #[inline(always)]
     pub fn get_next_step(&self) -> Option<u64> {
         self.get_step_progress().map(|progress| progress.next_step)
+    }
+
+    #[inline(always)]
+    pub fn get_step_period(&self) -> u64 {
+        self.step_progress.as_ref().map_or(0, |progress| progress.step_period)
     }
 
     #[inline(always)]

@@ -119,8 +119,12 @@ impl Node {
         let now = self.environment.now;
         let timeout =
             if is_congested { Duration::ZERO } else { self.schedule.get_step_timeout(now) };
-        for (host, _) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
             host.step_cohorts.set_holding(!timeout.is_zero());
+            if let Some(due) = host.wake_deferred_steps(self.wall_time, log) {
+                let due_at = now + Duration::from_micros(due - self.wall_time);
+                self.deadline = self.deadline.min(due_at);
+            }
             for id in host.step_cohorts.take_started() {
                 self.schedule.add_cohort(now, id);
             }

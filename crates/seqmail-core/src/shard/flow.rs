@@ -110,6 +110,11 @@ impl ShardHost {
         }
     }
 
+    fn get_pair_allowance(&self, slot: Slot) -> u32 {
+        let step = self.cells[slot as usize].step.as_ref();
+        step.map_or(PAIR_ALLOWANCE, |step| step.get_pair_allowance())
+    }
+
     /// Call once for each tick of the node. Only monitoring reads the result.
     pub(super) fn update_idle_clients(&mut self, now: Instant) {
         let FlowControl { paused, holders, idle_clients, .. } = &mut self.flow;
@@ -158,7 +163,7 @@ impl ShardHost {
         }
         for (pair_index, peer) in sources {
             let sender = actor.inbound.get_peer(pair_index as usize);
-            if actor.inbound.get_pending_count(pair_index as usize) > PAIR_ALLOWANCE
+            if actor.inbound.get_pending_count(pair_index as usize) > self.get_pair_allowance(slot)
                 && self.flow.paused.entry(slot).or_default().insert((sender, peer))
             {
                 let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
@@ -184,6 +189,7 @@ impl ShardHost {
         } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
             rate.set_parked_bytes(mailbox.parked_bytes);
         }
+        let pair_allowance = self.get_pair_allowance(slot);
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
         let FlowControl { paused, holders, messages, .. } = &mut self.flow;
@@ -199,7 +205,7 @@ impl ShardHost {
             }
             // Only a receipt makes a pair light, and a hot actor can have very many paused senders.
             for pair_index in handled_pairs.into_iter().map(|index| index as usize) {
-                if actor.inbound.get_pending_count(pair_index) < PAIR_ALLOWANCE {
+                if actor.inbound.get_pending_count(pair_index) < pair_allowance {
                     let sender = actor.inbound.get_peer(pair_index);
                     let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
                     while let Some(&entry) = senders.range(entries.clone()).next() {

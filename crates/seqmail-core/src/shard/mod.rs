@@ -25,6 +25,7 @@ mod routes;
 mod scheduler;
 mod stale_votes;
 mod step_cohorts;
+mod step_rate;
 mod steps;
 mod suspension;
 mod timer_queue;
@@ -53,6 +54,7 @@ use self::reclamation::Reclamation;
 use self::requests::Session;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::step_cohorts::StepCohorts;
+use self::step_rate::RateWaiters;
 use self::steps::StepState;
 use crate::format::client::Response;
 use crate::format::encode_value;
@@ -75,6 +77,7 @@ pub(crate) struct ShardHost {
     cells: Vec<Cell>,
     scheduler: Scheduler,
     pub step_cohorts: StepCohorts,
+    rate_waiters: RateWaiters,
     inbox: Inbox,
     arrivals: Arrivals,
     /// Each with the record index that it waits for, in order.
@@ -146,6 +149,7 @@ impl ShardHost {
             cells: Vec::new(),
             scheduler: Scheduler::default(),
             step_cohorts: StepCohorts::default(),
+            rate_waiters: RateWaiters::new(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
             acks: VecDeque::new(),

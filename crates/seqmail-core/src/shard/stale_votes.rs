@@ -26,18 +26,16 @@ struct PairScan {
     kept_count: u32,
 }
 
-/// Whether `payload`, the last of its pair's `pending_count` messages, is a regular vote.
+/// Whether `vote`, the last of its pair's `pending_count` messages, is regular.
 #[inline(always)]
 pub(super) fn is_regular_vote(
-    payload: &[u8],
+    vote: Vote<'_>,
     sequence: u64,
     pending_count: u32,
     next_step: u64,
 ) -> bool {
-    Vote::decode(payload).is_ok_and(|vote| {
-        let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
-        vote.get_step(sequence).is_none_or(|step| step == expected)
-    })
+    let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
+    vote.get_step(sequence).is_none_or(|step| step == expected)
 }
 
 impl ShardHost {
@@ -121,6 +119,7 @@ impl ShardHost {
     ) {
         let cell = &mut self.cells[slot as usize];
         let Some(state) = &mut cell.step else { return };
+        let old_period = log.image.actors[slot as usize].get_step_period();
         let is_rewired = log.record_step_changes(slot, context);
         let actor = &log.image.actors[slot as usize];
         let has_other_votes = || {
@@ -133,5 +132,10 @@ impl ShardHost {
         let is_due =
             is_rewired || (is_step && (state.scan.has_irregular_vote || has_other_votes()));
         state.scan.is_due |= is_due;
+        match actor.get_step_period() {
+            period @ 1.. if is_step => self.defer_next_step(slot, period),
+            period if period != old_period => state.deferred_until = None,
+            _ => {}
+        }
     }
 }

@@ -17,7 +17,8 @@ use super::stale_votes::{VoteScan, is_regular_vote};
 use crate::format::message::Message;
 use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
+use crate::turn::Vote;
 
 /// The share of `StepState::interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
@@ -31,10 +32,14 @@ pub(super) struct StepState {
     ordinary_count: usize,
     /// This many voters, from the first, are known to have a vote in the mailbox.
     present_count: usize,
+    /// Of the votes that have arrived. At least 1.
+    max_vote_delay: u16,
     pub scan: VoteScan,
     search: VoteSearch,
     /// The next step has all its votes, and no room for its sends.
     pub is_waiting_for_room: bool,
+    /// The end of the period in which the actor has run a step, if its steps have a rate.
+    pub deferred_until: Option<WallTime>,
     /// When the actor last ran a step or set its voters.
     pub waiting_since: Instant,
     /// The longest recent time between steps.
@@ -49,9 +54,11 @@ impl StepState {
             voter_groups: voter_groups.into(),
             ordinary_count: 0,
             present_count: 0,
+            max_vote_delay: 1,
             scan: VoteScan::default(),
             search: VoteSearch::default(),
             is_waiting_for_room: false,
+            deferred_until: None,
             waiting_since: Instant::default(),
             interval: Duration::ZERO,
             selection: SmallVec::new(),
@@ -71,9 +78,17 @@ impl StepState {
         if !self.is_voter_group(message.actor.group) {
             self.ordinary_count += 1;
         } else if let Some(next_step) = next_step {
-            self.scan.is_due |=
-                !is_regular_vote(message.payload, sequence, pending_count, next_step);
+            let Ok(vote) = Vote::decode(message.payload) else { return self.scan.is_due = true };
+            self.scan.is_due |= !is_regular_vote(vote, sequence, pending_count, next_step);
+            self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
         }
+    }
+
+    /// Returns the votes that each voter may have pending without being paused or held. It exceeds
+    /// the delay, so that the actor with the lowest step always has room. A cycle would otherwise
+    /// deadlock.
+    pub fn get_pair_allowance(&self) -> u32 {
+        PAIR_ALLOWANCE + u32::from(self.max_vote_delay) - 1
     }
 
     pub fn get_ordinary_count(&self) -> usize {
@@ -89,13 +104,16 @@ impl StepState {
         self.ordinary_count > 0
     }
 
-    /// Looks at each voter once in a step, however many votes arrive meanwhile.
+    /// Whether the next step is due and has all its votes. It looks at each voter once in a step,
+    /// however many votes arrive meanwhile.
     pub fn has_all_votes(&mut self, actor: &ActorImage) -> bool {
         let has_vote =
             |pair_index: &&u32| actor.inbound.get_pending_count(**pair_index as usize) > 0;
         self.present_count +=
             actor.voters[self.present_count..].iter().take_while(has_vote).count();
-        self.present_count == actor.voters.len() && self.present_count > 0
+        self.present_count == actor.voters.len()
+            && self.present_count > 0
+            && self.deferred_until.is_none()
     }
 
     pub fn select_ordinary_messages(
@@ -152,7 +170,7 @@ impl StepState {
         mailbox.mark_handled(&self.selection);
     }
 
-    /// Removes and returns the messages beyond `PAIR_ALLOWANCE` votes of each pair and one ordinary
+    /// Removes and returns the messages beyond each pair's allowance of votes and one ordinary
     /// message. The first `min_count` stay, and so does the input of a turn that `is_running`.
     pub fn remove_excess(
         &mut self,
@@ -161,6 +179,7 @@ impl StepState {
         mailbox: &mut Mailbox,
         actor: &mut ActorImage,
     ) -> Vec<Envelope> {
+        let pair_allowance = self.get_pair_allowance();
         let selection = if is_running { &mut self.selection[..] } else { &mut [] };
         let mut selected: FxHashMap<_, _> =
             selection.iter_mut().map(|index| (*index, index)).collect();
@@ -170,7 +189,7 @@ impl StepState {
             let pair_index = envelope.pair_index as usize;
             let is_vote = self.voter_groups.contains(&actor.inbound.get_peer(pair_index).group);
             let (count, allowance) = match is_vote {
-                true => (vote_counts.entry(envelope.pair_index).or_default(), PAIR_ALLOWANCE),
+                true => (vote_counts.entry(envelope.pair_index).or_default(), pair_allowance),
                 false => (&mut ordinary_count, 1),
             };
             let selected_index = selected.remove(&index);
@@ -199,7 +218,9 @@ impl StepState {
             return self.has_ordinary_message();
         }
         let pair_index = actor.inbound.find_index(sender);
-        pair_index.is_some_and(|index| actor.inbound.get_pending_count(index) >= PAIR_ALLOWANCE)
+        pair_index.is_some_and(|index| {
+            actor.inbound.get_pending_count(index) >= self.get_pair_allowance()
+        })
     }
 
     fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {

@@ -26,9 +26,9 @@ pub use batch::TurnBatch;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
-pub use vote::{MAX_STEP, Vote};
-pub use vote_numbering::StepProgress;
+pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
 pub(crate) use vote_numbering::VoterKind;
+pub use vote_numbering::{StepProgress, VoteLead};
 
 pub(crate) use self::input_buffers::InputBuffers;
 use crate::config::MAX_STATE_BYTES;

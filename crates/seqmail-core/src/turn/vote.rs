@@ -7,7 +7,11 @@ use crate::format::codec::{Reader, Writer};
 
 /// The highest step number.
 pub const MAX_STEP: u64 = (1 << 62) - 1;
-const FIRST_STEP_CODE: u64 = 3;
+/// The longest vote delay, in steps. An actor's first vote is stored once for each step.
+pub const MAX_VOTE_DELAY: u64 = 1024;
+/// The step and the delay follow, as varints.
+const DELAYED_CODE: u64 = 3;
+const FIRST_STEP_CODE: u64 = 4;
 
 /// Which of its recipient's steps a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -20,6 +24,11 @@ pub(crate) enum VoteStep {
     /// Like `Counted`, from a step actor before its step 0. Its pair's first is certainly for step 0.
     Initial,
     Exact(u64),
+    /// Like `Exact`, with a delay of 2 or more, which flow control must allow for.
+    Delayed {
+        step: u64,
+        delay: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,6 +38,22 @@ pub struct Vote<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+impl VoteStep {
+    pub fn new(step: u64, delay: u64) -> Self {
+        match delay {
+            ..=1 => Self::Exact(step),
+            _ => Self::Delayed { step, delay: delay.min(MAX_VOTE_DELAY) as u16 },
+        }
+    }
+
+    pub fn get_number(self) -> Option<u64> {
+        match self {
+            Self::Exact(step) | Self::Delayed { step, .. } => Some(step),
+            Self::Unknown | Self::Counted | Self::Initial => None,
+        }
+    }
+}
+
 impl<'a> Vote<'a> {
     #[inline(always)]
     pub fn decode(payload: &'a [u8]) -> Result<Self, DecodeError> {
@@ -36,6 +61,9 @@ impl<'a> Vote<'a> {
         let header = if payload.is_empty() { 0 } else { reader.read_varint()? };
         let step = match header >> 1 {
             code @ FIRST_STEP_CODE.. => VoteStep::Exact(code - FIRST_STEP_CODE),
+            DELAYED_CODE => {
+                VoteStep::Delayed { step: reader.read_varint()?, delay: reader.read_integer()? }
+            }
             2 => VoteStep::Initial,
             1 => VoteStep::Counted,
             0 => VoteStep::Unknown,
@@ -51,15 +79,20 @@ impl<'a> Vote<'a> {
             VoteStep::Counted => 1,
             VoteStep::Initial => 2,
             VoteStep::Exact(step) => FIRST_STEP_CODE + step,
+            VoteStep::Delayed { .. } => DELAYED_CODE,
         };
         buffer.write_varint(code << 1 | u64::from(self.value.is_some()));
+        if let VoteStep::Delayed { step, delay } = self.step {
+            buffer.write_varint(step);
+            buffer.write_varint(delay.into());
+        }
     }
 
     /// Returns the step of a vote that is message `sequence` of its pair, if it has one.
     #[inline(always)]
     pub(crate) fn get_step(self, sequence: u64) -> Option<u64> {
         match self.step {
-            VoteStep::Exact(step) => Some(step),
+            VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(step),
             VoteStep::Counted | VoteStep::Initial => Some(sequence.saturating_sub(1)),
             VoteStep::Unknown => None,
         }
@@ -67,7 +100,12 @@ impl<'a> Vote<'a> {
 
     /// Whether `get_step` is right even if the pair has been rewired.
     pub(crate) fn has_certain_step(self, sequence: u64) -> bool {
-        matches!((self.step, sequence), (VoteStep::Exact(_), _) | (VoteStep::Initial, 1))
+        self.step.get_number().is_some() || (self.step, sequence) == (VoteStep::Initial, 1)
+    }
+
+    #[inline(always)]
+    pub(crate) fn get_delay(self) -> u16 {
+        if let VoteStep::Delayed { delay, .. } = self.step { delay } else { 1 }
     }
 }
 
@@ -78,7 +116,8 @@ mod tests {
     #[test]
     fn every_kind_of_vote_decodes_to_itself() {
         let exact_steps = [0, 60, 61, 1 << 30, MAX_STEP].map(VoteStep::Exact);
-        let other_steps = [VoteStep::Unknown, VoteStep::Counted, VoteStep::Initial];
+        let other_steps =
+            [VoteStep::Unknown, VoteStep::Counted, VoteStep::Initial, VoteStep::new(MAX_STEP, 300)];
         for step in exact_steps.into_iter().chain(other_steps) {
             for value in [None, Some(&[][..]), Some(&[0x80, 1])] {
                 let (vote, mut payload) = (Vote { step, value }, Vec::new());

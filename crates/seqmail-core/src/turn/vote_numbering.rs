@@ -5,12 +5,15 @@
 
 use std::mem;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::vote::{MAX_STEP, Vote, VoteStep};
+use super::vote::{MAX_STEP, MAX_VOTE_DELAY, Vote, VoteStep};
 use super::{SendError, TurnContext};
+use crate::config::MAX_TURN_SEND_BYTES;
+use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
 
 /// The durable step numbers of a step actor.
@@ -21,9 +24,18 @@ pub struct StepProgress {
     pub first_step: u64,
     /// The current voters apply from this step on.
     pub voters_step: u64,
-    /// For each group, the `lead` with which a vote that is sent in step `n` is for step `n + lead`.
-    /// It is the number of votes for the group before the first step.
-    pub vote_leads: SmallVec<[(GroupId, u64); 2]>,
+    pub vote_leads: SmallVec<[VoteLead; 2]>,
+    /// In microseconds. 0 if the steps have no rate limit.
+    pub step_period: u64,
+}
+
+/// A vote for `group` that is sent in step `n` is for step `n + step_count`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteLead {
+    pub group: GroupId,
+    pub step_count: u64,
+    /// Whether it is from `set_vote_delay`, and not the number of votes before the first step.
+    pub is_declared: bool,
 }
 
 #[derive(Default)]
@@ -35,7 +47,7 @@ pub(crate) struct VoteNumbering {
     /// The groups whose lead follows from this turn's pair counts, each with the number of those
     /// votes that belong to step 0 itself.
     pub counted_groups: Vec<(GroupId, u64)>,
-    /// The step of each `VoteStep::Exact` vote, and its range in the turn's recipients.
+    /// The step of each vote that has a number, and its range in the turn's recipients.
     exact_votes: Vec<(u64, Range<usize>)>,
     error: Option<String>,
     keys: Vec<u64>,
@@ -55,14 +67,22 @@ pub(crate) enum VoterKind {
 impl StepProgress {
     /// Sets the lead of `group` to at least `min_lead`, and returns it.
     pub(crate) fn raise_lead(&mut self, group: GroupId, min_lead: u64) -> u64 {
-        let lead = self.find_lead(group).unwrap_or(0).max(min_lead);
-        self.vote_leads.retain(|(other, _)| *other != group);
-        self.vote_leads.push((group, lead));
-        lead
+        if let Some(lead) = self.vote_leads.iter_mut().find(|lead| lead.group == group) {
+            lead.step_count = lead.step_count.max(min_lead);
+            return lead.step_count;
+        }
+        self.vote_leads.push(VoteLead { group, step_count: min_lead, is_declared: false });
+        min_lead
+    }
+
+    /// Returns the delay that the actor has declared for `group`.
+    pub(crate) fn find_vote_delay(&self, group: GroupId) -> Option<u64> {
+        let lead = self.vote_leads.iter().find(|lead| lead.group == group && lead.is_declared);
+        lead.map(|lead| lead.step_count)
     }
 
     fn find_lead(&self, group: GroupId) -> Option<u64> {
-        self.vote_leads.iter().find(|(other, _)| *other == group).map(|(_, lead)| *lead)
+        self.vote_leads.iter().find(|lead| lead.group == group).map(|lead| lead.step_count)
     }
 }
 
@@ -109,6 +129,19 @@ impl VoteNumbering {
         }
     }
 
+    /// Returns the steps that a vote before the first step is for, if `group` has a declared delay.
+    #[inline]
+    fn find_initial_steps(&self, group: GroupId) -> Option<Range<u64>> {
+        let delay = self.is_before_first_step().then(|| self.progress.find_vote_delay(group))??;
+        Some(self.progress.first_step..self.progress.first_step.saturating_add(delay))
+    }
+
+    #[inline]
+    fn is_before_first_step(&self) -> bool {
+        self.voter_kind == VoterKind::Numbered
+            && self.progress.next_step == self.progress.first_step
+    }
+
     fn choose_step(&mut self, sender_group: GroupId, group: GroupId) -> VoteStep {
         match self.voter_kind {
             VoterKind::Ordinary => return VoteStep::Counted,
@@ -128,7 +161,7 @@ impl VoteNumbering {
             (None, _) if first_step == 0 => return self.count_vote(group, 0, VoteStep::Initial),
             (None, _) => (first_step - 1, self.progress.raise_lead(group, 1)),
         };
-        VoteStep::Exact(step.saturating_add(lead))
+        VoteStep::new(step.saturating_add(lead), lead)
     }
 
     fn count_vote(&mut self, group: GroupId, own_count: u64, step: VoteStep) -> VoteStep {
@@ -152,9 +185,13 @@ impl TurnContext {
         on_refusal: impl FnMut(ActorId, SendError),
     ) {
         let sender_group = self.get_actor().group;
-        let step =
-            step.map_or_else(|| self.numbering.choose_step(sender_group, group), VoteStep::Exact);
-        if let VoteStep::Exact(step) = step
+        let initial_steps = self.numbering.find_initial_steps(group).filter(|_| step.is_none());
+        let step = match (step, &initial_steps) {
+            (Some(step), _) => VoteStep::Exact(step),
+            (None, Some(steps)) => VoteStep::new(steps.start, steps.end - steps.start),
+            (None, None) => self.numbering.choose_step(sender_group, group),
+        };
+        if let Some(step) = step.get_number()
             && step > MAX_STEP
         {
             let error = format!("a vote is for step {step}; the limit is {MAX_STEP}");
@@ -172,10 +209,67 @@ impl TurnContext {
         let first_index = self.recipients.len();
         let recipients = distinct_keys.drain(..).map(|key| ActorId { group, key });
         self.multicast_with_prefix(recipients, &header, value.unwrap_or_default(), on_refusal);
-        if let VoteStep::Exact(step) = step {
+        if let Some(step) = step.get_number() {
             self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
         }
         (self.numbering.keys, self.numbering.header) = (distinct_keys, header);
+        if let Some(steps) = initial_steps.filter(|_| self.recipients.len() > first_index) {
+            self.repeat_vote(first_index..self.recipients.len(), steps, value);
+        }
+    }
+
+    /// Sends `value` for each of `steps` but the first, to the turn's recipients at `indexes`. They
+    /// have passed admission once, so that each gets all of the copies or none.
+    #[cold]
+    fn repeat_vote(&mut self, indexes: Range<usize>, steps: Range<u64>, value: Option<&[u8]>) {
+        let delay = steps.end - steps.start;
+        for step in steps.skip(1) {
+            let (mut payload, first_index) = (Vec::new(), self.recipients.len());
+            Vote { step: VoteStep::new(step, delay), value }.write_header(&mut payload);
+            payload.extend_from_slice(value.unwrap_or_default());
+            if self.messages.len() + first_index * DELIVERY_OVERHEAD_BYTES > MAX_TURN_SEND_BYTES {
+                return self.numbering.error = Some(format!(
+                    "the copies of the first vote for each step of the vote delay exceed a turn's \
+                     limit of {MAX_TURN_SEND_BYTES} bytes"
+                ));
+            }
+            Message { actor: self.get_actor(), payload: &payload }.write(&mut self.messages);
+            self.recipients.extend_from_within(indexes.clone());
+            self.send_ends.push((self.messages.len() as u32, self.recipients.len() as u32));
+            self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
+        }
+    }
+
+    /// Makes the vote for `group` in step `n` count for step `n + delay`, and the vote before the
+    /// first step count for each of the first `delay` steps.
+    pub fn set_vote_delay(&mut self, group: GroupId, delay: u64) {
+        let numbering = &mut self.numbering;
+        let has_lead = numbering.progress.find_lead(group).is_some()
+            || numbering.counted_groups.iter().any(|(other, _)| *other == group);
+        let error = if numbering.voter_kind != VoterKind::Numbered {
+            "set_vote_delay needs a step actor with step numbers".into()
+        } else if !(1..=MAX_VOTE_DELAY).contains(&delay) {
+            format!("set_vote_delay got {delay}, outside 1..={MAX_VOTE_DELAY}")
+        } else if numbering.progress.find_vote_delay(group) == Some(delay) {
+            return;
+        } else if has_lead || !numbering.is_before_first_step() {
+            format!(
+                "the vote delay for group {group} cannot change to {delay}: set it once, before \
+                 the actor's first step and its first vote for that group"
+            )
+        } else {
+            let lead = VoteLead { group, step_count: delay, is_declared: true };
+            return numbering.progress.vote_leads.push(lead);
+        };
+        numbering.error = Some(error);
+    }
+
+    /// Limits the actor to one step in each `period` of the wall clock. Zero removes the limit.
+    pub fn set_step_period(&mut self, period: Duration) {
+        if self.numbering.voter_kind != VoterKind::Numbered {
+            self.numbering.error = Some("a step rate needs a step actor with step numbers".into());
+        }
+        self.numbering.progress.step_period = period.as_micros().try_into().unwrap_or(u64::MAX);
     }
 
     /// Returns the number of the running step, or else of the next one, if the actor has any.

@@ -46,7 +46,10 @@ impl Bounds<'_> {
             // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
             // input. Each can keep a whole parked mailbox, as can the turn that is running.
             let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
-            let extra_count: usize = local.map(|(_, voter_count)| 2 * voter_count + 2).sum();
+            // Each step of vote delay beyond the first adds a vote.
+            let vote_count = 1 + self.config.workload.step_graph.vote_delay.unwrap_or(1);
+            let extra_count: usize =
+                local.map(|(_, voter_count)| vote_count * voter_count + 2).sum();
             let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
             // The reserve is an eighth of the limit. A pair that a step actor holds does not count
             // against the limit, and is refused from then on, so each adds one turn's sends.

@@ -23,6 +23,9 @@ pub struct StepGraph {
     pub step_count: usize,
     /// Every this many steps, each edge but a vertex's first changes its `EdgeState` at random.
     pub rewiring_period: Option<usize>,
+    /// What the step actors declare. It is at most `step_count`.
+    pub vote_delay: Option<usize>,
+    pub step_period: Duration,
 }
 
 /// What the two ends of an edge do in one step.
@@ -75,31 +78,45 @@ impl StepGraph {
         };
         let vertices = (0..vertex_count).map(draw_vertex).collect();
         let rewiring_period = [None, None, Some(1), Some(5)][step_count % 4];
-        Self { vertices, step_count, rewiring_period }
+        let vote_delay = [None, Some(2), None, Some(4), Some(1)][step_count / 4 % 5];
+        let step_period =
+            if step_count.is_multiple_of(3) { max_step_time / 4 } else { Duration::ZERO };
+        Self { vertices, step_count, rewiring_period, vote_delay, step_period }
     }
 
     /// Returns the value of each vertex after each step.
     pub(super) fn compute_reference(&self) -> Vec<Vec<u64>> {
         let mut rows = vec![(0..self.vertices.len() as u64).collect::<Vec<_>>()];
         for step in 0..self.step_count {
-            let get_value = |actor: ActorId| rows[step][actor.key as usize];
+            let get_vote = |voter| rows[self.get_voter_step(voter, step)][voter.key as usize];
             let compute_value = |actor| {
-                let votes = self.list_voters(actor, step).into_iter().map(get_value);
-                compute_step(get_value(actor), &votes.collect::<Vec<_>>())
+                let votes = self.list_voters(actor, step).into_iter().map(get_vote);
+                compute_step(rows[step][actor.key as usize], &votes.collect::<Vec<_>>())
             };
             rows.push(self.iter_actors().map(compute_value).collect());
         }
         rows
     }
 
+    fn get_vote_delay(&self, voter: ActorId) -> usize {
+        self.vote_delay.filter(|_| voter.group == STEP_GROUP).unwrap_or(1)
+    }
+
+    /// Returns the number of steps that `voter` has run when it votes for `step`.
+    fn get_voter_step(&self, voter: ActorId, step: usize) -> usize {
+        (step + 1).saturating_sub(self.get_vote_delay(voter))
+    }
+
     fn list_voters(&self, actor: ActorId, step: usize) -> Vec<ActorId> {
-        let is_active =
-            |voter: &ActorId| self.get_edge_state(*voter, actor, step) == EdgeState::Active;
+        let is_active = |&voter: &ActorId| {
+            self.get_edge_state(voter, actor, self.get_voter_step(voter, step)) == EdgeState::Active
+        };
         let mut voters: Vec<_> = self.iter_actors().filter(is_active).collect();
         voters.sort();
         voters
     }
 
+    /// `step` is the number of steps that `voter` has run.
     fn get_edge_state(&self, voter: ActorId, recipient: ActorId, step: usize) -> EdgeState {
         let voters = &self.vertices[recipient.key as usize].voters;
         match (voters.iter().position(|index| *index as u64 == voter.key), self.rewiring_period) {
@@ -135,8 +152,15 @@ impl Handler<'_> {
         }
         let actor = self.context.get_actor();
         self.state.vertex = Some(VertexState { step: 0, value: actor.key, has_voted: false });
+        let graph = &self.workload.config.step_graph;
+        if actor.group == STEP_GROUP {
+            self.context.set_step_period(graph.step_period);
+            if let Some(delay) = graph.vote_delay {
+                self.context.set_vote_delay(STEP_GROUP, delay as u64);
+            }
+        }
         // Step 0 can then precede the timer. Its two votes are counted, which rules out rewiring.
-        if self.workload.config.step_graph.rewiring_period.is_none() {
+        if graph.rewiring_period.is_none() && graph.vote_delay.is_none() {
             self.set_voters(0);
         }
         self.set_timer(VOTE_TIMER, self.workload.turn.wall, Pacing::AllRecipients);
@@ -158,8 +182,9 @@ impl Handler<'_> {
         let (mut senders, mut values) = (Vec::new(), Vec::new());
         for vote in votes {
             let value = Vote::decode(vote.payload).ok().and_then(|vote| vote.value);
+            let expected = self.workload.config.step_graph.get_voter_step(vote.actor, vertex.step);
             match self.take_message(vote.actor, value.unwrap_or_default())? {
-                Reaction::Vote { step, value } if step == vertex.step => values.push(value),
+                Reaction::Vote { step, value } if step == expected => values.push(value),
                 other => return Err(violation!(Step, "{actor} got {other:?} in {vertex:?}")),
             }
             senders.push(vote.actor);
@@ -202,9 +227,15 @@ impl Handler<'_> {
         vertex.has_voted = true;
         let (step, value) = (vertex.step, vertex.value);
         let (graph, actor) = (&self.workload.config.step_graph, self.context.get_actor());
+        let delay = graph.get_vote_delay(actor);
+        if step + delay > graph.step_count {
+            return;
+        }
+        // The runtime repeats the first vote for each step of the delay.
+        let copy_count = if step == 0 { delay } else { 1 };
         let [active, ignored] = [EdgeState::Active, EdgeState::Ignored].map(|state| {
             let has_state = |other: &ActorId| graph.get_edge_state(actor, *other, step) == state;
-            graph.iter_actors().filter(has_state).collect::<Vec<_>>()
+            graph.iter_actors().filter(has_state).collect::<Vec<_>>().repeat(copy_count)
         });
         let has_step = actor.group == SOURCE_GROUP && graph.rewiring_period.is_some();
         // The first recipient is listed twice.

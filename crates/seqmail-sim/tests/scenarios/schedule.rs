@@ -21,7 +21,7 @@ fn build_mesh(seed: u64, step_count: usize) -> WorldConfig {
         step_time: Duration::ZERO,
     };
     let vertices = (0..MESH_SIZE).map(build_vertex).collect();
-    config.workload.step_graph = StepGraph { vertices, step_count, rewiring_period: None };
+    config.workload.step_graph = StepGraph { vertices, step_count, ..StepGraph::default() };
     config
 }
 

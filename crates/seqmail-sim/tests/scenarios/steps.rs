@@ -16,7 +16,7 @@ pub fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
     StepGraph {
         vertices: voters.iter().map(build_vertex).collect(),
         step_count,
-        rewiring_period: None,
+        ..StepGraph::default()
     }
 }
 
@@ -149,6 +149,50 @@ fn rewired_graph_with_the_smallest_buffers_matches_its_reference_through_faults(
             world.run_until("it steps", |world| {
                 world.get_confirmed_turn_count(actor) > 8 * (index + 1)
             })?;
+            world.restart_machine(world.get_primary(actor))?;
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn delayed_votes_with_the_smallest_buffers_match_their_reference_through_faults() {
+    let build_config = |seed| {
+        let mut config = shrink_buffers(build_five_machines(seed));
+        let graph = build_graph(&[&[0, 1, 3, 4], &[0, 2, 3], &[1, 0, 4], &[0, 1, 2, 4], &[]], 60);
+        let (vote_delay, rewiring_period) = (Some(2 + seed as usize % 5), Some(7));
+        config.workload.step_graph = StepGraph { vote_delay, rewiring_period, ..graph };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let actor = get_vertex(world, 0);
+        world.run_until("it steps", |world| world.get_confirmed_turn_count(actor) > 8)?;
+        world.restart_machine(world.get_primary(actor))?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn steps_keep_their_rate_after_a_failover() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        let graph = build_graph(&[&[1], &[0]], 200);
+        config.workload.step_graph = StepGraph { step_period: millis(200), ..graph };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        let actor = get_vertex(world, 0);
+        for _ in 0..2 {
+            world.wait_until_redundant()?;
+            world.run_for(seconds(1))?;
+            let initial_count = world.get_confirmed_turn_count(actor);
+            world.run_for(seconds(4))?;
+            let step_count = world.get_confirmed_turn_count(actor) - initial_count;
+            assert!((19..=21).contains(&step_count), "{step_count} steps");
             world.restart_machine(world.get_primary(actor))?;
         }
         world.check_convergence()

@@ -1,0 +1,50 @@
+//! Limits a step actor to one step in each period of the wall clock.
+//!
+//! Periods start at multiples of their length, so all actors and nodes start a step together without
+//! agreeing on anything. A period without a step is lost: see `journal/step-rate.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::ShardHost;
+use super::scheduler::TurnState;
+use crate::image::{ShardLog, Slot};
+use crate::time::WallTime;
+
+/// The actors that have run a step in a period, by that period's end and length.
+pub(super) type RateWaiters = BTreeMap<(WallTime, u64), Vec<Slot>>;
+
+impl ShardHost {
+    /// Call after each step of the actor in `slot`, if it has a `period`.
+    pub(super) fn defer_next_step(&mut self, slot: Slot, period: u64) {
+        let cell = &mut self.cells[slot as usize];
+        let step = cell.step.as_mut().expect("only a step actor has a step period");
+        let due = (cell.schedule.started_at / period + 1).saturating_mul(period);
+        step.deferred_until = Some(due);
+        step.interval = step.interval.max(Duration::from_micros(period));
+        self.rate_waiters.entry((due, period)).or_default().push(slot);
+    }
+
+    /// Lets the actors whose period has ended run a step. Returns when the next period ends.
+    pub fn wake_deferred_steps(&mut self, now: WallTime, log: &ShardLog) -> Option<WallTime> {
+        loop {
+            let entry = self.rate_waiters.first_entry()?;
+            let (due, period) = *entry.key();
+            // A clock that steps back also leaves the period.
+            if (due - period..due).contains(&now) {
+                return Some(due);
+            }
+            for slot in entry.remove() {
+                let cell = &mut self.cells[slot as usize];
+                let step = cell.step.as_mut().expect("only a step actor has a step period");
+                if step.deferred_until.take_if(|until| *until == due).is_some()
+                    && cell.schedule.state == TurnState::Idle
+                    && cell.has_runnable_message(&log.image.actors[slot as usize])
+                    && !self.try_hold_step(slot, log)
+                {
+                    self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+                }
+            }
+        }
+    }
+}
