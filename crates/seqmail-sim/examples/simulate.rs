@@ -96,9 +96,10 @@ fn print_summary(reports: &[SeedReport]) {
     let sum = |get_count: fn(&Totals) -> u64| -> u64 {
         reports.iter().map(|report| get_count(&report.totals)).sum()
     };
+    let digest = reports.iter().fold(0, |digest, report| digest ^ report.totals.digest);
     println!(
         "{} of {} seeds passed: {} simulated seconds, {} faults, {} tables, {} deliveries, \
-         {} checkpoints",
+         {} checkpoints, digest {digest:016x}",
         reports.iter().filter(|report| report.result.is_ok()).count(),
         reports.len(),
         sum(|totals| totals.simulated_time.as_millis() as u64) / 1000,
