@@ -161,7 +161,6 @@ impl Node {
                 config.limits.repair_bytes_per_second,
                 Duration::from_millis(100),
             ),
-            next_nonce: 0,
             meter: Meter::new(now.monotonic),
             config,
         };

@@ -66,15 +66,15 @@ impl Feed {
         }
     }
 
-    pub fn probe_if_unknown(&mut self, copy: &LocalCopy, environment: &mut Environment) {
+    pub fn probe_if_unknown(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         if self.queued.is_some()
             || self.probe.is_some_and(|(_, repeat_at)| environment.now < repeat_at)
         {
             return;
         }
-        environment.next_nonce += 1;
+        copy.next_nonce += 1;
         // A repeat keeps its nonce, so that a reply slower than the interval still counts.
-        let nonce = self.probe.map_or(environment.next_nonce, |(nonce, _)| nonce);
+        let nonce = self.probe.map_or(copy.next_nonce, |(nonce, _)| nonce);
         self.probe = Some((nonce, environment.now + PROBE_INTERVAL));
         copy.send(self.peer, ReplicationMessage::Probe { nonce }, environment);
     }
@@ -100,7 +100,7 @@ impl Feed {
     ///
     /// A routine delta that waited behind another shard's full copy would outlive the patch logs,
     /// and the next one would carry whole states.
-    pub fn send_background_updates(&mut self, copy: &LocalCopy, environment: &mut Environment) {
+    pub fn send_background_updates(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
         let part_bytes = environment.config.limits.part_bytes;
         while !self.queue.is_empty()
             && self.queued_at_index <= copy.log.commit_index
@@ -129,7 +129,7 @@ impl Feed {
 pub(super) fn send_urgent_updates(
     queue: &mut UpdateQueue,
     peer: NodeId,
-    copy: &LocalCopy,
+    copy: &mut LocalCopy,
     environment: &mut Environment,
 ) {
     while !queue.is_empty()
@@ -142,11 +142,10 @@ pub(super) fn send_urgent_updates(
 fn send_fragment(
     queue: &mut UpdateQueue,
     peer: NodeId,
-    copy: &LocalCopy,
+    copy: &mut LocalCopy,
     environment: &mut Environment,
 ) {
     let part_bytes = environment.config.limits.part_bytes;
-    let Fragment { header, id, body } =
-        queue.take_fragment(part_bytes, &mut environment.next_nonce);
+    let Fragment { header, id, body } = queue.take_fragment(part_bytes, &mut copy.next_nonce);
     copy.send_with_body(peer, ReplicationMessage::Update(header, id), body, environment);
 }

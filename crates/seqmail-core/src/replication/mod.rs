@@ -47,7 +47,6 @@ pub(crate) struct Environment {
     pub storage: Storage,
     pub evidence: Evidence,
     pub repair_limit: RateLimit,
-    pub next_nonce: u64,
     pub meter: Meter,
 }
 
@@ -73,6 +72,8 @@ pub(crate) struct LocalCopy {
     may_be_old: bool,
     /// The shard's epoch in the first table that admitted this run of the node.
     first_epoch: Option<Epoch>,
+    /// Numbers probes and transfers. A replica that is created again sends them in a later epoch.
+    next_nonce: u64,
 }
 
 enum Role {
@@ -98,6 +99,7 @@ impl Replica {
             next_fragment: None,
             may_be_old,
             first_epoch: None,
+            next_nonce: 0,
         };
         Self { copy, role: Role::Follower { fetched: UpdateQueue::default() } }
     }

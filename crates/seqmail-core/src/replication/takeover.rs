@@ -82,13 +82,13 @@ impl Takeover {
     }
 
     /// Returns true once this node's copy contains everything that the shard has committed.
-    pub fn advance(&mut self, copy: &LocalCopy, environment: &mut Environment) -> bool {
-        let assignment = copy.get_assignment();
+    pub fn advance(&mut self, copy: &mut LocalCopy, environment: &mut Environment) -> bool {
         // Without a backup nothing can commit, and a replica that returns may yet be ahead.
-        if !matches!(self.state, State::Probing) || assignment.backup.is_none() {
+        if !matches!(self.state, State::Probing) || copy.get_assignment().backup.is_none() {
             return false;
         }
         self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(copy, environment));
+        let assignment = copy.get_assignment();
         let own_position = copy.log.image.position;
         let (mut position, mut source, mut is_alone) = (own_position, None, true);
         for feed in &self.peers {

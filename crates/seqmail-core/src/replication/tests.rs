@@ -49,7 +49,6 @@ fn build_environment(node: NodeHello) -> Environment {
         storage: Storage::recover(&config, Vec::new()).unwrap().0,
         repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
         evidence: Default::default(),
-        next_nonce: 0,
         meter: Default::default(),
         config,
     }
@@ -219,10 +218,10 @@ fn standby_that_ignores_a_delta_is_probed_again() {
     let mut fixture = Fixture::start();
     assert!(fixture.flush() > 0, "no delta was sent");
     let Fixture { replica, environment, .. } = &mut fixture;
-    let probe_count = environment.next_nonce;
+    let probe_count = replica.copy.next_nonce;
     for (seconds, expected_count) in [(1, probe_count), (10, probe_count + 1)] {
         environment.now = Instant(0) + Duration::from_secs(seconds);
         replica.flush(environment);
-        assert_eq!(environment.next_nonce, expected_count);
+        assert_eq!(replica.copy.next_nonce, expected_count);
     }
 }
