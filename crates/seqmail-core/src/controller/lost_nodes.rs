@@ -4,12 +4,13 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use crate::config::NodeConfig;
 use crate::consensus::Consensus;
 use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::{Member, Stored, Table, TableDelta};
-use crate::replication::Environment;
+use crate::time::Instant;
 
 #[derive(Default)]
 pub(super) struct LostNodes {
@@ -33,11 +34,10 @@ impl LostNodes {
         }
     }
 
-    pub fn observe_links(&mut self, environment: &Environment) {
-        let Environment { now, config, links, .. } = environment;
+    pub fn observe_links(&mut self, now: Instant, config: &NodeConfig, links: &Links) {
         self.has_heard_other_machine = self.has_heard_other_machine
             || links.iter_links().any(|(_, link)| {
-                link.is_working(*now, Duration::MAX)
+                link.is_working(now, Duration::MAX)
                     && link.get_hello().is_some_and(|hello| hello.machine != config.machine)
             });
     }

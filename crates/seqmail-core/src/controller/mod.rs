@@ -20,6 +20,7 @@ use bytes::Bytes;
 
 use self::eviction::Evictions;
 use self::lost_nodes::LostNodes;
+use crate::config::NodeConfig;
 use crate::consensus::{Consensus, Output, StateMachine};
 use crate::failure_detector::NON_PARTNER_TIMEOUT_FACTOR;
 use crate::format::DecodeError;
@@ -31,7 +32,7 @@ use crate::journal::Lsn;
 use crate::link::Links;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{Stored, Table, TableDelta};
-use crate::replication::Environment;
+use crate::storage::Storage;
 use crate::time::Instant;
 
 /// A node repeats its report at this interval, and a report expires after several missed repeats.
@@ -105,9 +106,13 @@ impl StateMachine for Table {
 }
 
 impl Controller {
-    pub fn recover(entries: &[Bytes], environment: &Environment) -> Result<Self, DecodeError> {
+    pub fn recover(
+        now: Instant,
+        entries: &[Bytes],
+        config: &NodeConfig,
+    ) -> Result<Self, DecodeError> {
         let consensus = (!entries.is_empty())
-            .then(|| recover_consensus(entries, 0, environment))
+            .then(|| recover_consensus(now, entries, 0, config))
             .transpose()?;
         Ok(Self { consensus, ..Self::default() })
     }
@@ -139,14 +144,19 @@ impl Controller {
 
     /// Founds the Raft group if `table` is the first one and this member has no state. It may exist
     /// already, blank, because another founder's message came before the table.
-    pub fn handle_table(&mut self, table: &Table, is_joined: bool, environment: &Environment) {
-        let Environment { config, now, .. } = environment;
+    pub fn handle_table(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        is_joined: bool,
+        config: &NodeConfig,
+    ) {
         let state = self.consensus.as_ref().and_then(Consensus::get_state);
         if state.is_some_and(|state| state.get_generation() < table.get_generation())
             && table.recovery.excluded_voters.contains(&config.node_id)
         {
             let mut blank =
-                recover_consensus(&[], table.version, environment).expect("no entry is malformed");
+                recover_consensus(now, &[], table.version, config).expect("no entry is malformed");
             blank.request_checkpoint();
             (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
         }
@@ -155,7 +165,7 @@ impl Controller {
         if table.version == 1 && is_blank && self.is_listed {
             let seed = config.incarnation.0;
             let mut consensus =
-                Consensus::found(config.node_id, &table.controllers, table.clone(), seed, *now);
+                Consensus::found(config.node_id, &table.controllers, table.clone(), seed, now);
             consensus.set_timeouts(config.controller_timeouts);
             if let Some(blank) = &self.consensus {
                 consensus.inherit_vote(blank);
@@ -171,15 +181,16 @@ impl Controller {
 
     pub fn handle_consensus_message(
         &mut self,
+        now: Instant,
         peer: NodeId,
         message: &[u8],
-        environment: &Environment,
+        config: &NodeConfig,
     ) -> Result<(), DecodeError> {
         let consensus = match &mut self.consensus {
             Some(consensus) => consensus,
-            None => self.consensus.insert(recover_consensus(&[], 0, environment)?),
+            None => self.consensus.insert(recover_consensus(now, &[], 0, config)?),
         };
-        consensus.handle_message(environment.now, peer, message)
+        consensus.handle_message(now, peer, message)
     }
 
     pub fn handle_peer_exit(&mut self, now: Instant, peer: NodeId) {
@@ -207,24 +218,26 @@ impl Controller {
     /// leader has failed, or its table does not list the leader.
     pub fn handle_report(
         &mut self,
+        now: Instant,
         report: ControlReport,
         mut recipients: Vec<NodeId>,
-        environment: &mut Environment,
+        config: &NodeConfig,
+        links: &mut Links,
     ) {
         if let Some(leader) = self.consensus.as_ref().and_then(Consensus::get_leader)
-            && leader != environment.config.node_id
+            && leader != config.node_id
             && !recipients.contains(&leader)
         {
             recipients.push(leader);
             let message = PeerMessage::Report { report: Box::new(report.clone()), recipients };
-            environment.links.send(leader, message, vec![]);
+            links.send(leader, message, vec![]);
         }
         let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
         if report.join.is_some() && previous.is_none_or(|previous| previous.join.is_none()) {
-            self.last_new_join_at = environment.now;
+            self.last_new_join_at = now;
         }
         self.is_plan_due |= previous != Some(&report);
-        self.reports.insert(report.node_id, (report, environment.now));
+        self.reports.insert(report.node_id, (report, now));
     }
 
     pub fn handle_administration(&mut self, request: Administration) {
@@ -266,23 +279,36 @@ impl Controller {
     }
 
     /// Runs Raft, installs what it has committed, and proposes the next change.
-    pub fn flush(&mut self, tables: &mut TableCopy, environment: &mut Environment) {
+    pub fn flush(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        tables: &mut TableCopy,
+        links: &mut Links,
+        storage: &mut Storage,
+    ) {
         let Some(consensus) = &mut self.consensus else { return };
-        while self.unsynced.front().is_some_and(|lsn| environment.storage.is_durable(*lsn)) {
+        while self.unsynced.front().is_some_and(|lsn| storage.is_durable(*lsn)) {
             self.unsynced.pop_front();
             consensus.handle_persisted();
         }
         consensus.observe_version(tables.get_version());
-        self.lost_nodes.observe_links(environment);
-        consensus.handle_time(environment.now);
-        self.process_outputs(tables, environment);
-        self.propose_change(environment);
-        self.process_outputs(tables, environment);
+        self.lost_nodes.observe_links(now, config, links);
+        consensus.handle_time(now);
+        self.process_outputs(now, config, tables, links, storage);
+        self.propose_change(now, config, links);
+        self.process_outputs(now, config, tables, links, storage);
     }
 
-    fn process_outputs(&mut self, tables: &mut TableCopy, environment: &mut Environment) {
+    fn process_outputs(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        tables: &mut TableCopy,
+        links: &mut Links,
+        storage: &mut Storage,
+    ) {
         let Some(consensus) = &mut self.consensus else { return };
-        let Environment { now, config, links, storage, .. } = environment;
         let mut is_state_changed = false;
         while let Some(output) = consensus.poll_output() {
             is_state_changed |= matches!(output, Output::Applied { .. } | Output::Restored);
@@ -297,9 +323,9 @@ impl Controller {
                 Output::Applied { command } => {
                     let Ok(delta) = TableDelta::decode_stored(&command) else { continue };
                     if !delta.members.is_empty() {
-                        self.last_membership_change_at = *now;
+                        self.last_membership_change_at = now;
                     }
-                    (self.last_change_at, self.is_plan_due) = (*now, true);
+                    (self.last_change_at, self.is_plan_due) = (now, true);
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
                     let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
                     tables.install_delta(delta, storage);
@@ -323,12 +349,12 @@ impl Controller {
         }
     }
 
-    fn propose_change(&mut self, environment: &Environment) {
+    fn propose_change(&mut self, now: Instant, config: &NodeConfig, links: &Links) {
         let Some(consensus) = &mut self.consensus else { return };
         if !consensus.can_propose() {
             self.is_plan_due = true;
             return;
-        } else if environment.now < self.next_plan_at {
+        } else if now < self.next_plan_at {
             return;
         }
         let mut lost_voters = consensus.take_overruled_voters();
@@ -342,26 +368,24 @@ impl Controller {
             let delta = table.compute_delta(&next).expect("a generation changes the table");
             return consensus.propose(delta.encode_stored());
         }
-        let Environment { now, config, .. } = environment;
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         self.is_settled = false;
         let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS
             && reports.iter().all(|report| report.suspects.is_empty());
         let factor = if is_bulk { BULK_PLAN_INTERVAL_FACTOR } else { 1 };
-        self.next_plan_at = *now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
+        self.next_plan_at = now + PLAN_INTERVAL_PER_MEMBER * table.members.len() as u32 * factor;
         // A node that reports through one member needs this long to find that it is absent.
         let has_relays = REPORT_INTERVAL_PER_NODE * table.members.len() as u32 > REPORT_INTERVAL;
         let relay_timeout =
             config.timeouts.failure * NON_PARTNER_TIMEOUT_FACTOR * has_relays.into();
-        if is_cold_start(table, &reports, environment)
-            && *now - self.last_new_join_at < config.timeouts.cold_start + relay_timeout
+        if is_cold_start(table, &reports, config, links)
+            && now - self.last_new_join_at < config.timeouts.cold_start + relay_timeout
         {
             return;
         }
-        let may_rebalance = *now - self.last_membership_change_at
-            >= config.timeouts.rebalance_delay
-            && *now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
-        let decision = self.evictions.evaluate_reports(*now, config, table, &reports);
+        let may_rebalance = now - self.last_membership_change_at >= config.timeouts.rebalance_delay
+            && now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
+        let decision = self.evictions.evaluate_reports(now, config, table, &reports);
         let administration = mem::take(&mut self.administration);
         let current_voters = consensus.get_voters();
         let next = plan::plan_table(
@@ -376,7 +400,7 @@ impl Controller {
         self.is_settled = delta.is_none() && may_rebalance && current_voters == table.controllers;
         if let Some(delta) = delta {
             let interval = CHANGE_INTERVAL_PER_MEMBER * table.members.len() as u32;
-            self.next_plan_at = self.next_plan_at.max(*now + interval.min(MAX_CHANGE_INTERVAL));
+            self.next_plan_at = self.next_plan_at.max(now + interval.min(MAX_CHANGE_INTERVAL));
             consensus.propose(delta.encode_stored());
         }
     }
@@ -384,24 +408,29 @@ impl Controller {
 
 /// `seed` differs for each member that one process runs.
 fn recover_consensus(
+    now: Instant,
     entries: &[Bytes],
     seed: u64,
-    environment: &Environment,
+    config: &NodeConfig,
 ) -> Result<Consensus<Table>, DecodeError> {
-    let Environment { config, now, .. } = environment;
     let mut consensus =
-        Consensus::recover(config.node_id, entries, config.incarnation.0 ^ seed, *now)?;
+        Consensus::recover(config.node_id, entries, config.incarnation.0 ^ seed, now)?;
     consensus.set_timeouts(config.controller_timeouts);
     Ok(consensus)
 }
 
 /// Whether the whole cluster has restarted and some members have yet to return. Waiting for them
 /// gives one table change and moves no shard. Safety does not depend on it.
-fn is_cold_start(table: &Table, reports: &[&ControlReport], environment: &Environment) -> bool {
+fn is_cold_start(
+    table: &Table,
+    reports: &[&ControlReport],
+    config: &NodeConfig,
+    links: &Links,
+) -> bool {
     let is_admitted = |node_id, incarnation| {
         table.members.get(&node_id).is_some_and(|member| member.incarnation == incarnation)
     };
-    let mut peers = environment.links.iter_links().filter_map(|(_, link)| link.get_hello());
+    let mut peers = links.iter_links().filter_map(|(_, link)| link.get_hello());
     let has_absent_member = || {
         let hellos = reports.iter().filter_map(|report| Some(&report.join.as_ref()?.hello));
         let (node_ids, addresses): (BTreeSet<_>, BTreeSet<_>) =
@@ -410,7 +439,7 @@ fn is_cold_start(table: &Table, reports: &[&ControlReport], environment: &Enviro
             member.is_up && !node_ids.contains(node_id) && !addresses.contains(&member.address)
         })
     };
-    !is_admitted(environment.config.node_id, environment.config.incarnation)
+    !is_admitted(config.node_id, config.incarnation)
         && !peers.any(|hello| is_admitted(hello.node_id, hello.incarnation))
         && has_absent_member()
 }

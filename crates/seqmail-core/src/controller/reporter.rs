@@ -4,12 +4,13 @@ use std::mem;
 use std::time::Duration;
 
 use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
+use crate::config::NodeConfig;
 use crate::failure_detector::{find_suspects, is_unresponsive};
 use crate::format::handshake::NodeHello;
-use crate::format::peer::{ControlReport, JoinRequest, PeerMessage, ShardReport};
+use crate::format::peer::{ControlReport, FloorReport, JoinRequest, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
+use crate::link::Links;
 use crate::placement::{LostRecords, ShardHealth, Table};
-use crate::replication::Environment;
 use crate::time::Instant;
 
 /// An eviction this long after the previous one is treated as the first.
@@ -39,6 +40,14 @@ pub(crate) struct Reporter {
     eviction_count: u32,
     /// What this node knows of beyond the table's forks. It is not admitted unless there is none.
     lost_records: Vec<LostRecords>,
+}
+
+/// What the rest of the node contributes to a report.
+pub(crate) struct ReportInput {
+    pub is_joined: bool,
+    pub is_table_durable: bool,
+    pub shards: Vec<(ShardId, Epoch, ShardReport)>,
+    pub floors: Option<FloorReport>,
 }
 
 impl Reporter {
@@ -76,20 +85,19 @@ impl Reporter {
 
     /// Asks one seed address for a table. An empty node has none, and a restarted node's may name
     /// only controllers that are gone.
-    pub fn contact_seed(&mut self, environment: &mut Environment) {
-        let Environment { now, config, links, .. } = environment;
-        if *now < self.next_seed_at || config.seed_addresses.is_empty() {
+    pub fn contact_seed(&mut self, now: Instant, config: &NodeConfig, links: &mut Links) {
+        if now < self.next_seed_at || config.seed_addresses.is_empty() {
             return;
         }
         let max_interval = MAX_SEED_INTERVAL_PER_SEED * config.seed_addresses.len() as u32;
         self.seed_interval = (self.seed_interval * 2).min(max_interval).max(MIN_SEED_INTERVAL);
-        self.next_seed_at = *now + self.seed_interval;
+        self.next_seed_at = now + self.seed_interval;
         self.seed_count += 1;
         let index =
             config.incarnation.0.wrapping_add(self.seed_count) % config.seed_addresses.len() as u64;
         let address = &config.seed_addresses[index as usize];
         if *address != config.address {
-            links.contact_address(*now, address);
+            links.contact_address(now, address);
         }
     }
 
@@ -97,33 +105,33 @@ impl Reporter {
     /// many nodes report, to one that forwards it to the leader.
     pub fn send_report(
         &mut self,
+        now: Instant,
         table: &Table,
-        is_joined: bool,
-        shards: Vec<(ShardId, Epoch, ShardReport)>,
-        environment: &mut Environment,
+        input: ReportInput,
+        config: &NodeConfig,
+        links: &mut Links,
     ) {
-        let Environment { now, config, links, .. } = environment;
-        let timeout = config.timeouts.failure.max(self.get_startup_timeout(*now, table));
-        let mut suspects = find_suspects(*now, timeout, links, table);
+        let ReportInput { is_joined, is_table_durable, shards, floors } = input;
+        let timeout = config.timeouts.failure.max(self.get_startup_timeout(now, table));
+        let mut suspects = find_suspects(now, timeout, links, table);
         let is_usable =
-            |id: &NodeId| table.is_up(*id) && !is_unresponsive(*now, timeout, links, *id);
+            |id: &NodeId| table.is_up(*id) && !is_unresponsive(now, timeout, links, *id);
         let relay = (self.paced_interval > REPORT_INTERVAL)
             .then(|| choose_relay(table, config.incarnation, is_usable));
         let mut join = None;
         if !is_joined {
+            // The table that evicted the node becomes durable only if its disk works.
             let is_ready = self.eviction_count == 0
                 || !self.lost_records.is_empty()
-                || self.may_rejoin(table, !suspects.is_empty(), environment);
-            let is_diverged =
-                table.recovery.diverged_nodes.contains_key(&environment.config.node_id);
+                || (is_table_durable && self.may_rejoin(now, table, !suspects.is_empty(), config));
+            let is_diverged = table.recovery.diverged_nodes.contains_key(&config.node_id);
             join = (is_ready && !is_diverged).then(|| JoinRequest {
-                hello: NodeHello { table_version: 0, ..environment.links.get_node_hello().clone() },
+                hello: NodeHello { table_version: 0, ..links.get_node_hello().clone() },
                 fork_version: table.recovery.fork_version,
                 lost_records: self.lost_records.clone(),
             });
             suspects.clear();
         }
-        let Environment { now, config, links, storage, evidence, .. } = environment;
         if relay.is_some() {
             // A member that is slow to answer so many nodes would otherwise get urgent reports too.
             suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
@@ -134,13 +142,11 @@ impl Reporter {
             join,
             suspects,
             shards,
-            floors: evidence
-                .build_report(table)
-                .filter(|_| is_joined && storage.is_table_durable()),
+            floors: floors.filter(|_| is_joined && is_table_durable),
         };
         let is_changed =
             self.last_report.as_ref().map_or(!report.is_empty(), |last| *last != report);
-        let last_check_at = mem::replace(&mut self.last_check_at, *now);
+        let last_check_at = mem::replace(&mut self.last_check_at, now);
         let has_suspects = |report: &ControlReport| !report.suspects.is_empty();
         let is_urgent = is_joined
             && (has_suspects(&report) || self.last_report.as_ref().is_some_and(has_suspects));
@@ -150,17 +156,15 @@ impl Reporter {
             let phase = config.incarnation.0 >> 32;
             let get_period =
                 |time: Instant| (time.0 + phase) / self.paced_interval.as_micros() as u64;
-            (is_changed || !report.is_empty()) && get_period(*now) != get_period(last_check_at)
+            (is_changed || !report.is_empty()) && get_period(now) != get_period(last_check_at)
         } else {
-            is_changed || (!report.is_empty() && *now >= self.next_report_at)
+            is_changed || (!report.is_empty() && now >= self.next_report_at)
         };
         if is_due {
-            self.next_report_at = *now + REPORT_INTERVAL;
+            self.next_report_at = now + REPORT_INTERVAL;
             let is_reachable = |controller: &NodeId| {
                 *controller == config.node_id
-                    || links
-                        .get_link(*controller)
-                        .is_some_and(|link| link.is_working(*now, timeout))
+                    || links.get_link(*controller).is_some_and(|link| link.is_working(now, timeout))
             };
             let has_link = |id| links.get_link(id).is_some_and(|link| link.get_hello().is_some());
             // An empty report only ends an earlier one sooner, which is not worth a dial.
@@ -184,8 +188,13 @@ impl Reporter {
     }
 
     /// An evicted node stays out while the cause lasts, unless a shard cannot commit without it.
-    fn may_rejoin(&self, table: &Table, has_suspects: bool, environment: &Environment) -> bool {
-        let Environment { now, config, storage, .. } = environment;
+    fn may_rejoin(
+        &self,
+        now: Instant,
+        table: &Table,
+        has_suspects: bool,
+        config: &NodeConfig,
+    ) -> bool {
         let delay = match self.eviction_count {
             ..=1 => Duration::ZERO,
             count => config.timeouts.failure / 2 * (1 << (count - 2).min(MAX_REJOIN_DOUBLINGS)),
@@ -194,9 +203,7 @@ impl Reporter {
             Some(_) if !assignment.is_halted => assignment.backup.is_none(),
             _ => assignment.complete.contains(&config.node_id),
         });
-        // The table that evicted the node becomes durable only if its disk works.
-        storage.is_table_durable()
-            && (is_needed || (!has_suspects && *now - self.evicted_at >= delay))
+        is_needed || (!has_suspects && now - self.evicted_at >= delay)
     }
 }
 

@@ -28,18 +28,18 @@ impl Node {
         connection: ConnectionId,
         frame: &[u8],
     ) -> Result<(), DecodeError> {
-        if self.environment.links.get_connection_backlog(connection) > MAX_CLIENT_BACKLOG_BYTES {
+        if self.links.get_connection_backlog(connection) > MAX_CLIENT_BACKLOG_BYTES {
             return Err(DecodeError("the client does not read its responses"));
         }
         if let Some(client) = self.snapshots.get_mut(&connection) {
-            client.last_request_at = self.environment.now;
+            client.last_request_at = self.now;
         }
         match decode_value(frame)? {
             Request::GetTable { known_version } => self.send_table(connection, known_version),
             Request::Create(table) => {
-                let is_listed = table.members.contains_key(&self.environment.config.node_id);
+                let is_listed = table.members.contains_key(&self.config.node_id);
                 if self.tables.table.is_none() && table.version == 1 && is_listed {
-                    self.tables.install_table(*table, &mut self.environment.storage);
+                    self.tables.install_table(*table, &mut self.storage);
                     self.apply_table();
                 }
                 self.send_table(connection, u64::MAX);
@@ -53,13 +53,9 @@ impl Node {
             Request::Administer(request) => {
                 // This node may be a Raft voter that its table does not list.
                 let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
-                let node_id = self.environment.config.node_id;
+                let node_id = self.config.node_id;
                 for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
-                    self.environment.links.send(
-                        controller,
-                        PeerMessage::Administer(request.clone()),
-                        vec![],
-                    );
+                    self.links.send(controller, PeerMessage::Administer(request.clone()), vec![]);
                 }
             }
             Request::GetStatus { request_id } => self
@@ -92,7 +88,7 @@ impl Node {
                     Some((shard, (host, log))) => {
                         let id = SessionId { instance, attempt };
                         let request = SessionRequest { name: &name, id, is_reconnect, predecessor };
-                        let limits = &self.environment.config.limits;
+                        let limits = &self.config.limits;
                         let slot = host.open_session(connection, request, limits, log);
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
                     }
@@ -106,7 +102,7 @@ impl Node {
                 if let Some((shard, slot)) = self.find_session(connection)
                     && let Some((host, log)) = self.shards.get_host(shard)
                 {
-                    host.consume_messages(slot, count, &self.environment.config.limits, log);
+                    host.consume_messages(slot, count, &self.config.limits, log);
                 }
             }
             Request::Snapshot { snapshot_id, shard, request } => {
@@ -142,14 +138,13 @@ impl Node {
         let Some((host, log)) = self.shards.get_host(shard) else { return Ok(()) };
         let Some(admission) = &self.admission else {
             // The client reconnects and repeats the batch, by when the missing graph map is here.
-            self.environment.links.close_connection(connection);
+            self.links.close_connection(connection);
             return Ok(());
         };
-        let room_bytes =
-            Room::new(admission, &self.environment.config.limits, host.shard, log).outbox_bytes;
+        let room_bytes = Room::new(admission, &self.config.limits, host.shard, log).outbox_bytes;
         self.client_context.reset(log.image.actors[slot as usize].id, admission, room_bytes);
         let result = host.accept_sends(slot, first_number, messages, &mut self.client_context, log);
-        self.environment.meter.count_sends(&mut self.client_context);
+        self.meter.count_sends(&mut self.client_context);
         result
     }
 
@@ -183,6 +178,6 @@ impl Node {
     }
 
     pub(super) fn respond(&mut self, connection: ConnectionId, response: &Response) {
-        self.environment.links.send_to_client(connection, encode_value(response));
+        self.links.send_to_client(connection, encode_value(response));
     }
 }

@@ -27,11 +27,11 @@ struct PeerClock {
 
 impl Node {
     pub(super) fn handle_clock_message(&mut self, peer: NodeId, message: ClockMessage) {
-        let now = self.environment.now;
+        let now = self.now;
         match message {
             ClockMessage::Request { sent_at } => {
                 let reply = ClockMessage::Reply { sent_at, wall_time: self.wall_time };
-                self.environment.links.send(peer, PeerMessage::Clock(reply), vec![]);
+                self.links.send(peer, PeerMessage::Clock(reply), vec![]);
             }
             ClockMessage::Reply { sent_at, wall_time } => {
                 let Some(clock) = self.clocks.peers.get_mut(&peer) else { return };
@@ -51,8 +51,8 @@ impl Node {
         if self.clocks.last_update.replace(update) == Some(update) {
             return;
         }
-        let (now, node_id) = (self.environment.now, self.environment.config.node_id);
-        let (peers, links) = (&mut self.clocks.peers, &mut self.environment.links);
+        let (now, node_id) = (self.now, self.config.node_id);
+        let (peers, links) = (&mut self.clocks.peers, &mut self.links);
         peers.retain(|peer, _| links.is_partner(*peer));
         for local in self.shards.iter_mut() {
             let assignment = table.get_assignment(local.id);

@@ -128,7 +128,7 @@ impl Node {
     pub fn add_own_crashes(&mut self, crashes: Vec<Crash>) {
         let code_id = self.crashes.code_id.clone();
         let message = CrashMessage { code_id, crashes, cleared: Vec::new() };
-        self.handle_crash_message(self.environment.config.node_id, message);
+        self.handle_crash_message(self.config.node_id, message);
     }
 
     /// Returns those of `add_own_crashes` that need not be stored any longer.
@@ -143,18 +143,18 @@ impl Node {
         }
         let mut has_news = false;
         cleared.into_iter().for_each(|crash| has_news |= self.clear_crash(crash));
-        let (now, ledger) = (self.environment.now, &mut self.crashes.ledger);
+        let (now, ledger) = (self.now, &mut self.crashes.ledger);
         let (cleared, crashes): (Vec<_>, _) =
             crashes.into_iter().partition(|crash| ledger.is_cleared(crash));
         crashes.into_iter().for_each(|crash| has_news |= ledger.add_crash(now, crash));
         if has_news {
             ledger.update_groups(now);
             self.crashes.next_send_at = now;
-            self.crashes.store_ledger(&mut self.environment.storage);
+            self.crashes.store_ledger(&mut self.storage);
         }
         if !cleared.is_empty() {
             let reply = CrashMessage { code_id, crashes: Vec::new(), cleared };
-            self.environment.links.send(peer, PeerMessage::Crashes(reply), vec![]);
+            self.links.send(peer, PeerMessage::Crashes(reply), vec![]);
         }
     }
 
@@ -162,7 +162,7 @@ impl Node {
     #[cold]
     pub(super) fn admit_turn(&mut self, batch: &mut TurnBatch) -> bool {
         let [turn] = batch.get_turns() else { unreachable!("suspects are not batched") };
-        let (actor, owner, now) = (turn.get_actor(), turn.owner, self.environment.now);
+        let (actor, owner, now) = (turn.get_actor(), turn.owner, self.now);
         let (host, _) = self.shards.get_host(owner.shard).expect("the host has started the turn");
         if self.crashes.ledger.count_crashes(actor) >= MIN_ISOLATING_CRASH_COUNT {
             host.isolate_message(turn);
@@ -247,7 +247,7 @@ impl Node {
 
     /// Call it while the suspect is between turns, and not suspended.
     fn advance_probation(&mut self, actor: ActorId, primary_epoch: Epoch) {
-        let now = self.environment.now;
+        let now = self.now;
         let probation = self.crashes.probations.entry(actor).or_insert((primary_epoch, now));
         if probation.0 != primary_epoch {
             *probation = (primary_epoch, now);
@@ -268,11 +268,7 @@ impl Node {
                 ledger.get_verdict(*actor, hold.source).map(|verdict| verdict.get_severity());
             // Some of the crashes may have been cleared elsewhere.
             let is_obsolete = severity < Some(hold.severity);
-            if hold
-                .release_at
-                .take_if(|time| is_obsolete || *time <= self.environment.now)
-                .is_some()
-            {
+            if hold.release_at.take_if(|time| is_obsolete || *time <= self.now).is_some() {
                 host.end_suspension(hold.owner.slot);
             }
             hold.severity = hold.severity.min(severity.unwrap_or_default());
@@ -282,7 +278,7 @@ impl Node {
 
     fn send_crashes(&mut self) {
         let (Some(table), crashes) = (&self.tables.table, &mut self.crashes) else { return };
-        let now = self.environment.now;
+        let now = self.now;
         let is_table_new =
             mem::replace(&mut crashes.sent_table_version, table.version) != table.version;
         if now < crashes.next_send_at && !is_table_new {
@@ -302,7 +298,7 @@ impl Node {
             let assignment = table.get_assignment(table.shard_map.get_shard(crash.actor));
             let replicas = assignment.into_iter().flat_map(|entry| entry.iter_replicas());
             let mut peers: Vec<_> = replicas.chain(extra).collect();
-            peers.retain(|peer| *peer != self.environment.config.node_id && table.is_up(*peer));
+            peers.retain(|peer| *peer != self.config.node_id && table.is_up(*peer));
             peers.sort_unstable();
             peers.dedup();
             peers
@@ -321,7 +317,7 @@ impl Node {
         }
         for (peer, message) in messages {
             let message = CrashMessage { code_id: code_id.clone(), ..message };
-            self.environment.links.send(peer, PeerMessage::Crashes(message), vec![]);
+            self.links.send(peer, PeerMessage::Crashes(message), vec![]);
         }
     }
 
@@ -331,15 +327,15 @@ impl Node {
             self.crashes.ledger.iter_actor_crashes(actor).filter(|crash| is_cleared(crash));
         let (code_id, cleared) = (self.crashes.code_id.clone(), crashes.cloned().collect());
         let message = CrashMessage { code_id, crashes: Vec::new(), cleared };
-        self.handle_crash_message(self.environment.config.node_id, message.clone());
+        self.handle_crash_message(self.config.node_id, message.clone());
         self.send_to_replicas(message);
     }
 
     /// Returns whether the ledger has changed.
     fn clear_crash(&mut self, crash: Crash) -> bool {
-        if crash.node_id == self.environment.config.node_id {
+        if crash.node_id == self.config.node_id {
             self.crashes.own_cleared.push(crash.clone());
         }
-        self.crashes.ledger.clear_crash(self.environment.now, crash)
+        self.crashes.ledger.clear_crash(self.now, crash)
     }
 }

@@ -11,12 +11,12 @@ use crate::placement::RunPhase;
 impl Node {
     /// Returns `Counters::turn_count` without visiting any actor.
     pub fn get_turn_count(&self) -> u64 {
-        self.environment.meter.counters.turn_count
+        self.meter.counters.turn_count
     }
 
     /// Returns for how long `peer` has owed this node an echo, if it does.
     pub fn get_peer_silence(&self, peer: NodeId) -> Option<Duration> {
-        Some(self.environment.now - self.environment.links.get_link(peer)?.unanswered_since?)
+        Some(self.now - self.links.get_link(peer)?.unanswered_since?)
     }
 
     /// Returns the worst delay of each cause, highest rank first. Visits every actor.
@@ -26,7 +26,7 @@ impl Node {
         else {
             return Vec::new();
         };
-        let (now, timeouts) = (self.get_now(), &self.environment.config.timeouts);
+        let (now, timeouts) = (self.get_now(), &self.config.timeouts);
         // The time for which the run was stopped is no delay, except for a timer's schedule.
         let running_time = now.monotonic - self.run_changed_at;
         let mut worst = WorstDelays::default();

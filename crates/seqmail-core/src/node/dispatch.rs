@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use super::shards::LocalShard;
 use super::{Node, Output};
-use crate::replication::Environment;
 use crate::shard::{Room, ShardHost};
 use crate::time::{Instant, WallTime};
 
@@ -20,7 +19,7 @@ impl Node {
 
     /// Call once for each tick, since it reads every lane of a node with a backlog.
     pub(super) fn measure_backlog(&mut self) {
-        let now = self.environment.now;
+        let now = self.now;
         let primaries = self.shards.iter_present().filter(|local| local.host.is_some());
         let replicas = primaries.map(|local| &local.replica);
         self.timer_admission.update_backlog(
@@ -32,7 +31,7 @@ impl Node {
 
     /// Returns whether it has transmitted.
     pub(super) fn transmit_data(&mut self) -> bool {
-        let Environment { now, links, config, .. } = &mut self.environment;
+        let Self { now, links, config, .. } = self;
         if !self.outbox.can_transmit(links) {
             self.schedule.finish_transmit_wait();
             return false;
@@ -57,7 +56,7 @@ impl Node {
     /// Looks at the lanes only when they have new sections, or something else has become full.
     pub(super) fn request_acks(&mut self, has_transmitted: bool) {
         let Some(admission) = &self.admission else { return };
-        let Environment { config, links, .. } = &mut self.environment;
+        let Self { config, links, .. } = self;
         let is_full = |local: &&LocalShard| {
             let log = &local.replica.copy.log;
             local.host.is_some()
@@ -73,19 +72,19 @@ impl Node {
 
     /// Starts the next journal write, unless its entries can share a later one.
     pub(super) fn write_journal(&mut self) {
-        let now = self.environment.now;
-        let Some((priority, since)) = self.environment.storage.poll_priority(now) else { return };
+        let now = self.now;
+        let Some((priority, since)) = self.storage.poll_priority(now) else { return };
         let write_at = self.schedule.get_write_deadline(priority, since, self.is_busy());
         if self.is_due(write_at) {
             self.schedule.counts.writes += 1;
-            self.outputs.extend(self.environment.storage.poll_write(now).map(Output::Write));
+            self.outputs.extend(self.storage.poll_write(now).map(Output::Write));
         }
     }
 
     fn release_arrivals(&mut self, is_congested: bool) {
-        let commit_latency = self.environment.links.pacer.get_commit_latency();
+        let commit_latency = self.links.pacer.get_commit_latency();
         if is_congested || self.is_due(self.schedule.get_arrival_deadline(commit_latency)) {
-            self.schedule.handle_arrivals_released(self.environment.now);
+            self.schedule.handle_arrivals_released(self.now);
             self.shards.update_hosts(ShardHost::release_arrivals);
         }
     }
@@ -101,7 +100,7 @@ impl Node {
             }
             next_timer = next_timer.min(host.get_next_timer().unwrap_or(WallTime::MAX));
             if let Some(admission) = &self.admission {
-                let room = Room::new(admission, &self.environment.config.limits, host.shard, log);
+                let room = Room::new(admission, &self.config.limits, host.shard, log);
                 self.deadline = self.deadline.min(host.wake_room_waiters(now, room, log));
             }
         }
@@ -116,7 +115,7 @@ impl Node {
 
     /// Held votes occupy their lanes, so a congested node holds none: the missing ones may be behind.
     fn release_steps(&mut self, is_congested: bool) {
-        let now = self.environment.now;
+        let now = self.now;
         let timeout =
             if is_congested { Duration::ZERO } else { self.schedule.get_step_timeout(now) };
         for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
@@ -143,8 +142,8 @@ impl Node {
         if !self.iter_hosts().any(ShardHost::has_late_timers) {
             return self.timer_admission.finish_late_wait();
         }
-        let (now, is_busy) = (self.environment.now, self.is_busy());
-        let part_bytes = self.environment.config.limits.part_bytes;
+        let (now, is_busy) = (self.now, self.is_busy());
+        let part_bytes = self.config.limits.part_bytes;
         let is_drained = || {
             let committing = self.shards.iter_present().filter(|local| local.is_committing);
             let uncommitted_bytes = committing.map(|local| local.replica.get_uncommitted_bytes());
@@ -163,10 +162,10 @@ impl Node {
 
     /// Whether `time` has come. If not, the node flushes again then.
     fn is_due(&mut self, time: Instant) -> bool {
-        if time > self.environment.now {
+        if time > self.now {
             self.deadline = self.deadline.min(time);
         }
-        time <= self.environment.now
+        time <= self.now
     }
 
     fn iter_hosts(&self) -> impl Iterator<Item = &ShardHost> {

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use super::Node;
 use super::divergence::find_lost_records;
+use crate::controller::reporter::ReportInput;
+use crate::id::ShardId;
 use crate::outbox::ChunkChange;
-use crate::replication::Environment;
 use crate::shard::ShardHost;
-use crate::storage::Owner;
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
@@ -17,23 +17,27 @@ impl Node {
     /// Call after a batch of events, when no turn is ready, at least every millisecond while turns
     /// keep coming, and at [`Node::get_deadline`]. It can make turns ready.
     pub fn flush(&mut self) {
-        let now = self.environment.now;
+        let now = self.now;
         if now - self.last_tick_at >= TICK_INTERVAL {
             self.handle_tick();
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
         self.schedule.handle_flush(now, self.is_busy());
         loop {
-            while let Some((message, body)) = self.environment.links.loopback.pop_front() {
-                let result =
-                    self.handle_peer_message(self.environment.config.node_id, message, body);
+            while let Some((message, body)) = self.links.loopback.pop_front() {
+                let result = self.handle_peer_message(self.config.node_id, message, body);
                 result.expect("a node's messages to itself are well formed");
             }
-            self.controller.flush(&mut self.tables, &mut self.environment);
+            self.controller.flush(
+                now,
+                &self.config,
+                &mut self.tables,
+                &mut self.links,
+                &mut self.storage,
+            );
             self.apply_table();
             self.answer_probes();
-            let Environment { evidence, storage, links, .. } = &mut self.environment;
-            evidence.answer_witness_requests(storage, links);
+            self.evidence.answer_witness_requests(&self.storage, &mut self.links);
             self.record_chunk_changes();
             self.update_clock_offsets();
             self.handle_deferred_acks();
@@ -43,7 +47,7 @@ impl Node {
             let has_transmitted = self.transmit_data();
             self.request_acks(has_transmitted);
             self.send_report();
-            if self.environment.links.loopback.is_empty() {
+            if self.links.loopback.is_empty() {
                 break;
             }
         }
@@ -54,48 +58,44 @@ impl Node {
         self.truncate_journal();
         self.load.record_flush(now, self.is_busy());
         let is_disk_stalled = self.is_disk_stalled();
-        let Environment { links, evidence, .. } = &mut self.environment;
+        let Self { links, evidence, .. } = self;
         let is_joined = self.is_joined;
         links.flush(now, self.tables.table.as_ref(), is_disk_stalled, |peer| {
             if is_joined { evidence.floors.encode_for_peer(peer) } else { Vec::new() }
         });
         self.write_journal();
-        self.deadline = self
-            .deadline
-            .min(self.controller.get_deadline())
-            .min(self.environment.links.get_deadline());
+        self.deadline =
+            self.deadline.min(self.controller.get_deadline()).min(self.links.get_deadline());
     }
 
     fn handle_tick(&mut self) {
         let is_disk_stalled = self.is_disk_stalled();
-        let environment = &mut self.environment;
-        let now = environment.now;
+        let now = self.now;
         // A node that was paused, or whose disk has stalled, cannot tell whether others are late.
         let was_paused = now - mem::replace(&mut self.last_tick_at, now)
-            > TICK_INTERVAL + environment.config.timeouts.failure / 4;
+            > TICK_INTERVAL + self.config.timeouts.failure / 4;
         if was_paused || is_disk_stalled {
-            environment.links.restart_timeouts(now);
+            self.links.restart_timeouts(now);
         }
         // A frame requests an echo by itself, so only a link that has been idle needs this.
-        if environment.links.has_idle_unmonitored_link(now) {
+        if self.links.has_idle_unmonitored_link(now) {
             for peer in self.outbox.iter_awaited_peers() {
-                environment.links.request_echo(now, peer);
+                self.links.request_echo(now, peer);
             }
         }
-        environment.storage.append_sync_marker_if_idle();
+        self.storage.append_sync_marker_if_idle();
         if let Some(table) = self.tables.table.as_ref().filter(|_| self.is_joined) {
-            let Environment { storage, links, evidence, .. } = environment;
-            evidence.handle_tick(now, table, storage, links);
+            self.evidence.handle_tick(now, table, &mut self.storage, &mut self.links);
         }
-        environment.links.handle_tick(now, self.tables.table.as_ref());
+        self.links.handle_tick(now, self.tables.table.as_ref());
         if !self.is_joined {
-            self.reporter.contact_seed(environment);
+            self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
-        self.controller.handle_tick(now, self.tables.table.as_ref(), &environment.links);
+        self.controller.handle_tick(now, self.tables.table.as_ref(), &self.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
-        self.schedule.handle_tick(now, delivery_count, &environment.config.limits);
-        environment.links.max_deferred_bytes =
-            if self.schedule.is_batching() { environment.config.limits.part_bytes } else { 0 };
+        self.schedule.handle_tick(now, delivery_count, &self.config.limits);
+        self.links.max_deferred_bytes =
+            if self.schedule.is_batching() { self.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
@@ -104,12 +104,12 @@ impl Node {
             if is_committing && let Some(admission) = &self.admission {
                 // If no thread is free for turns, messages must still reach parking.
                 host.deliver_arrivals(log);
-                host.reclaim_idle_pairs(now, &environment.config, admission, log);
-                host.wake_overdue_actors(now, &environment.config);
-                host.park_stalled_mailboxes(now, &environment.config, log);
+                host.reclaim_idle_pairs(now, &self.config, admission, log);
+                host.wake_overdue_actors(now, &self.config);
+                host.park_stalled_mailboxes(now, &self.config, log);
             }
         }
-        self.outbox.compact_chunks(now, &environment.config.timeouts);
+        self.outbox.compact_chunks(now, &self.config.timeouts);
         self.outbox.measure_held_bytes();
         self.handle_link_events();
         self.measure_load();
@@ -120,11 +120,8 @@ impl Node {
     }
 
     fn is_disk_stalled(&self) -> bool {
-        let limit = self.environment.config.timeouts.failure / 4;
-        self.environment
-            .storage
-            .get_write_started_at()
-            .is_some_and(|since| self.environment.now - since > limit)
+        let limit = self.config.timeouts.failure / 4;
+        self.storage.get_write_started_at().is_some_and(|since| self.now - since > limit)
     }
 
     fn record_chunk_changes(&mut self) {
@@ -137,65 +134,74 @@ impl Node {
     }
 
     fn flush_shards(&mut self) {
-        let is_busy = self.is_busy();
-        let Some(table) = &self.tables.table else { return };
-        let environment = &mut self.environment;
-        let now = environment.now;
-        for local in self.shards.iter_present_mut() {
-            local.flushed_at = now;
-            local.replica.handle_synced(environment);
-            let (limits, is_committing) = (&environment.config.limits, local.is_committing);
-            if let Some((host, log)) = local.get_host() {
-                host.park_client_mailboxes(now, &environment.config, log);
-                if is_committing && !is_busy && self.admission.is_some() {
-                    let latency = environment.links.pacer.get_commit_latency();
-                    let deadline = host.park_blocking_votes(now, latency, &environment.config, log);
-                    self.deadline = self.deadline.min(deadline);
-                }
-            }
-            let log = &local.replica.copy.log;
-            // Cleanup opens a record long before the turns that it must then collect.
-            let unchanged =
-                local.open_since.filter(|(was_awaited, _)| *was_awaited == log.is_awaited());
-            local.open_since =
-                log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
-            if let Some((is_awaited, open_since)) = local.open_since {
-                let delay = self.schedule.get_seal_delay(is_awaited, is_busy);
-                if now - open_since >= delay || local.is_record_full(limits) {
-                    local.replica.seal_record(environment);
-                    local.open_since = None;
-                    self.schedule.counts.records += 1;
-                } else {
-                    self.deadline = self.deadline.min(open_since + delay);
-                }
-            }
-            local.replica.flush(environment);
-            local.is_committing = local.replica.is_committing(environment);
-            self.is_report_due |= local.replica.get_report().is_some();
-            let Some(primary_epoch) = local.replica.get_primary_epoch() else { continue };
-            if table.run.is_restoring() {
-                continue;
-            }
-            let log = &mut local.replica.copy.log;
-            let host = local.host.get_or_insert_with(|| {
-                tracing::debug!(shard = %local.id, epoch = primary_epoch.0, "started a primary");
-                log.adopt_timers(environment.config.node_id, self.wall_time);
-                self.clocks.last_update = None;
-                Box::new(ShardHost::new(
-                    local.id,
-                    primary_epoch,
-                    table.version,
-                    self.application.clone(),
-                    now,
-                    log,
-                ))
-            });
-            host.set_window_budget(self.window_budget);
-            host.release_committed(log, &table.shard_map, &mut self.outbox, environment);
-            let awaited_index = host.get_response_index();
-            let index = local.replica.poll_witnessed_index(awaited_index, &mut environment.links);
-            host.release_responses(index, environment.now, &mut environment.links);
+        if self.tables.table.is_none() {
+            return;
         }
+        let (is_busy, durable_end) = (self.is_busy(), self.storage.get_durable_end());
+        for shard in self.shards.list_present_ids() {
+            self.update_replica(shard, |replica| replica.handle_synced(durable_end));
+            self.park_messages(shard, is_busy);
+            self.seal_record_if_due(shard, is_busy);
+            self.advance_replica(shard);
+            let local = &mut self.shards[shard];
+            local.flushed_at = self.now;
+            local.is_committing = local.replica.is_committing(self.now);
+            self.is_report_due |= local.replica.get_report().is_some();
+            self.release_output(shard);
+        }
+    }
+
+    fn park_messages(&mut self, shard: ShardId, is_busy: bool) {
+        let local = &mut self.shards[shard];
+        let is_committing = local.is_committing;
+        let Some((host, log)) = local.get_host() else { return };
+        host.park_client_mailboxes(self.now, &self.config, log);
+        if is_committing && !is_busy && self.admission.is_some() {
+            let latency = self.links.pacer.get_commit_latency();
+            let deadline = host.park_blocking_votes(self.now, latency, &self.config, log);
+            self.deadline = self.deadline.min(deadline);
+        }
+    }
+
+    fn seal_record_if_due(&mut self, shard: ShardId, is_busy: bool) {
+        let (now, local) = (self.now, &mut self.shards[shard]);
+        let log = &local.replica.copy.log;
+        // Cleanup opens a record long before the turns that it must then collect.
+        let unchanged =
+            local.open_since.filter(|(was_awaited, _)| *was_awaited == log.is_awaited());
+        local.open_since =
+            log.has_open_record().then(|| unchanged.unwrap_or((log.is_awaited(), now)));
+        let Some((is_awaited, open_since)) = local.open_since else { return };
+        let delay = self.schedule.get_seal_delay(is_awaited, is_busy);
+        if now - open_since >= delay || local.is_record_full(&self.config.limits) {
+            local.open_since = None;
+            self.update_replica(shard, |replica| replica.seal_record(now));
+            self.schedule.counts.records += 1;
+        } else {
+            self.deadline = self.deadline.min(open_since + delay);
+        }
+    }
+
+    /// Starts the host of a new primary, and releases what its commits cover.
+    fn release_output(&mut self, shard: ShardId) {
+        let (now, local) = (self.now, &mut self.shards[shard]);
+        let table = self.tables.table.as_ref().filter(|table| !table.run.is_restoring());
+        let Some((table, primary_epoch)) = table.zip(local.replica.get_primary_epoch()) else {
+            return;
+        };
+        let log = &mut local.replica.copy.log;
+        let host = local.host.get_or_insert_with(|| {
+            tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
+            log.adopt_timers(self.config.node_id, self.wall_time);
+            self.clocks.last_update = None;
+            let application = self.application.clone();
+            Box::new(ShardHost::new(shard, primary_epoch, table.version, application, now, log))
+        });
+        host.set_window_budget(self.window_budget);
+        host.release_committed(now, log, &table.shard_map, &mut self.outbox, &mut self.links);
+        let index = local.replica.poll_witnessed_index(host.get_response_index());
+        host.release_responses(index, now, &mut self.links);
+        self.execute_effects(shard);
     }
 
     fn send_report(&mut self) {
@@ -204,50 +210,20 @@ impl Node {
             return;
         };
         if !self.is_joined {
-            let floors = self.environment.evidence.floors.iter_floors();
+            let floors = self.evidence.floors.iter_floors();
             let copies =
                 self.shards.iter().map(|local| (local.id, local.replica.copy.log.image.position));
-            let node_id = self.environment.config.node_id;
+            let node_id = self.config.node_id;
             self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
         }
         let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
         let shards = shards.chain(self.build_overload_report(table)).collect();
-        self.reporter.send_report(table, self.is_joined, shards, &mut self.environment);
-    }
-
-    /// Copies the oldest live data forward when the journal is too long.
-    fn truncate_journal(&mut self) {
-        let environment = &mut self.environment;
-        if environment.storage.poll_estimate_due(environment.now) {
-            self.shards.iter().for_each(|local| local.replica.report_live_bytes(environment));
-        }
-        let replicas = self.shards.iter_present().map(|local| &local.replica);
-        let outbox_bytes = replicas.map(|replica| replica.copy.log.get_outbox_bytes()).sum();
-        if let Some(shard) = environment.storage.get_upcoming_shard(outbox_bytes)
-            && let Some(local) = self.shards.get_mut(shard)
-        {
-            local.replica.prepare_checkpoint(environment);
-            local.replica.flush(environment);
-        }
-        for local in self.shards.iter_present() {
-            local.replica.write_checkpoint_if_ready(&mut environment.storage);
-        }
-        match environment.storage.get_overdue_owner() {
-            Some(Owner::Shard(shard)) => {
-                if let Some(local) = self.shards.get_mut(shard) {
-                    local.replica.force_checkpoint(environment);
-                    local.replica.flush(environment);
-                }
-            }
-            Some(Owner::Table) => {
-                self.tables.table.iter().for_each(|table| environment.storage.append_table(table))
-            }
-            Some(Owner::Consensus) => self.controller.request_checkpoint(),
-            Some(Owner::Evidence) => {
-                environment.evidence.write_checkpoint(&mut environment.storage)
-            }
-            Some(Owner::Crashes) => self.crashes.store_ledger(&mut environment.storage),
-            None => {}
-        }
+        let input = ReportInput {
+            is_joined: self.is_joined,
+            is_table_durable: self.storage.is_table_durable(),
+            shards,
+            floors: self.evidence.build_report(table),
+        };
+        self.reporter.send_report(self.now, table, input, &self.config, &mut self.links);
     }
 }

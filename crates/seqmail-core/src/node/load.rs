@@ -11,7 +11,6 @@ use super::Node;
 use crate::format::peer::ShardReport;
 use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::{ShardHealth, Table};
-use crate::replication::Environment;
 use crate::time::Instant;
 
 /// `Timeouts::overload` is this many measurement periods.
@@ -30,7 +29,7 @@ const MAX_INTERVAL: Duration = Duration::from_millis(50);
 impl Node {
     /// Call in each tick, and after each change of the table.
     pub(super) fn measure_load(&mut self) {
-        let Environment { now, config, links, .. } = &mut self.environment;
+        let Self { now, config, links, .. } = self;
         let Some(table) = &self.tables.table else { return };
         let primaries = self.shards.iter_ids().filter(|shard| {
             table.get_assignment(*shard).is_some_and(|entry| entry.primary == Some(config.node_id))
@@ -44,7 +43,7 @@ impl Node {
         &self,
         table: &Table,
     ) -> Option<(ShardId, Epoch, ShardReport)> {
-        let Environment { now, config, links, .. } = &self.environment;
+        let Self { now, config, links, .. } = self;
         if !self.load.is_overloaded() || !table.can_start_load_move(config.node_id) {
             return None;
         }

@@ -74,7 +74,7 @@ impl ShardLoan {
 impl Node {
     /// Returns how many shards have a ready turn and are not lent.
     pub fn count_ready_shards(&self) -> usize {
-        self.shards.count_ready_shards(&self.environment.config.limits)
+        self.shards.count_ready_shards(&self.config.limits)
     }
 
     /// Whether ready turns can run under loans. The suspects of a crash need [`Node::start_turns`].
@@ -85,7 +85,7 @@ impl Node {
     /// Lends a shard that has a ready turn and has been flushed recently.
     pub fn lend_shard(&mut self) -> Option<ShardLoan> {
         let admission = self.admission.clone().filter(|_| self.can_lend())?;
-        let (now, limits) = (self.get_now(), self.environment.config.limits.clone());
+        let (now, limits) = (self.get_now(), self.config.limits.clone());
         let (shard, slot) = self.shards.lend_shard(now.monotonic, &limits)?;
         Some(ShardLoan {
             shard,

@@ -24,7 +24,7 @@ const STRIDE_GROWTH_COUNT: u64 = 16;
 const MAX_STRIDE: u64 = 509;
 
 #[derive(Default)]
-pub(crate) struct Meter {
+pub(super) struct Meter {
     pub counters: Counters,
     started_at: Instant,
     /// The `handled_count` of the next message to sample.
@@ -45,7 +45,7 @@ impl Node {
     pub fn record_turn_duration(&mut self, actor: ActorId, duration: Duration) {
         if duration >= MIN_SLOW_TURN_DURATION {
             let turn = SlowTurn { actor, duration, is_running: false };
-            self.environment.meter.add_slow_turn(self.environment.now, turn);
+            self.meter.add_slow_turn(self.now, turn);
         }
     }
 
@@ -56,12 +56,12 @@ impl Node {
             let member = table.members.get(&node_id).filter(|member| member.is_up)?;
             Some((node_id, member.join_version))
         };
-        let meter = &mut self.environment.meter;
+        let meter = &mut self.meter;
         let mut previous_runs = mem::take(&mut meter.primaries);
         for shard in self.shards.iter_ids() {
             let previous = previous_runs.remove(&shard);
             let current = table.get_assignment(shard).and_then(|entry| get_run(entry.primary?));
-            let is_own = current.is_some_and(|run| run.0 == self.environment.config.node_id);
+            let is_own = current.is_some_and(|run| run.0 == self.config.node_id);
             let has_failed = previous.is_some_and(|run| get_run(run.0) != Some(run));
             meter.counters.failover_count += u64::from(self.is_joined && is_own && has_failed);
             // A table from before this node's admission may be of an earlier run of the cluster.
@@ -72,7 +72,7 @@ impl Node {
 
     /// Visits every actor.
     pub(super) fn get_metrics(&self) -> NodeMetrics {
-        let (meter, now) = (&self.environment.meter, self.environment.now);
+        let (meter, now) = (&self.meter, self.now);
         let mut slow_turns = meter.list_slow_turns(now);
         let hosts = || self.shards.iter().filter_map(|local| Some((local.host.as_ref()?, local)));
         slow_turns.extend(hosts().flat_map(|(host, _)| host.iter_running_turns(self.wall_time)));

@@ -16,6 +16,7 @@ mod loan;
 mod metrics;
 mod pause;
 mod peers;
+mod replicas;
 mod schedule;
 mod shards;
 mod snapshots;
@@ -30,7 +31,6 @@ use std::time::Duration;
 use bytes::Bytes;
 
 pub use self::loan::ShardLoan;
-pub(crate) use self::metrics::Meter;
 pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
@@ -38,6 +38,7 @@ use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
 use self::loan::DeferredAck;
+use self::metrics::Meter;
 use self::schedule::CommitSchedule;
 use self::shards::Shards;
 use self::snapshots::ClientSnapshots;
@@ -59,7 +60,7 @@ use crate::outbox::Outbox;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{RunState, Table};
 use crate::rate_limit::RateLimit;
-use crate::replication::{Environment, Evidence, Replica};
+use crate::replication::{Evidence, Replica};
 use crate::shard::WindowBudget;
 use crate::status::NodeStatus;
 use crate::storage::Storage;
@@ -81,8 +82,14 @@ pub enum Output {
 }
 
 pub struct Node {
-    environment: Environment,
+    config: Arc<NodeConfig>,
+    now: Instant,
     wall_time: WallTime,
+    links: Links,
+    storage: Storage,
+    evidence: Evidence,
+    repair_limit: RateLimit,
+    meter: Meter,
     clocks: PeerClocks,
     application: Arc<Application>,
     tables: TableCopy,
@@ -152,22 +159,21 @@ impl Node {
             code: None,
             is_control: false,
         };
-        let environment = Environment {
+        let config = Arc::new(config);
+        let evidence = Evidence::recover(&recovered, &storage)?;
+        let images = recovered.images.into_iter();
+        let replicas = images.map(|(shard, image)| Replica::new(shard, image, config.clone()));
+        let mut node = Self {
             now: now.monotonic,
+            wall_time: now.wall,
             links: Links::new(hello, &config),
-            evidence: Evidence::recover(&recovered, &storage)?,
             storage,
+            evidence,
             repair_limit: RateLimit::new(
                 config.limits.repair_bytes_per_second,
                 Duration::from_millis(100),
             ),
             meter: Meter::new(now.monotonic),
-            config,
-        };
-        let replicas =
-            recovered.images.into_iter().map(|(shard, image)| Replica::new(shard, image));
-        let mut node = Self {
-            wall_time: now.wall,
             clocks: PeerClocks::default(),
             application,
             tables: TableCopy::new(recovered.table),
@@ -182,12 +188,12 @@ impl Node {
             turn_summaries: Vec::new(),
             probes: BTreeMap::new(),
             window_budget: WindowBudget::default(),
-            outbox: Outbox::new(&environment.config),
+            outbox: Outbox::new(&config),
             schedule: CommitSchedule::default(),
-            timer_admission: TimerAdmission::new(&environment.config.limits),
+            timer_admission: TimerAdmission::new(&config.limits),
             full_shards: Vec::new(),
             received_count: 0,
-            controller: Controller::recover(&recovered.consensus_entries, &environment)?,
+            controller: Controller::recover(now.monotonic, &recovered.consensus_entries, &config)?,
             reporter: Reporter::default(),
             load: LoadMeter::default(),
             crashes: Crashes::recover(now.monotonic, recovered.crashes),
@@ -202,7 +208,7 @@ impl Node {
             last_tick_at: now.monotonic,
             deadline: now.monotonic,
             outputs: VecDeque::new(),
-            environment,
+            config,
         };
         node.apply_table();
         Ok(node)
@@ -210,22 +216,22 @@ impl Node {
 
     /// Makes the node reject nodes with other code. Call it before the first input.
     pub fn set_code(&mut self, code: NodeCode) {
-        self.crashes.set_code_id(&code.version.id, &mut self.environment.storage);
-        self.environment.links.set_code(code);
+        self.crashes.set_code_id(&code.version.id, &mut self.storage);
+        self.links.set_code(code);
     }
 
     pub fn set_time(&mut self, now: Now) {
-        self.environment.now = self.environment.now.max(now.monotonic);
+        self.now = self.now.max(now.monotonic);
         self.wall_time = now.wall;
     }
 
     /// Registers an inbound connection.
     pub fn accept_connection(&mut self) -> ConnectionId {
-        self.environment.links.accept_connection(self.environment.now)
+        self.links.accept_connection(self.now)
     }
 
     pub fn handle_network_event(&mut self, event: NetworkEvent) {
-        let Environment { now, links, .. } = &mut self.environment;
+        let Self { now, links, .. } = self;
         match event {
             NetworkEvent::Drained { connection, byte_count } => {
                 links.handle_drained(connection, byte_count)
@@ -246,7 +252,7 @@ impl Node {
                 };
                 if let Err(error) = result {
                     tracing::warn!(%error, "closed a connection");
-                    self.environment.links.close_connection(connection);
+                    self.links.close_connection(connection);
                 }
             }
         }
@@ -255,16 +261,17 @@ impl Node {
 
     /// Reports that the outstanding [`Output::Write`] is durable.
     pub fn handle_journal_synced(&mut self) {
-        self.environment.storage.handle_synced(self.environment.now);
+        self.storage.handle_synced(self.now);
+        let durable_end = self.storage.get_durable_end();
         // A lent shard learns of it at its next flush.
-        for local in self.shards.iter_present_mut() {
-            local.replica.handle_synced(&mut self.environment);
+        for shard in self.shards.list_present_ids() {
+            self.update_replica(shard, |replica| replica.handle_synced(durable_end));
         }
     }
 
     /// The turns of a lent shard do not count.
     pub fn has_ready_turn(&self) -> bool {
-        self.admission.is_some() && self.shards.has_ready_turn(&self.environment.config.limits)
+        self.admission.is_some() && self.shards.has_ready_turn(&self.config.limits)
     }
 
     /// Fills `batch` and returns true if an actor is ready. It can return false after
@@ -273,7 +280,7 @@ impl Node {
     pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
         let Some(admission) = &self.admission else { return false };
         // Only the crash of a single turn names its actor.
-        let (limits, may_batch) = (&self.environment.config.limits, !self.crashes.has_suspects());
+        let (limits, may_batch) = (&self.config.limits, !self.crashes.has_suspects());
         self.shards.start_turns(self.wall_time, limits, admission, may_batch, batch)
             && (may_batch || self.admit_turn(batch))
     }
@@ -287,15 +294,9 @@ impl Node {
         let mut summaries = std::mem::take(&mut self.turn_summaries);
         match self.shards.get_owner(owner) {
             Some((host, log)) if self.run.is_running() => {
-                host.finish_turns(
-                    now,
-                    &self.environment.config.limits,
-                    log,
-                    batch,
-                    |turn, host| {
-                        summaries.push(TurnSummary::new(turn, Some(host)));
-                    },
-                );
+                host.finish_turns(now, &self.config.limits, log, batch, |turn, host| {
+                    summaries.push(TurnSummary::new(turn, Some(host)));
+                });
             }
             mut owner => {
                 for turn in batch.get_turns() {
@@ -314,9 +315,7 @@ impl Node {
 
     /// Drain after each [`Node::flush`].
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outputs
-            .pop_front()
-            .or_else(|| self.environment.links.commands.pop_front().map(Output::Network))
+        self.outputs.pop_front().or_else(|| self.links.commands.pop_front().map(Output::Network))
     }
 
     /// Returns when to flush again if nothing else happens. Valid after [`Node::flush`].
@@ -330,22 +329,22 @@ impl Node {
 
     pub fn get_status(&self) -> NodeStatus {
         NodeStatus {
-            node_id: self.environment.config.node_id,
-            incarnation: self.environment.config.incarnation,
+            node_id: self.config.node_id,
+            incarnation: self.config.incarnation,
             application: self.application.version.clone(),
             is_joined: self.is_joined,
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
             awaited_voters: self.controller.list_awaited_voters(),
-            has_lost_writes: self.environment.evidence.has_lost_writes(),
+            has_lost_writes: self.evidence.has_lost_writes(),
             table_version: self.tables.get_version(),
-            journal_bytes: self.environment.storage.get_retained_bytes(),
-            link_traffic: self.environment.links.traffic,
+            journal_bytes: self.storage.get_retained_bytes(),
+            link_traffic: self.links.traffic,
             retransmitted_count: self.outbox.retransmitted_count,
             metrics: Box::new(self.get_metrics()),
             shards: (self.shards.iter())
                 .filter_map(|local| {
-                    let standby_lag = local.replica.get_standby_lag(self.environment.now);
+                    let standby_lag = local.replica.get_standby_lag(self.now);
                     Some(local.host.as_ref()?.get_status(&local.replica.copy.log, standby_lag))
                 })
                 .collect(),
@@ -359,16 +358,16 @@ impl Node {
 
     #[inline]
     fn get_now(&self) -> Now {
-        Now { monotonic: self.environment.now, wall: self.wall_time }
+        Now { monotonic: self.now, wall: self.wall_time }
     }
 
     fn handle_link_events(&mut self) {
-        while let Some(event) = self.environment.links.events.pop_front() {
+        while let Some(event) = self.links.events.pop_front() {
             match event {
                 LinkEvent::Reset(peer) => {
                     self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
-                    self.environment.evidence.handle_link_reset(peer);
+                    self.evidence.handle_link_reset(peer);
                     self.deferred_acks.retain(|ack| ack.peer != peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {
@@ -379,7 +378,7 @@ impl Node {
                     }
                 }
                 LinkEvent::PeerExited(peer) => {
-                    self.controller.handle_peer_exit(self.environment.now, peer);
+                    self.controller.handle_peer_exit(self.now, peer);
                     self.is_report_due = true;
                 }
                 LinkEvent::PeerReplaced(peer, hello) => {

@@ -14,7 +14,7 @@ impl Node {
         if !matches!(run.phase, RunPhase::Paused { renewal_count: 1.. }) {
             tracing::info!(phase = ?run.phase, "the run changed its phase");
         }
-        (self.run, self.run_changed_at) = (run, self.environment.now);
+        (self.run, self.run_changed_at) = (run, self.now);
         if !run.is_running() {
             for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
                 host.end_sessions(log);
@@ -25,7 +25,7 @@ impl Node {
     /// Ends a pause whose client has gone. Only the controller's leader takes the request.
     pub(super) fn expire_pause(&mut self) {
         if matches!(self.run.phase, RunPhase::Paused { .. })
-            && self.environment.now - self.run_changed_at >= PAUSE_LEASE
+            && self.now - self.run_changed_at >= PAUSE_LEASE
         {
             let (expected, phase) = (self.run, RunPhase::Running);
             self.controller.handle_administration(Administration::SetRunPhase { expected, phase });

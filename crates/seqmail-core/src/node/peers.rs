@@ -9,8 +9,7 @@ use crate::format::data::visit_sections;
 use crate::format::peer::{
     EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
 };
-use crate::id::NodeId;
-use crate::replication::Environment;
+use crate::id::{Epoch, NodeId, ShardId};
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -23,12 +22,12 @@ impl Node {
         if is_fenced {
             self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
         } else if self.fenced_peers.contains(&peer) {
-            self.environment.links.close_link(peer);
+            self.links.close_link(peer);
             return Ok(());
         } else {
-            self.environment.evidence.floors.merge_encoded(floors)?;
+            self.evidence.floors.merge_encoded(floors)?;
         }
-        self.environment.links.handle_header(self.environment.now, peer, &header);
+        self.links.handle_header(self.now, peer, &header);
         self.handle_frame_messages(peer, &header, messages, is_fenced)
     }
 
@@ -75,7 +74,7 @@ impl Node {
                 self.apply_table();
             }
         }
-        self.tables.pull_from(peer, header.table_version, &mut self.environment);
+        self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
         Ok(())
     }
 
@@ -93,7 +92,6 @@ impl Node {
         message: PeerMessage,
         body: Bytes,
     ) -> Result<(), DecodeError> {
-        let environment = &mut self.environment;
         match message {
             PeerMessage::Lane(LaneMessage::Data { table_version }) => {
                 self.receive_data(peer, table_version, &body)?
@@ -104,63 +102,32 @@ impl Node {
                     .get_host(shard)
                     .filter(|(host, _)| host.primary_epoch == primary_epoch)
                 {
-                    let window_bytes = environment.config.limits.get_min_window_bytes();
+                    let window_bytes = self.config.limits.get_min_window_bytes();
                     host.open_lane(peer, lane_id, window_bytes);
                 }
             }
             PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {
                 if let Some((host, _)) = self.shards.get_host(shard) {
-                    host.handle_ack_request(peer, lane_id, &mut environment.links);
+                    host.handle_ack_request(peer, lane_id, &mut self.links);
                 }
             }
-            PeerMessage::Lane(message) => {
-                self.outbox.handle_message(environment.now, peer, message)
-            }
+            PeerMessage::Lane(message) => self.outbox.handle_message(self.now, peer, message),
             PeerMessage::Replication { shard, epoch, message } => {
-                if let ReplicationMessage::Durable { position } = message
-                    && self.shards.is_lent(shard)
-                {
-                    self.deferred_acks.push(DeferredAck { peer, shard, epoch, position });
-                    return Ok(());
-                }
-                // The shard's messages are handled in order.
-                if self.deferred_acks.iter().any(|ack| ack.shard == shard) {
-                    self.shards.get_mut(shard);
-                    self.handle_deferred_acks();
-                }
-                let environment = &mut self.environment;
-                if let ReplicationMessage::ProbeReply { .. } = message
-                    && let Some(table) = &self.tables.table
-                {
-                    self.crashes.send_shard_entries(peer, shard, table, &mut environment.links);
-                }
-                if let ReplicationMessage::Probe { nonce } = message {
-                    let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
-                    *probe = (epoch, peer, nonce).max(*probe);
-                }
-                if let Some(local) = self.shards.get_mut(shard) {
-                    if matches!(message, ReplicationMessage::Update(header, _) if header.is_last)
-                        && !local.replica.copy.is_ready_standby(environment.config.node_id)
-                    {
-                        self.schedule.handle_record(environment.now, shard);
-                    }
-                    local.replica.handle_message(peer, epoch, message, body, environment)?;
-                }
+                self.handle_replication_message(peer, shard, epoch, message, body)?
             }
             PeerMessage::Table(message) => {
-                self.tables.handle_message(
-                    peer,
-                    message,
-                    &mut environment.links,
-                    &mut environment.storage,
-                );
+                self.tables.handle_message(peer, message, &mut self.links, &mut self.storage);
             }
             PeerMessage::Consensus => {
-                self.controller.handle_consensus_message(peer, &body, environment)?
+                self.controller.handle_consensus_message(self.now, peer, &body, &self.config)?
             }
-            PeerMessage::Report { report, recipients } => {
-                self.controller.handle_report(*report, recipients, environment)
-            }
+            PeerMessage::Report { report, recipients } => self.controller.handle_report(
+                self.now,
+                *report,
+                recipients,
+                &self.config,
+                &mut self.links,
+            ),
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
             PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
             PeerMessage::Crashes(message) => self.handle_crash_message(peer, message),
@@ -169,8 +136,50 @@ impl Node {
         Ok(())
     }
 
+    fn handle_replication_message(
+        &mut self,
+        peer: NodeId,
+        shard: ShardId,
+        epoch: Epoch,
+        message: ReplicationMessage,
+        body: Bytes,
+    ) -> Result<(), DecodeError> {
+        if let ReplicationMessage::Durable { position } = message
+            && self.shards.is_lent(shard)
+        {
+            self.deferred_acks.push(DeferredAck { peer, shard, epoch, position });
+            return Ok(());
+        }
+        // The shard's messages are handled in order.
+        if self.deferred_acks.iter().any(|ack| ack.shard == shard) {
+            self.shards.get_mut(shard);
+            self.handle_deferred_acks();
+        }
+        let (now, node_id) = (self.now, self.config.node_id);
+        match (&message, &self.tables.table) {
+            (ReplicationMessage::ProbeReply { .. }, Some(table)) => {
+                self.crashes.send_shard_entries(peer, shard, table, &mut self.links)
+            }
+            (&ReplicationMessage::Probe { nonce }, _) => {
+                let probe = self.probes.entry(shard).or_insert((epoch, peer, nonce));
+                *probe = (epoch, peer, nonce).max(*probe);
+            }
+            (ReplicationMessage::Update(header, _), _) if header.is_last => {
+                let local = self.shards.get_mut(shard);
+                if local.is_some_and(|local| !local.replica.copy.is_ready_standby(node_id)) {
+                    self.schedule.handle_record(now, shard);
+                }
+            }
+            _ => {}
+        }
+        self.update_replica(shard, |replica| {
+            replica.handle_message(now, peer, epoch, message, body)
+        })
+        .unwrap_or(Ok(()))
+    }
+
     fn handle_evidence(&mut self, peer: NodeId, message: EvidenceMessage) {
-        let Environment { evidence, storage, links, .. } = &mut self.environment;
+        let Self { evidence, storage, links, .. } = self;
         match message {
             EvidenceMessage::StoreFloor { shard, position } => {
                 evidence.handle_witness_request(peer, shard, position, storage)
@@ -187,25 +196,24 @@ impl Node {
 
     /// Answers each probe whose epoch is now in the table and on disk.
     pub(super) fn answer_probes(&mut self) {
-        let is_ready = self.is_joined && self.environment.storage.is_table_durable();
+        let is_ready = self.is_joined && self.storage.is_table_durable();
         let Some(table) = self.tables.table.as_ref().filter(|_| is_ready) else { return };
+        let mut due_probes = Vec::new();
         self.probes.retain(|&shard, &mut (epoch, peer, nonce)| {
             let Some(assignment) = table.get_assignment(shard) else { return false };
             match self.shards.get_mut(shard) {
-                Some(local) if assignment.epoch == epoch => {
-                    self.crashes.send_shard_entries(
-                        peer,
-                        shard,
-                        table,
-                        &mut self.environment.links,
-                    );
-                    local.replica.answer_probe(peer, nonce, &mut self.environment);
+                Some(_) if assignment.epoch == epoch => {
+                    self.crashes.send_shard_entries(peer, shard, table, &mut self.links);
+                    due_probes.push((shard, peer, nonce));
                     false
                 }
                 // A standby is added without a new epoch, so the same epoch may still be news.
                 _ => assignment.epoch <= epoch,
             }
         });
+        for (shard, peer, nonce) in due_probes {
+            self.update_replica(shard, |replica| replica.answer_probe(peer, nonce));
+        }
     }
 
     fn receive_data(
@@ -214,7 +222,7 @@ impl Node {
         table_version: u64,
         data: &Bytes,
     ) -> Result<(), DecodeError> {
-        let now = self.environment.now;
+        let now = self.now;
         self.schedule.handle_data(now, peer);
         visit_sections(data, |section| {
             self.received_count += u64::from(section.delivery_count);

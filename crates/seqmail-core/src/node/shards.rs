@@ -4,10 +4,11 @@
 //! from the methods that say otherwise, so a loan changes when things happen and never what happens.
 
 use std::cell::OnceCell;
+use std::ops::{Index, IndexMut};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use crate::config::Limits;
+use crate::config::{Limits, NodeConfig};
 use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
 use crate::replication::Replica;
@@ -36,9 +37,12 @@ pub(super) struct LocalShard {
     pub flushed_at: Instant,
 }
 
+#[derive(Default)]
 pub(super) struct Shards {
     /// Sorted by id.
     entries: Vec<Entry>,
+    /// For each shard id, its index in `entries`.
+    indexes: Vec<Option<u16>>,
     current_index: usize,
     visit_turn_count: u32,
 }
@@ -160,11 +164,20 @@ impl Entry {
 impl Shards {
     /// `replicas` are sorted by shard.
     pub fn new(replicas: impl Iterator<Item = Replica>) -> Self {
-        Self { entries: replicas.map(Entry::new).collect(), current_index: 0, visit_turn_count: 0 }
+        let mut shards = Self { entries: replicas.map(Entry::new).collect(), ..Self::default() };
+        shards.rebuild_indexes();
+        shards
     }
 
     pub fn iter_ids(&self) -> impl Iterator<Item = ShardId> {
         self.entries.iter().map(|entry| entry.id)
+    }
+
+    /// Skips the lent shards.
+    pub fn list_present_ids(&self) -> Vec<ShardId> {
+        let mut ids = Vec::with_capacity(self.entries.len());
+        ids.extend(self.entries.iter().filter(|entry| !entry.is_lent()).map(|entry| entry.id));
+        ids
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &LocalShard> + Clone {
@@ -212,14 +225,17 @@ impl Shards {
         self.entries.iter_mut().for_each(|entry| entry.update_host(move |host, _| update(host)));
     }
 
-    pub fn add_if_missing(&mut self, shard: ShardId) {
+    pub fn add_if_missing(&mut self, shard: ShardId, config: &Arc<NodeConfig>) {
         if let Err(index) = self.entries.binary_search_by_key(&shard, |entry| entry.id) {
-            self.entries.insert(index, Entry::new(Replica::new(shard, ShardImage::default())));
+            let replica = Replica::new(shard, ShardImage::default(), config.clone());
+            self.entries.insert(index, Entry::new(replica));
+            self.rebuild_indexes();
         }
     }
 
     pub fn retain(&mut self, mut keep: impl FnMut(&LocalShard) -> bool) {
         self.entries.retain(|entry| keep(entry.recall()));
+        self.rebuild_indexes();
     }
 
     pub fn is_lent(&self, shard: ShardId) -> bool {
@@ -296,9 +312,14 @@ impl Shards {
 
     #[inline]
     fn find_index(&self, shard: ShardId) -> Option<usize> {
-        match self.entries.get(self.current_index) {
-            Some(current) if current.id == shard => Some(self.current_index),
-            _ => self.entries.binary_search_by_key(&shard, |entry| entry.id).ok(),
+        self.indexes.get(shard.to_index())?.map(usize::from)
+    }
+
+    fn rebuild_indexes(&mut self) {
+        self.indexes.clear();
+        for (index, entry) in (0..=u16::MAX).zip(&self.entries) {
+            self.indexes.resize(entry.id.to_index(), None);
+            self.indexes.push(Some(index));
         }
     }
 
@@ -307,5 +328,20 @@ impl Shards {
         let mut rotation =
             (self.current_index + 1..self.entries.len()).chain(0..=self.current_index);
         rotation.find(|index| self.entries.get(*index).is_some_and(&is_match))
+    }
+}
+
+impl Index<ShardId> for Shards {
+    type Output = LocalShard;
+
+    fn index(&self, shard: ShardId) -> &LocalShard {
+        self.entries[self.find_index(shard).expect("the node has a replica of the shard")].recall()
+    }
+}
+
+impl IndexMut<ShardId> for Shards {
+    #[inline]
+    fn index_mut(&mut self, shard: ShardId) -> &mut LocalShard {
+        self.get_mut(shard).expect("the node has a replica of the shard")
     }
 }

@@ -73,7 +73,7 @@ impl Node {
     }
 
     pub(super) fn expire_snapshots(&mut self) {
-        let now = self.environment.now;
+        let now = self.now;
         self.snapshots.retain(|_, client| now - client.last_request_at < SILENCE_TIMEOUT);
     }
 
@@ -84,10 +84,9 @@ impl Node {
         shard: ShardId,
         content: SnapshotContent,
     ) -> Option<SnapshotReply> {
-        let now = self.environment.now;
-        let local = self.shards.get_mut(shard)?;
-        local.replica.seal_record(&mut self.environment);
-        let (host, log) = local.get_host()?;
+        let now = self.now;
+        self.update_replica(shard, |replica| replica.seal_record(now))?;
+        let (host, log) = self.shards.get_host(shard)?;
         host.hold_output(connection, snapshot_id, now + HOLD_TIMEOUT, log);
         let client = self.snapshots.entry(connection).or_default();
         client.last_request_at = now;

@@ -1,97 +1,105 @@
 //! How a node acts on a new placement table.
 
+use std::mem;
 use std::sync::Arc;
 
 use super::Node;
 use crate::failure_detector::find_partners;
 use crate::id::CLIENT_GROUP;
-use crate::placement::FinishRule;
+use crate::placement::{Assignment, FinishRule};
 use crate::shard::WindowBudget;
 use crate::turn::{Admission, Backlogs, GroupRule, Placement};
 
 impl Node {
     /// Must run before any message that follows a table change is handled, since the table fences.
     pub(super) fn apply_table(&mut self) {
-        let Some(table) = self.tables.table.as_ref().filter(|_| self.tables.is_changed) else {
+        if !mem::take(&mut self.tables.is_changed) {
             return;
-        };
-        self.tables.is_changed = false;
-        let environment = &mut self.environment;
-        let node_id = environment.config.node_id;
+        }
+        self.apply_membership();
+        self.apply_assignments();
+        let Some(table) = &self.tables.table else { return };
+        let (node_id, is_joined) = (self.config.node_id, self.is_joined);
+        if is_joined {
+            self.evidence.handle_table(table, &mut self.storage);
+        }
+        let primary_count =
+            table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();
+        self.window_budget =
+            WindowBudget::new(&self.config.limits, table.members.len(), primary_count);
+        self.outbox.handle_table(table);
+        self.controller.handle_table(self.now, table, is_joined, &self.config);
+        self.tables.push_to_children(node_id, false, &mut self.links);
+        self.is_report_due = true;
+        self.measure_load();
+        self.count_failovers();
+        self.apply_run_state();
+        self.update_admission();
+    }
+
+    fn apply_membership(&mut self) {
+        let Some(table) = &self.tables.table else { return };
+        let node_id = self.config.node_id;
         let member = table
             .members
             .get(&node_id)
-            .filter(|member| member.incarnation == environment.config.incarnation);
+            .filter(|member| member.incarnation == self.config.incarnation);
         let is_joined = member.is_some_and(|member| member.is_up);
         if is_joined != self.is_joined {
             tracing::info!(table_version = table.version, is_joined, "membership changed");
             if !is_joined {
-                self.reporter.handle_eviction(environment.now);
+                self.reporter.handle_eviction(self.now);
             }
         }
         self.is_joined = is_joined;
-        environment.links.join_version =
+        self.links.join_version =
             member.filter(|_| is_joined).map_or(0, |member| member.join_version);
-        environment.links.get_node_hello().table_version = table.version;
+        self.links.get_node_hello().table_version = table.version;
         let mut partners = find_partners(table, is_joined.then_some(node_id));
-        environment.links.set_partners(partners.remove(&node_id).unwrap_or_default());
-        self.reporter.handle_table(environment.now, table, is_joined);
+        self.links.set_partners(partners.remove(&node_id).unwrap_or_default());
+        self.reporter.handle_table(self.now, table, is_joined);
         let join_versions = table.members.iter().map(|(id, member)| (*id, member.join_version));
         if !join_versions.clone().eq(self.join_versions.iter().copied()) {
             for entry in join_versions
                 .clone()
                 .filter(|entry| self.join_versions.binary_search(entry).is_err())
             {
-                environment.links.clear_suspicion(entry.0);
+                self.links.clear_suspicion(entry.0);
             }
             self.join_versions = join_versions.collect();
         }
+    }
 
-        let is_replica = |shard| {
-            table
-                .get_assignment(shard)
-                .is_some_and(|entry| entry.iter_replicas().any(|id| id == node_id))
-        };
-        if is_joined {
-            let shards = table.iter_assignments().map(|(shard, _)| shard);
-            shards
-                .filter(|shard| is_replica(*shard))
-                .for_each(|shard| self.shards.add_if_missing(shard));
+    /// Adds and removes replicas, gives each its role, and stops the hosts of former primaries.
+    fn apply_assignments(&mut self) {
+        let (now, node_id, is_joined) = (self.now, self.config.node_id, self.is_joined);
+        let is_replica = |entry: &Assignment| entry.iter_replicas().any(|id| id == node_id);
+        if let Some(table) = self.tables.table.as_ref().filter(|_| is_joined) {
+            for (shard, _) in table.iter_assignments().filter(|(_, entry)| is_replica(entry)) {
+                self.shards.add_if_missing(shard, &self.config);
+            }
         }
-        for local in self.shards.iter_mut() {
-            local.replica.handle_table(is_joined.then_some(table), environment);
-            local.is_committing = local.replica.is_committing(environment);
+        for shard in self.shards.iter_ids().collect::<Vec<_>>() {
+            let local = &mut self.shards[shard];
+            local.replica.handle_table(now, self.tables.table.as_ref().filter(|_| is_joined));
+            local.is_committing = local.replica.is_committing(now);
             let primary_epoch = local.replica.get_primary_epoch();
             if let Some(host) = local.host.take_if(|host| Some(host.primary_epoch) != primary_epoch)
             {
-                host.stop(&mut environment.links);
-                self.outbox.remove_source(local.id);
+                host.stop(&mut self.links);
+                self.outbox.remove_source(shard);
             }
+            self.execute_effects(shard);
         }
         // A node that is not admitted may have an old table, so it deletes nothing.
+        let Some(table) = self.tables.table.as_ref().filter(|_| is_joined) else { return };
         self.shards.retain(|local| {
-            let is_retained = !is_joined || is_replica(local.id);
+            let is_retained = table.get_assignment(local.id).is_some_and(is_replica);
             if !is_retained {
-                environment.storage.remove_shard(local.id);
+                self.storage.remove_shard(local.id);
             }
             is_retained
         });
-        if is_joined {
-            environment.evidence.handle_table(table, &mut environment.storage);
-        }
-
-        let primary_count =
-            table.assignments.iter().filter(|entry| entry.primary == Some(node_id)).count();
-        self.window_budget =
-            WindowBudget::new(&environment.config.limits, table.members.len(), primary_count);
-        self.outbox.handle_table(table);
-        self.controller.handle_table(table, is_joined, environment);
-        self.tables.push_to_children(node_id, false, &mut environment.links);
-        self.is_report_due = true;
-        self.measure_load();
-        self.count_failovers();
-        self.apply_run_state();
-        self.update_admission();
     }
 
     /// While a peer has a graph map that this node lacks, a message may arrive from an actor that

@@ -61,8 +61,8 @@ impl TurnSummary {
 impl Node {
     #[inline]
     pub(super) fn record_summary(&mut self, summary: &TurnSummary) {
-        let now = self.environment.now;
-        self.environment.meter.record_turn(now, summary);
+        let now = self.now;
+        self.meter.record_turn(now, summary);
         self.timer_admission.record_turn(summary);
         self.schedule.record_turn(now, summary);
         self.load.record_turn_end(now, summary.owner.shard);

@@ -8,10 +8,10 @@ use std::collections::vec_deque::Iter;
 use std::time::Duration;
 
 use super::{Table, TableDelta};
+use crate::config::NodeConfig;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
-use crate::replication::Environment;
 use crate::storage::Storage;
 use crate::time::Instant;
 
@@ -82,24 +82,30 @@ impl TableCopy {
     }
 
     /// Asks `peer` for its newer table, unless another request is outstanding.
-    pub fn pull_from(&mut self, peer: NodeId, peer_version: u64, environment: &mut Environment) {
-        let Environment { now, config, links, .. } = environment;
+    pub fn pull_from(
+        &mut self,
+        now: Instant,
+        peer: NodeId,
+        peer_version: u64,
+        config: &NodeConfig,
+        links: &mut Links,
+    ) {
         let known_version = self.get_version();
         let is_waiting =
-            self.pull.is_some_and(|(version, timeout)| version > known_version && *now < timeout);
+            self.pull.is_some_and(|(version, timeout)| version > known_version && now < timeout);
         if peer_version <= known_version || is_waiting {
             return;
         }
         if let Some(table) = self.table.as_ref().filter(|table| table.controllers.contains(&peer)) {
             let excess_count = table.members.len().saturating_sub(MAX_UNDELAYED_MEMBER_COUNT);
-            if *now - *self.behind_since.get_or_insert(*now)
+            if now - *self.behind_since.get_or_insert(now)
                 < TREE_DELAY_PER_MEMBER * excess_count as u32
             {
                 return;
             }
         }
         let timeout = PULL_TIMEOUT_PER_SEED * config.seed_addresses.len() as u32;
-        self.pull = Some((peer_version, *now + timeout.max(MIN_PULL_TIMEOUT)));
+        self.pull = Some((peer_version, now + timeout.max(MIN_PULL_TIMEOUT)));
         links.send(peer, PeerMessage::Table(TableMessage::Request { known_version }), vec![]);
     }
 

@@ -5,9 +5,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::disk_marks::{DiskMarks, PartnerMarks};
-use super::floors::Floors;
+use super::floors::{Floors, Scope};
 use crate::format::codec::Reader;
-use crate::format::peer::{DiskMark, EvidenceMessage, FloorReport, PeerMessage};
+use crate::format::peer::{
+    DiskMark, EvidenceMessage, FloorReport, PeerMessage, ReplicationMessage,
+};
 use crate::format::{DecodeError, encode_value};
 use crate::id::{NodeId, Position, ShardId};
 use crate::journal::Lsn;
@@ -62,6 +64,18 @@ impl Evidence {
     pub fn store_floors(&mut self, storage: &mut Storage) {
         if self.floors.has_unstored_change() {
             self.append_to_journal(false, false, storage);
+        }
+    }
+
+    /// Makes the next frame to `peer` carry the floors on which `message` depends.
+    pub fn attach_floors(&mut self, peer: NodeId, message: &ReplicationMessage) {
+        match message {
+            // Every feed and every fetch starts with these.
+            ReplicationMessage::Probe { .. } | ReplicationMessage::ProbeReply { .. } => {
+                self.floors.request_scope(peer, Scope::All)
+            }
+            ReplicationMessage::Update(..) => self.floors.request_scope(peer, Scope::FirstHand),
+            _ => {}
         }
     }
 

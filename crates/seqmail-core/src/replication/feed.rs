@@ -4,10 +4,11 @@ use std::mem;
 use std::time::Duration;
 
 use super::update_queue::{Fragment, UpdateQueue};
-use super::{Environment, LocalCopy};
+use super::{LocalCopy, Transmit};
 use crate::format::peer::ReplicationMessage;
 use crate::id::{NodeId, Position};
 use crate::image::{PendingTransfer, ShardImage, Update};
+use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
 /// A replica holds a probe until it can answer, so this covers only one that restarted meanwhile.
@@ -66,17 +67,15 @@ impl Feed {
         }
     }
 
-    pub fn probe_if_unknown(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
-        if self.queued.is_some()
-            || self.probe.is_some_and(|(_, repeat_at)| environment.now < repeat_at)
-        {
+    pub fn probe_if_unknown(&mut self, now: Instant, copy: &mut LocalCopy) {
+        if self.queued.is_some() || self.probe.is_some_and(|(_, repeat_at)| now < repeat_at) {
             return;
         }
         copy.next_nonce += 1;
         // A repeat keeps its nonce, so that a reply slower than the interval still counts.
         let nonce = self.probe.map_or(copy.next_nonce, |(nonce, _)| nonce);
-        self.probe = Some((nonce, environment.now + PROBE_INTERVAL));
-        copy.send(self.peer, ReplicationMessage::Probe { nonce }, environment);
+        self.probe = Some((nonce, now + PROBE_INTERVAL));
+        copy.send(self.peer, ReplicationMessage::Probe { nonce });
     }
 
     pub fn handle_message(&mut self, message: &ReplicationMessage) {
@@ -96,56 +95,54 @@ impl Feed {
         }
     }
 
-    /// Sends a standby's committed update behind live traffic, and a large one at the repair rate.
+    /// A standby's committed update goes behind live traffic, and a large one at the repair rate.
     ///
     /// A routine delta that waited behind another shard's full copy would outlive the patch logs,
     /// and the next one would carry whole states.
-    pub fn send_background_updates(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
-        let part_bytes = environment.config.limits.part_bytes;
-        while !self.queue.is_empty()
+    pub fn poll_background_fragment(
+        &mut self,
+        now: Instant,
+        copy: &mut LocalCopy,
+        get_backlog: impl Fn(NodeId) -> usize,
+        repair_limit: &mut RateLimit,
+    ) -> Option<Transmit> {
+        let part_bytes = copy.config.limits.part_bytes;
+        let can_send = !self.queue.is_empty()
             && self.queued_at_index <= copy.log.commit_index
-            && environment.links.get_backlog(self.peer) < part_bytes
-        {
-            if !self.queue.is_next_routine(part_bytes) {
-                // Reservations serve the shards in turn, or the first could use the whole rate.
-                let Environment { now, repair_limit, .. } = environment;
-                let reserved_at = *self.reserved_at.get_or_insert_with(|| {
-                    let ready_at = repair_limit.get_ready_at();
-                    repair_limit.charge(*now, self.queue.get_next_length(part_bytes));
-                    ready_at
-                });
-                if *now < reserved_at {
-                    break;
-                }
-            }
-            self.reserved_at = None;
-            send_fragment(&mut self.queue, self.peer, copy, environment);
+            && get_backlog(self.peer) < part_bytes;
+        if !can_send {
+            return None;
         }
+        if !self.queue.is_next_routine(part_bytes) {
+            // Reservations serve the shards in turn, or the first could use the whole rate.
+            let reserved_at = *self.reserved_at.get_or_insert_with(|| {
+                let ready_at = repair_limit.get_ready_at();
+                repair_limit.charge(now, self.queue.get_next_length(part_bytes));
+                ready_at
+            });
+            if now < reserved_at {
+                return None;
+            }
+        }
+        self.reserved_at = None;
+        Some(take_fragment(&mut self.queue, self.peer, copy))
     }
 }
 
-/// Sends updates that commits wait for. They may fill the link further than messages may, so
-/// replication has reserved capacity.
-pub(super) fn send_urgent_updates(
+/// Updates that commits wait for may fill the link further than messages may, so replication has
+/// reserved capacity.
+pub(super) fn poll_urgent_fragment(
     queue: &mut UpdateQueue,
     peer: NodeId,
     copy: &mut LocalCopy,
-    environment: &mut Environment,
-) {
-    while !queue.is_empty()
-        && environment.links.get_backlog(peer) < 16 * environment.config.limits.part_bytes
-    {
-        send_fragment(queue, peer, copy, environment);
-    }
+    get_backlog: impl Fn(NodeId) -> usize,
+) -> Option<Transmit> {
+    (!queue.is_empty() && get_backlog(peer) < 16 * copy.config.limits.part_bytes)
+        .then(|| take_fragment(queue, peer, copy))
 }
 
-fn send_fragment(
-    queue: &mut UpdateQueue,
-    peer: NodeId,
-    copy: &mut LocalCopy,
-    environment: &mut Environment,
-) {
-    let part_bytes = environment.config.limits.part_bytes;
-    let Fragment { header, id, body } = queue.take_fragment(part_bytes, &mut copy.next_nonce);
-    copy.send_with_body(peer, ReplicationMessage::Update(header, id), body, environment);
+fn take_fragment(queue: &mut UpdateQueue, peer: NodeId, copy: &mut LocalCopy) -> Transmit {
+    let Fragment { header, id, body } =
+        queue.take_fragment(copy.config.limits.part_bytes, &mut copy.next_nonce);
+    copy.build_transmit(peer, ReplicationMessage::Update(header, id), body)
 }

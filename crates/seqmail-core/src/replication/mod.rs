@@ -3,8 +3,11 @@
 //! The node's table is its promise: a message is ignored unless it names the shard's current epoch
 //! and comes from a node that has a role in it. A restarted node takes part only once the table
 //! contains its new incarnation, so even an old disk cannot bring back an old epoch.
+//!
+//! A replica touches no link and no journal. It queues an [`Effect`] for each send and write.
 
 mod disk_marks;
+mod effect;
 mod evidence;
 mod feed;
 mod floors;
@@ -14,41 +17,27 @@ mod update_queue;
 mod witness;
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
+pub(crate) use self::effect::{Effect, Transmit};
 pub(crate) use self::evidence::Evidence;
 
-use self::floors::Scope;
 use self::primary::Primary;
 use self::takeover::Takeover;
 use self::update_queue::UpdateQueue;
 use crate::config::NodeConfig;
 use crate::format::DecodeError;
-use crate::format::peer::{
-    FragmentHeader, FragmentId, PeerMessage, ReplicationMessage, ShardReport,
-};
+use crate::format::peer::{FragmentHeader, FragmentId, ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position, ShardId};
 use crate::image::{FragmentAssembler, ShardImage, ShardLog, StagedCopy, Update};
 use crate::journal::Lsn;
-use crate::link::Links;
-use crate::node::Meter;
 use crate::placement::{Assignment, Table};
 use crate::rate_limit::RateLimit;
-use crate::storage::{Priority, Storage};
+use crate::storage::Priority;
 use crate::time::Instant;
-
-/// The parts of the node that its replicas share.
-pub(crate) struct Environment {
-    pub now: Instant,
-    pub config: NodeConfig,
-    pub links: Links,
-    pub storage: Storage,
-    pub evidence: Evidence,
-    pub repair_limit: RateLimit,
-    pub meter: Meter,
-}
 
 pub(crate) struct Replica {
     pub copy: LocalCopy,
@@ -59,6 +48,8 @@ pub(crate) struct Replica {
 pub(crate) struct LocalCopy {
     pub shard: ShardId,
     pub log: ShardLog,
+    config: Arc<NodeConfig>,
+    effects: VecDeque<Effect>,
     /// `None` while the node is not an admitted member.
     assignment: Option<Assignment>,
     durable: Position,
@@ -86,12 +77,14 @@ enum Role {
 }
 
 impl Replica {
-    pub fn new(shard: ShardId, image: ShardImage) -> Self {
+    pub fn new(shard: ShardId, image: ShardImage, config: Arc<NodeConfig>) -> Self {
         let may_be_old = image.position != Position::default();
         let copy = LocalCopy {
             shard,
             durable: image.position,
             log: ShardLog::new(image),
+            config,
+            effects: VecDeque::new(),
             assignment: None,
             unsynced: VecDeque::new(),
             assembler: FragmentAssembler::default(),
@@ -104,6 +97,30 @@ impl Replica {
         Self { copy, role: Role::Follower { fetched: UpdateQueue::default() } }
     }
 
+    /// Drain after each call that takes `&mut self`.
+    pub fn poll_effect(&mut self) -> Option<Effect> {
+        self.copy.effects.pop_front()
+    }
+
+    /// Returns the next fragment of an update that its link has room for. `get_backlog` must
+    /// include the earlier ones. All replicas of a node share `repair_limit`.
+    pub fn poll_fragment(
+        &mut self,
+        now: Instant,
+        get_backlog: impl Fn(NodeId) -> usize,
+        repair_limit: &mut RateLimit,
+    ) -> Option<Transmit> {
+        let copy = &mut self.copy;
+        match &mut self.role {
+            Role::Primary(primary) => primary.poll_fragment(now, copy, get_backlog, repair_limit),
+            Role::Follower { fetched } if !fetched.is_empty() => {
+                let primary = copy.get_assignment().primary.expect("only a primary fetches");
+                feed::poll_urgent_fragment(fetched, primary, copy, get_backlog)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the epoch in which this node started as the primary, if it is the running primary.
     pub fn get_primary_epoch(&self) -> Option<Epoch> {
         let assignment = self.copy.assignment.as_ref()?;
@@ -111,8 +128,8 @@ impl Replica {
     }
 
     /// Whether commits keep up, so that more turns may start.
-    pub fn is_committing(&self, environment: &Environment) -> bool {
-        matches!(&self.role, Role::Primary(primary) if primary.is_committing(&self.copy, environment))
+    pub fn is_committing(&self, now: Instant) -> bool {
+        matches!(&self.role, Role::Primary(primary) if primary.is_committing(now, &self.copy))
     }
 
     pub fn get_uncommitted_bytes(&self) -> usize {
@@ -139,11 +156,9 @@ impl Replica {
 
     /// Returns the index of the last record that clients may see, and asks the witness for record
     /// `awaited_index` once that has committed.
-    pub fn poll_witnessed_index(&mut self, awaited_index: Option<u64>, links: &mut Links) -> u64 {
+    pub fn poll_witnessed_index(&mut self, awaited_index: Option<u64>) -> u64 {
         match &mut self.role {
-            Role::Primary(primary) => {
-                primary.poll_witnessed_index(&self.copy, awaited_index, links)
-            }
+            Role::Primary(primary) => primary.poll_witnessed_index(&mut self.copy, awaited_index),
             _ => 0,
         }
     }
@@ -155,28 +170,29 @@ impl Replica {
     }
 
     /// Takes the role that `table` gives this node. `None` means that the node is not admitted.
-    pub fn handle_table(&mut self, table: Option<&Table>, environment: &mut Environment) {
+    pub fn handle_table(&mut self, now: Instant, table: Option<&Table>) {
+        let node_id = self.copy.config.node_id;
         let next = table.and_then(|table| table.get_assignment(self.copy.shard));
         let get_epoch = |assignment: Option<&Assignment>| assignment.map(|entry| entry.epoch);
         let is_new_epoch = get_epoch(next) != get_epoch(self.copy.assignment.as_ref());
         let running_epoch = self.get_primary_epoch();
         if is_new_epoch {
-            self.seal_record(environment);
-            self.copy.discard_fragments(environment);
+            self.seal_record(now);
+            self.copy.discard_fragments();
         }
         self.copy.assignment = next.cloned();
         if let Some(next) = next {
             // Admitting a restarted primary or backup starts an epoch, so the record is about this run.
             let first_epoch = *self.copy.first_epoch.get_or_insert(next.epoch);
-            self.copy.may_be_old &= next.complete_epoch < first_epoch
-                || !next.complete.contains(&environment.config.node_id);
+            self.copy.may_be_old &=
+                next.complete_epoch < first_epoch || !next.complete.contains(&node_id);
         }
-        let own = next.filter(|next| next.primary == Some(environment.config.node_id));
+        let own = next.filter(|next| next.primary == Some(node_id));
         match (own.zip(table), &mut self.role) {
             (Some((own, _)), Role::Primary(primary))
                 if running_epoch == Some(own.primary_epoch) =>
             {
-                primary.handle_assignment(&mut self.copy, environment);
+                primary.handle_assignment(now, &mut self.copy);
             }
             (Some((own, table)), role) => {
                 let peers = takeover::list_peers(own, table);
@@ -194,36 +210,33 @@ impl Replica {
     }
 
     /// Answers the primary's probe. The caller has checked that the table is durable.
-    pub fn answer_probe(&mut self, peer: NodeId, nonce: u64, environment: &mut Environment) {
+    pub fn answer_probe(&mut self, peer: NodeId, nonce: u64) {
         if matches!(self.role, Role::Follower { .. }) && self.copy.is_primary(peer) {
             let LocalCopy { durable, next_fragment, .. } = self.copy;
             let applied = self.copy.log.image.position;
             self.copy.send(
                 peer,
                 ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment },
-                environment,
             );
         }
     }
 
     pub fn handle_message(
         &mut self,
+        now: Instant,
         peer: NodeId,
         epoch: Epoch,
         message: ReplicationMessage,
         body: Bytes,
-        environment: &mut Environment,
     ) -> Result<(), DecodeError> {
         let copy = &mut self.copy;
         if copy.assignment.as_ref().is_none_or(|assignment| assignment.epoch != epoch) {
             return Ok(());
         }
         match (&mut self.role, message) {
-            (Role::Primary(primary), message) => {
-                primary.handle_message(peer, &message, copy, environment)
-            }
+            (Role::Primary(primary), message) => primary.handle_message(now, peer, &message, copy),
             (Role::Candidate(takeover), message) => {
-                takeover.handle_message(peer, message, body, copy, environment)?
+                takeover.handle_message(peer, message, body, copy)?
             }
             (Role::Follower { .. }, _) if !copy.is_primary(peer) => {}
             // On arrival, not with the reply, which can be later than the `Fetch` that follows.
@@ -236,9 +249,9 @@ impl Replica {
             (Role::Follower { fetched }, ReplicationMessage::Update(header, id)) => {
                 fetched.confirm(header.end);
                 if copy.log.image.is_base(header.base) {
-                    copy.apply_fragment(&header, id, body, environment)?;
+                    copy.apply_fragment(&header, id, body)?;
                 } else {
-                    copy.send(peer, ReplicationMessage::Mismatch, environment);
+                    copy.send(peer, ReplicationMessage::Mismatch);
                 }
             }
             (Role::Follower { .. }, _) => {}
@@ -255,11 +268,17 @@ impl Replica {
         }
     }
 
-    pub fn handle_synced(&mut self, environment: &mut Environment) {
+    /// Reports that the journal entry `lsn` completes the update that ends at `end`.
+    pub fn handle_appended(&mut self, lsn: Lsn, end: Position) {
+        self.copy.unsynced.push_back((lsn, end));
+    }
+
+    /// Reports that the journal's entries before `durable_end` are durable.
+    pub fn handle_synced(&mut self, durable_end: Lsn) {
         let copy = &mut self.copy;
         let previous = copy.durable;
         while let Some(&(lsn, position)) = copy.unsynced.front()
-            && environment.storage.is_durable(lsn)
+            && lsn < durable_end
         {
             copy.durable = position;
             copy.unsynced.pop_front();
@@ -269,61 +288,28 @@ impl Replica {
             && let Some(primary) =
                 copy.assignment.as_ref().and_then(|assignment| assignment.primary)
         {
-            copy.send(primary, ReplicationMessage::Durable { position: copy.durable }, environment);
+            copy.send(primary, ReplicationMessage::Durable { position: copy.durable });
         }
     }
 
     /// Appends the open record, if there is one, to the journal and to the backup's feed.
-    pub fn seal_record(&mut self, environment: &mut Environment) {
+    pub fn seal_record(&mut self, now: Instant) {
         if let Role::Primary(primary) = &mut self.role {
-            primary.seal_open_record(&mut self.copy, environment);
+            primary.seal_open_record(now, &mut self.copy);
         }
     }
 
-    pub fn prepare_checkpoint(&mut self, environment: &mut Environment) {
-        self.seal_record(environment);
-        let transfer = self.copy.log.start_transfer(Position::default());
-        environment.storage.prepare_checkpoint(self.copy.shard, transfer);
-    }
-
-    /// Writes a checkpoint now, with the outbox chunks that have not been released.
-    pub fn force_checkpoint(&mut self, environment: &mut Environment) {
-        self.seal_record(environment);
-        if !environment.storage.has_checkpoint_in_progress(self.copy.shard) {
-            self.prepare_checkpoint(environment);
-        }
-        environment.storage.write_checkpoint(self.copy.shard, &self.copy.log.image);
-    }
-
-    /// Writes the prepared checkpoint if appended records have released all its outbox chunks.
-    pub fn write_checkpoint_if_ready(&self, storage: &mut Storage) {
-        let LocalCopy { shard, log, .. } = &self.copy;
-        if !log.has_open_record() && storage.poll_checkpoint_ready(*shard, &log.image) {
-            storage.write_checkpoint(*shard, &log.image);
-        }
-    }
-
-    pub fn report_live_bytes(&self, environment: &mut Environment) {
-        let byte_count = self.copy.log.image.estimate_copy_bytes();
-        environment.storage.limit_live_bytes(self.copy.shard, byte_count);
-    }
-
-    /// Advances the takeover or the commit index, and sends what the links have room for.
-    pub fn flush(&mut self, environment: &mut Environment) {
+    /// Advances the takeover or the commit index. `floor` is the node's floor for the shard.
+    pub fn advance(&mut self, now: Instant, floor: Position) {
         let copy = &mut self.copy;
         if let Role::Candidate(takeover) = &mut self.role
-            && takeover.advance(copy, environment)
+            && takeover.advance(now, floor, copy)
         {
-            copy.discard_fragments(environment);
-            self.role = Role::Primary(Box::new(Primary::start(copy, environment)));
+            copy.discard_fragments();
+            self.role = Role::Primary(Box::new(Primary::start(now, copy)));
         }
-        match &mut self.role {
-            Role::Primary(primary) => primary.flush(copy, environment),
-            Role::Follower { fetched } if !fetched.is_empty() => {
-                let primary = copy.get_assignment().primary.expect("only a primary fetches");
-                feed::send_urgent_updates(fetched, primary, copy, environment);
-            }
-            _ => {}
+        if let Role::Primary(primary) = &mut self.role {
+            primary.advance(now, copy);
         }
     }
 
@@ -357,44 +343,25 @@ impl LocalCopy {
         self.assignment.as_ref().is_some_and(|assignment| assignment.primary == Some(peer))
     }
 
-    fn send(&self, peer: NodeId, message: ReplicationMessage, environment: &mut Environment) {
-        self.send_with_body(peer, message, vec![], environment);
+    fn send(&mut self, peer: NodeId, message: ReplicationMessage) {
+        self.effects.push_back(Effect::Send(self.build_transmit(peer, message, vec![])));
     }
 
-    fn send_with_body(
+    fn build_transmit(
         &self,
         peer: NodeId,
         message: ReplicationMessage,
         body: Vec<Bytes>,
-        environment: &mut Environment,
-    ) {
-        match message {
-            // Every feed and every fetch starts with these.
-            ReplicationMessage::Probe { .. } | ReplicationMessage::ProbeReply { .. } => {
-                environment.evidence.floors.request_scope(peer, Scope::All)
-            }
-            ReplicationMessage::Update(..) => {
-                environment.evidence.floors.request_scope(peer, Scope::FirstHand)
-            }
-            _ => {}
-        }
-        let body = body.into_iter().map(Into::into).collect();
-        let (shard, epoch) = (self.shard, self.get_assignment().epoch);
-        let message = PeerMessage::Replication { shard, epoch, message };
-        if self.is_ready_standby(peer) || self.is_ready_standby(environment.config.node_id) {
-            environment.links.send_in_background(peer, message, body);
-        } else {
-            environment.links.send(peer, message, body);
-        }
+    ) -> Transmit {
+        let is_background =
+            self.is_ready_standby(peer) || self.is_ready_standby(self.config.node_id);
+        Transmit { peer, epoch: self.get_assignment().epoch, message, body, is_background }
     }
 
-    fn append_to_journal(&mut self, update: Update, environment: &mut Environment) {
-        environment.evidence.store_floors(&mut environment.storage);
-        let end = update.end;
-        let is_standby = self.is_ready_standby(environment.config.node_id);
+    fn append_to_journal(&mut self, update: Update) {
+        let is_standby = self.is_ready_standby(self.config.node_id);
         let priority = if is_standby { Priority::Background } else { Priority::Commit };
-        self.unsynced
-            .push_back((environment.storage.append_update(self.shard, update, priority), end));
+        self.effects.push_back(Effect::AppendUpdate { update, priority });
     }
 
     /// Applies and journals the update once its last fragment is here.
@@ -403,33 +370,27 @@ impl LocalCopy {
         header: &FragmentHeader,
         id: FragmentId,
         body: Bytes,
-        environment: &mut Environment,
     ) -> Result<(), DecodeError> {
         if header.end.epoch > self.get_assignment().epoch || header.end.index >= u64::MAX / 2 {
             return Err(DecodeError("an update ends beyond the current epoch"));
         }
         if header.is_first {
-            self.discard_fragments(environment);
+            self.discard_fragments();
         } else if self.next_fragment.take_if(|next| *next == id).is_none() {
             return Ok(());
         }
         if header.base.is_none() {
-            self.stage_fragment(header, body, environment)?;
+            self.stage_fragment(header, body)?;
         } else if let Some(operations) = self.assembler.push(header, body) {
             self.log.image.apply_update(header.base, header.end, &operations)?;
-            self.append_to_journal(Update::new(header.base, header.end, [operations]), environment);
+            self.append_to_journal(Update::new(header.base, header.end, [operations]));
         }
         self.next_fragment = (!header.is_last).then(|| id.get_next());
         Ok(())
     }
 
     /// A full copy goes to the journal as it arrives, so that commits do not queue behind it.
-    fn stage_fragment(
-        &mut self,
-        header: &FragmentHeader,
-        body: Bytes,
-        environment: &mut Environment,
-    ) -> Result<(), DecodeError> {
+    fn stage_fragment(&mut self, header: &FragmentHeader, body: Bytes) -> Result<(), DecodeError> {
         let staged = if header.is_first {
             Some(StagedCopy::new(header.end))
         } else {
@@ -444,15 +405,13 @@ impl LocalCopy {
         } else {
             self.staged_copy = Some(staged);
         }
-        environment.evidence.store_floors(&mut environment.storage);
-        let lsn = environment.storage.append_received_copy(self.shard, *header, body);
-        self.unsynced.extend(header.is_last.then_some((lsn, header.end)));
+        self.effects.push_back(Effect::AppendCopyFragment { header: *header, body });
         Ok(())
     }
 
-    fn discard_fragments(&mut self, environment: &mut Environment) {
+    fn discard_fragments(&mut self) {
         (self.assembler, self.staged_copy, self.next_fragment) = Default::default();
-        environment.storage.discard_received_copy(self.shard);
+        self.effects.push_back(Effect::DiscardCopyFragments);
     }
 }
 

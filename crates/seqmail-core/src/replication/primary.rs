@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 use std::mem;
 use std::time::Duration;
 
-use super::feed::{Feed, send_urgent_updates};
+use super::feed::{Feed, poll_urgent_fragment};
 use super::witness::Witnessing;
-use super::{Environment, LocalCopy};
+use super::{Effect, LocalCopy, Transmit};
 use crate::config::NodeConfig;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{Epoch, NodeId, Position};
-use crate::link::Links;
+use crate::rate_limit::RateLimit;
 use crate::time::Instant;
 
 /// How many standby intervals a delta waits for the release of more than a part of outbox chunks.
@@ -50,36 +50,36 @@ struct UncommittedRecord {
 }
 
 impl Primary {
-    pub fn start(copy: &mut LocalCopy, environment: &mut Environment) -> Self {
+    pub fn start(now: Instant, copy: &mut LocalCopy) -> Self {
         copy.log.commit_index = 0;
         let mut primary = Self { is_new: true, ..Self::default() };
-        primary.handle_assignment(copy, environment);
+        primary.handle_assignment(now, copy);
         primary
     }
 
     /// Follows a change of backup or standby. No appended record is withdrawn.
-    pub fn handle_assignment(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    pub fn handle_assignment(&mut self, now: Instant, copy: &mut LocalCopy) {
         let assignment = copy.get_assignment().clone();
         self.witnessing.handle_assignment(&assignment);
         let is_new_epoch = assignment.epoch != self.epoch_start.epoch;
         if is_new_epoch || self.standby.as_ref().map(|feed| feed.peer) != assignment.standby {
             self.standby = assignment.standby.map(Feed::new);
-            self.next_delta_at = environment.now;
+            self.next_delta_at = now;
         }
         if is_new_epoch {
             self.backup = assignment.backup.map(Feed::new);
             // The inherited tail commits together with this empty record.
-            self.append_record(assignment.epoch, copy, environment);
+            self.append_record(now, assignment.epoch, copy);
             self.epoch_start = copy.log.image.position;
         }
     }
 
-    pub fn is_committing(&self, copy: &LocalCopy, environment: &Environment) -> bool {
-        let config = &environment.config;
+    pub fn is_committing(&self, now: Instant, copy: &LocalCopy) -> bool {
+        let config = &copy.config;
         copy.get_assignment().is_active()
             && self.uncommitted_bytes < config.limits.uncommitted_bytes
             && (self.get_uncommitted_since())
-                .is_none_or(|since| environment.now - since < config.timeouts.failure)
+                .is_none_or(|since| now - since < config.timeouts.failure)
     }
 
     pub fn get_uncommitted_since(&self) -> Option<Instant> {
@@ -90,24 +90,24 @@ impl Primary {
         self.standby_due_at.map_or(Duration::ZERO, |due_at| now - due_at)
     }
 
-    pub fn seal_open_record(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    pub fn seal_open_record(&mut self, now: Instant, copy: &mut LocalCopy) {
         if copy.log.has_open_record() {
-            self.append_record(self.epoch_start.epoch, copy, environment);
+            self.append_record(now, self.epoch_start.epoch, copy);
         }
     }
 
     pub fn handle_message(
         &mut self,
+        now: Instant,
         peer: NodeId,
         message: &ReplicationMessage,
         copy: &mut LocalCopy,
-        environment: &mut Environment,
     ) {
         if let Some(standby) = self.standby.as_mut().filter(|feed| feed.peer == peer) {
             return standby.handle_message(message);
         }
         if matches!(message, ReplicationMessage::ProbeReply { .. }) {
-            self.seal_open_record(copy, environment);
+            self.seal_open_record(now, copy);
         }
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.peer == peer) {
             backup.handle_message(message);
@@ -127,17 +127,18 @@ impl Primary {
 
     pub fn poll_witnessed_index(
         &mut self,
-        copy: &LocalCopy,
+        copy: &mut LocalCopy,
         awaited_index: Option<u64>,
-        links: &mut Links,
     ) -> u64 {
         let assignment = copy.get_assignment();
         let witnessed_index = self.witnessing.get_index(assignment, self.committed);
         let committed = self.committed;
         let pending =
             awaited_index.filter(|index| (witnessed_index + 1..=committed.index).contains(index));
-        if let Some(index) = pending {
-            self.witnessing.request(copy.shard, assignment, index, committed, links);
+        if let Some(index) = pending
+            && let Some(witness) = self.witnessing.poll_request(assignment, index, committed)
+        {
+            copy.effects.push_back(Effect::StoreFloor { witness, position: committed });
         }
         witnessed_index
     }
@@ -147,35 +148,49 @@ impl Primary {
         self.witnessing.handle_floor_stored(peer, position, copy.get_assignment());
     }
 
-    pub fn flush(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    pub fn advance(&mut self, now: Instant, copy: &mut LocalCopy) {
         if let Some(position) = self.get_replicated_position(copy)
             && copy.get_assignment().is_active()
+            && position > self.committed
         {
-            environment.evidence.floors.record_commit(copy.shard, position);
-            self.committed = self.committed.max(position);
+            copy.effects.push_back(Effect::Committed(position));
+            self.committed = position;
             copy.log.commit_index = self.committed.index;
             while let Some(record) = self.uncommitted.front()
                 && record.index <= position.index
             {
                 self.uncommitted_bytes -= record.byte_count;
-                let latency = environment.now - record.sealed_at;
-                environment.meter.counters.commit_latency.record(latency, 1);
-                environment.links.pacer.record_commit(latency);
+                copy.effects.push_back(Effect::CommitLatency(now - record.sealed_at));
                 self.uncommitted.pop_front();
             }
         }
-        self.measure_standby_lag(copy, environment);
-        self.reset_unresponsive_standby(environment);
-        self.start_standby_delta(copy, environment);
-        self.finish_standby_delta(copy, environment);
-        if let Some(backup) = &mut self.backup {
-            backup.probe_if_unknown(copy, environment);
-            send_urgent_updates(&mut backup.queue, backup.peer, copy, environment);
+        self.measure_standby_lag(now, copy);
+        self.reset_unresponsive_standby(now, copy);
+        self.start_standby_delta(now, copy);
+        self.finish_standby_delta(now, copy);
+        for feed in self.backup.iter_mut().chain(&mut self.standby) {
+            feed.probe_if_unknown(now, copy);
         }
-        if let Some(standby) = &mut self.standby {
-            standby.probe_if_unknown(copy, environment);
-            standby.send_background_updates(copy, environment);
-        }
+    }
+
+    pub fn poll_fragment(
+        &mut self,
+        now: Instant,
+        copy: &mut LocalCopy,
+        get_backlog: impl Fn(NodeId) -> usize,
+        repair_limit: &mut RateLimit,
+    ) -> Option<Transmit> {
+        let backup = self.backup.as_mut();
+        backup
+            .and_then(|feed| poll_urgent_fragment(&mut feed.queue, feed.peer, copy, &get_backlog))
+            .or_else(|| {
+                self.standby.as_mut()?.poll_background_fragment(
+                    now,
+                    copy,
+                    get_backlog,
+                    repair_limit,
+                )
+            })
     }
 
     pub fn get_report(&self, copy: &LocalCopy) -> Option<ShardReport> {
@@ -198,26 +213,25 @@ impl Primary {
         (position >= self.epoch_start).then_some(position)
     }
 
-    fn append_record(&mut self, epoch: Epoch, copy: &mut LocalCopy, environment: &mut Environment) {
+    fn append_record(&mut self, now: Instant, epoch: Epoch, copy: &mut LocalCopy) {
         let update = copy.log.seal_record(epoch);
         let byte_count = update.get_length();
         self.uncommitted_bytes += byte_count;
-        let record =
-            UncommittedRecord { index: update.end.index, byte_count, sealed_at: environment.now };
+        let record = UncommittedRecord { index: update.end.index, byte_count, sealed_at: now };
         self.uncommitted.push_back(record);
         if let Some(backup) = self.backup.as_mut().filter(|feed| feed.queued.is_some()) {
             backup.push_update(update.clone());
         }
-        copy.append_to_journal(update, environment);
+        copy.append_to_journal(update);
     }
 
     /// The lag does not restart with each delta: the changes that accumulate during a long one are
     /// overdue when it ends.
-    fn measure_standby_lag(&mut self, copy: &LocalCopy, environment: &Environment) {
-        let interval = environment.config.timeouts.standby_interval;
+    fn measure_standby_lag(&mut self, now: Instant, copy: &LocalCopy) {
+        let interval = copy.config.timeouts.standby_interval;
         let standby = self.standby.as_ref().filter(|feed| feed.durable != copy.log.image.position);
         self.standby_due_at = standby.map(|standby| {
-            let due_at = self.standby_due_at.unwrap_or(environment.now);
+            let due_at = self.standby_due_at.unwrap_or(now);
             let has_last_delta = standby.durable >= self.last_delta_end;
             if has_last_delta { due_at.max(self.last_delta_at + interval) } else { due_at }
         });
@@ -225,27 +239,27 @@ impl Primary {
 
     /// A standby ignores updates while it is not admitted, and its readmission changes neither the
     /// epoch nor the link. So one that does not confirm a delta is probed again.
-    fn reset_unresponsive_standby(&mut self, environment: &Environment) {
+    fn reset_unresponsive_standby(&mut self, now: Instant, copy: &LocalCopy) {
         let Some(standby) = &mut self.standby else { return };
         let waiting_since = self.next_delta_at.max(self.standby_sending_at);
         if !standby.queue.is_empty() {
-            self.standby_sending_at = environment.now;
+            self.standby_sending_at = now;
         } else if standby.has_unconfirmed_update()
-            && environment.now >= waiting_since + environment.config.timeouts.failure * 4
+            && now >= waiting_since + copy.config.timeouts.failure * 4
         {
             standby.reset();
-            self.next_delta_at = environment.now;
+            self.next_delta_at = now;
         }
     }
 
     /// Coalesces everything since the standby's position, once it has stored the previous delta.
-    fn start_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    fn start_standby_delta(&mut self, now: Instant, copy: &mut LocalCopy) {
         let Some(standby) = &self.standby else { return };
         let position = standby.durable;
         // A delta seals the open record, which costs a commit unless turns are about to seal it.
         let should_wait = copy.log.has_open_record() && copy.is_ready_standby(standby.peer);
-        let seal_wait = environment.config.timeouts.standby_interval / SEAL_WAIT_DIVISOR;
-        if environment.now < self.next_delta_at + seal_wait * should_wait.into()
+        let seal_wait = copy.config.timeouts.standby_interval / SEAL_WAIT_DIVISOR;
+        if now < self.next_delta_at + seal_wait * should_wait.into()
             || standby.pending_transfer.is_some()
             || standby.queued != Some(position)
             || position == copy.log.image.position
@@ -253,14 +267,13 @@ impl Primary {
         {
             return;
         }
-        self.last_delta_at = environment.now;
-        self.next_delta_at = environment.now + environment.config.timeouts.standby_interval;
-        self.seal_open_record(copy, environment);
+        self.last_delta_at = now;
+        self.next_delta_at = now + copy.config.timeouts.standby_interval;
+        self.seal_open_record(now, copy);
         let transfer = copy.log.start_transfer(position);
         // A transfer shares large states, so loading one meanwhile copies it twice. One that takes
         // a while anyway lets the actors of a new primary load first.
-        let is_long =
-            transfer.get_max_length() > environment.config.limits.repair_bytes_per_second / 4;
+        let is_long = transfer.get_max_length() > copy.config.limits.repair_bytes_per_second / 4;
         if !(mem::take(&mut self.is_new) && is_long)
             && let Some(standby) = &mut self.standby
         {
@@ -271,21 +284,20 @@ impl Primary {
 
     /// Queues the delta once its outbox chunks are released, or with them after a timeout. A
     /// standby that is not ready yet gets it at once.
-    fn finish_standby_delta(&mut self, copy: &mut LocalCopy, environment: &mut Environment) {
+    fn finish_standby_delta(&mut self, now: Instant, copy: &mut LocalCopy) {
         let Some(transfer) = self.standby.as_mut().and_then(|feed| feed.pending_transfer.as_mut())
         else {
             return;
         };
-        let NodeConfig { limits, timeouts, .. } = &environment.config;
+        let NodeConfig { limits, timeouts, .. } = &*copy.config;
         let is_costly = transfer.get_max_length() - transfer.get_length() > limits.part_bytes;
         let interval_count = if is_costly { MAX_DEFERRED_INTERVAL_COUNT } else { 1 };
-        if environment.now - self.last_delta_at
-            >= timeouts.standby_interval.saturating_mul(interval_count)
+        if now - self.last_delta_at >= timeouts.standby_interval.saturating_mul(interval_count)
             || !copy.get_assignment().is_standby_ready
             || (!copy.log.has_open_record() && transfer.poll_released(&copy.log.image))
         {
-            self.next_delta_at = self.next_delta_at.max(environment.now);
-            self.seal_open_record(copy, environment);
+            self.next_delta_at = self.next_delta_at.max(now);
+            self.seal_open_record(now, copy);
             self.standby
                 .iter_mut()
                 .for_each(|standby| standby.push_pending_transfer(&copy.log.image));

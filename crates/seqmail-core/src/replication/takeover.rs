@@ -8,12 +8,13 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 
+use super::LocalCopy;
 use super::feed::Feed;
-use super::{Environment, LocalCopy};
 use crate::format::DecodeError;
 use crate::format::peer::{ReplicationMessage, ShardReport};
 use crate::id::{NodeId, Position};
 use crate::placement::{Assignment, Table};
+use crate::time::Instant;
 
 pub(super) struct Takeover {
     peers: Vec<Feed>,
@@ -53,14 +54,13 @@ impl Takeover {
         message: ReplicationMessage,
         body: Bytes,
         copy: &mut LocalCopy,
-        environment: &mut Environment,
     ) -> Result<(), DecodeError> {
         match (message, &self.state) {
             (ReplicationMessage::Update(header, id), State::Fetching(source))
                 if *source == peer =>
             {
                 if copy.log.image.is_base(header.base) {
-                    copy.apply_fragment(&header, id, body, environment)?;
+                    copy.apply_fragment(&header, id, body)?;
                 }
                 if header.is_last {
                     self.state = State::Probing;
@@ -82,12 +82,12 @@ impl Takeover {
     }
 
     /// Returns true once this node's copy contains everything that the shard has committed.
-    pub fn advance(&mut self, copy: &mut LocalCopy, environment: &mut Environment) -> bool {
+    pub fn advance(&mut self, now: Instant, known_floor: Position, copy: &mut LocalCopy) -> bool {
         // Without a backup nothing can commit, and a replica that returns may yet be ahead.
         if !matches!(self.state, State::Probing) || copy.get_assignment().backup.is_none() {
             return false;
         }
-        self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(copy, environment));
+        self.peers.iter_mut().for_each(|feed| feed.probe_if_unknown(now, copy));
         let assignment = copy.get_assignment();
         let own_position = copy.log.image.position;
         let (mut position, mut source, mut is_alone) = (own_position, None, true);
@@ -101,7 +101,7 @@ impl Takeover {
                 }
             }
         }
-        let floor = assignment.floor.max(environment.evidence.floors.get_floor(copy.shard));
+        let floor = assignment.floor.max(known_floor);
         self.needs_confirmation =
             is_alone && copy.may_be_old && !assignment.is_confirmed(own_position);
         if position < floor
@@ -116,7 +116,7 @@ impl Takeover {
         let Some(source) = source else { return !self.needs_confirmation };
         let fetch =
             ReplicationMessage::Fetch { base: own_position, next_fragment: copy.next_fragment };
-        copy.send(source, fetch, environment);
+        copy.send(source, fetch);
         self.state = State::Fetching(source);
         false
     }

@@ -1,20 +1,22 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 
-use super::{Environment, Replica};
+use super::{Effect, Replica, Transmit};
 use crate::config::{Limits, NodeConfig, Timeouts};
-use crate::format::handshake::{Hello, NodeHello};
+use crate::format::encode_value;
+use crate::format::handshake::NodeHello;
 use crate::format::peer::{ReplicationMessage, ShardReport};
-use crate::id::{Epoch, Incarnation, NodeId, ShardId};
+use crate::id::{Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::image::{ChunkId, ShardImage};
-use crate::link::Links;
 use crate::placement::{Table, build_genesis_table};
 use crate::rate_limit::RateLimit;
 use crate::storage::Storage;
 use crate::time::Instant;
 
 const SEGMENT_BYTES: usize = 1 << 20;
+const SHARD: ShardId = ShardId(0);
 const CHUNK_BYTES: usize = 64 << 10;
 
 fn build_hello(id: u64) -> NodeHello {
@@ -28,8 +30,8 @@ fn build_hello(id: u64) -> NodeHello {
     }
 }
 
-fn build_environment(node: NodeHello) -> Environment {
-    let config = NodeConfig {
+fn build_config(node: NodeHello) -> NodeConfig {
+    NodeConfig {
         cluster_id: 1,
         node_id: node.node_id,
         incarnation: node.incarnation,
@@ -40,34 +42,16 @@ fn build_environment(node: NodeHello) -> Environment {
         timeouts: Timeouts::default(),
         controller_timeouts: Default::default(),
         min_route_length: crate::config::DEFAULT_MIN_ROUTE_LENGTH,
-    };
-    let hello =
-        Hello { cluster_id: 1, application: None, node: Some(node), code: None, is_control: false };
-    Environment {
-        now: Instant(0),
-        links: Links::new(hello, &config),
-        storage: Storage::recover(&config, Vec::new()).unwrap().0,
-        repair_limit: RateLimit::new(1 << 30, Duration::ZERO),
-        evidence: Default::default(),
-        meter: Default::default(),
-        config,
     }
-}
-
-/// Answers every probe so far for an empty replica, then flushes.
-fn answer_probes(replica: &mut Replica, peers: &[NodeId], environment: &mut Environment) {
-    for (&peer, nonce) in peers.iter().flat_map(|peer| (1..=16).map(move |nonce| (peer, nonce))) {
-        let (applied, durable) = Default::default();
-        let reply = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment: None };
-        replica.handle_message(peer, Epoch(1), reply, Bytes::new(), environment).unwrap();
-    }
-    replica.flush(environment);
 }
 
 /// The primary of shard 0, whose first record has committed. Its standby has not been sent anything.
 struct Fixture {
     replica: Replica,
-    environment: Environment,
+    now: Instant,
+    config: Arc<NodeConfig>,
+    storage: Storage,
+    transmits: Vec<Transmit>,
     table: Table,
     /// The journal's only file.
     segment: Vec<u8>,
@@ -75,22 +59,67 @@ struct Fixture {
 
 impl Fixture {
     fn start() -> Self {
-        let mut table = build_genesis_table(&[1, 2, 3].map(build_hello)).unwrap();
-        let assignment = &table.assignments[0];
-        let [primary, backup, standby] =
-            [assignment.primary, assignment.backup, assignment.standby].map(Option::unwrap);
-        let mut environment = build_environment(build_hello(primary.0));
-        let mut replica = Replica::new(ShardId(0), ShardImage::default());
-        replica.handle_table(Some(&table), &mut environment);
-        replica.flush(&mut environment);
+        let table = build_genesis_table(&[1, 2, 3].map(build_hello)).unwrap();
+        let primary = table.assignments[0].primary.unwrap();
+        let config = Arc::new(build_config(build_hello(primary.0)));
+        let mut fixture = Self {
+            replica: Replica::new(SHARD, ShardImage::default(), config.clone()),
+            now: Instant(0),
+            storage: Storage::recover(&config, Vec::new()).unwrap().0,
+            config,
+            transmits: Vec::new(),
+            table,
+            segment: vec![0; SEGMENT_BYTES],
+        };
+        fixture.apply_table();
+        fixture.flush();
         // Once for the takeover, and once for the new primary's feeds.
-        (0..2).for_each(|_| answer_probes(&mut replica, &[backup, standby], &mut environment));
-        table.assignments[0].complete_epoch = Epoch(1);
-        let mut fixture = Self { replica, environment, table, segment: vec![0; SEGMENT_BYTES] };
+        (0..2).for_each(|_| fixture.answer_probes());
+        fixture.table.assignments[0].complete_epoch = Epoch(1);
         fixture.commit_records();
         assert!(matches!(fixture.replica.get_report(), Some((_, _, ShardReport::Complete { .. }))));
-        fixture.replica.handle_table(Some(&fixture.table), &mut fixture.environment);
+        fixture.apply_table();
         fixture
+    }
+
+    fn execute_effects(&mut self) {
+        while let Some(effect) = self.replica.poll_effect() {
+            match effect {
+                Effect::Send(transmit) => self.transmits.push(transmit),
+                Effect::AppendUpdate { update, priority } => {
+                    let end = update.end;
+                    let lsn = self.storage.append_update(SHARD, update, priority);
+                    self.replica.handle_appended(lsn, end);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn apply_table(&mut self) {
+        self.replica.handle_table(self.now, Some(&self.table));
+        self.execute_effects();
+    }
+
+    fn seal_record(&mut self) {
+        self.replica.seal_record(self.now);
+        self.execute_effects();
+    }
+
+    fn receive_message(&mut self, peer: NodeId, message: ReplicationMessage) {
+        self.replica.handle_message(self.now, peer, Epoch(1), message, Bytes::new()).unwrap();
+        self.execute_effects();
+    }
+
+    /// Answers the probes of the last flush for an empty replica, then flushes.
+    fn answer_probes(&mut self) {
+        for Transmit { peer, message, .. } in std::mem::take(&mut self.transmits) {
+            let ReplicationMessage::Probe { nonce } = message else { continue };
+            let (applied, durable, next_fragment) = Default::default();
+            let reply = ReplicationMessage::ProbeReply { nonce, applied, durable, next_fragment };
+            self.receive_message(peer, reply);
+        }
+        self.flush();
     }
 
     /// Adds two outbox chunks in one sealed record.
@@ -106,49 +135,51 @@ impl Fixture {
     /// Returns the number of bytes written.
     fn sync_journal(&mut self) -> usize {
         let mut byte_count = 0;
-        while let Some(write) = self.environment.storage.poll_write(self.environment.now) {
+        while let Some(write) = self.storage.poll_write(self.now) {
             write.encode_into(&mut self.segment[write.offset as usize..][..write.get_length()]);
-            self.environment.storage.handle_synced(self.environment.now);
+            self.storage.handle_synced(self.now);
             byte_count += write.get_length();
         }
-        self.replica.handle_synced(&mut self.environment);
+        self.replica.handle_synced(self.storage.get_durable_end());
         byte_count
     }
 
     fn commit_records(&mut self) {
-        self.replica.seal_record(&mut self.environment);
+        self.seal_record();
         self.sync_journal();
         let durable =
             ReplicationMessage::Durable { position: self.replica.copy.log.image.position };
         let backup = self.table.assignments[0].backup.unwrap();
-        (self.replica.handle_message(
-            backup,
-            Epoch(1),
-            durable,
-            Bytes::new(),
-            &mut self.environment,
-        ))
-        .unwrap();
+        self.receive_message(backup, durable);
     }
 
     /// Returns the number of bytes that the flush sends to the standby.
     fn flush(&mut self) -> usize {
+        self.transmits.clear();
+        self.replica.advance(self.now, Position::default());
+        self.execute_effects();
+        let mut repair_limit = RateLimit::new(1 << 30, Duration::ZERO);
+        while let Some(transmit) = self.replica.poll_fragment(self.now, |_| 0, &mut repair_limit) {
+            self.transmits.push(transmit);
+        }
         let standby = self.table.assignments[0].standby.unwrap();
-        let previous_bytes = self.environment.links.get_backlog(standby);
-        self.replica.flush(&mut self.environment);
-        self.environment.links.get_backlog(standby) - previous_bytes
+        let count_bytes = |transmit: &Transmit| {
+            encode_value(&transmit.message).len()
+                + transmit.body.iter().map(Bytes::len).sum::<usize>()
+        };
+        self.transmits.iter().filter(|transmit| transmit.peer == standby).map(count_bytes).sum()
     }
 
     fn mark_standby_ready(&mut self) {
         self.table.assignments[0].is_standby_ready = true;
-        self.replica.handle_table(Some(&self.table), &mut self.environment);
+        self.apply_table();
     }
 
     /// Returns the length of each chunk that a restart would recover.
     fn recover_chunk_lengths(&self) -> Vec<usize> {
         let segments = vec![self.segment.clone().into()];
-        let (_, recovered) = Storage::recover(&self.environment.config, segments).unwrap();
-        recovered.images[&ShardId(0)].iter_chunks(0).map(|(_, bytes)| bytes.len()).collect()
+        let (_, recovered) = Storage::recover(&self.config, segments).unwrap();
+        recovered.images[&SHARD].iter_chunks(0).map(|(_, bytes)| bytes.len()).collect()
     }
 }
 
@@ -159,7 +190,7 @@ fn delta_omits_chunks_once_their_removal_has_committed() {
     let ids = fixture.add_chunks();
     assert_eq!(fixture.flush(), 0);
     ids.into_iter().for_each(|id| fixture.replica.copy.log.remove_chunk(id));
-    fixture.replica.seal_record(&mut fixture.environment);
+    fixture.seal_record();
     assert_eq!(fixture.flush(), 0);
     fixture.commit_records();
     assert!((1..CHUNK_BYTES).contains(&fixture.flush()));
@@ -174,7 +205,7 @@ fn delta_carries_a_chunk_that_outlives_the_interval() {
     fixture.replica.copy.log.remove_chunk(released);
     fixture.commit_records();
     assert_eq!(fixture.flush(), 0);
-    fixture.environment.now = Instant(0) + fixture.environment.config.timeouts.standby_interval;
+    fixture.now = Instant(0) + fixture.config.timeouts.standby_interval;
     assert_eq!(fixture.flush() / CHUNK_BYTES, 1);
 }
 
@@ -189,15 +220,15 @@ fn new_standby_does_not_wait_for_chunks() {
 fn checkpoint_omits_chunks_once_their_removal_is_appended() {
     let mut fixture = Fixture::start();
     let ids = fixture.add_chunks();
-    fixture.replica.prepare_checkpoint(&mut fixture.environment);
+    fixture.storage.prepare_checkpoint(SHARD, &mut fixture.replica.copy.log);
     ids.into_iter().for_each(|id| fixture.replica.copy.log.remove_chunk(id));
-    fixture.replica.write_checkpoint_if_ready(&mut fixture.environment.storage);
+    fixture.storage.write_checkpoint_if_ready(SHARD, &fixture.replica.copy.log);
     fixture.sync_journal();
     assert_eq!(fixture.recover_chunk_lengths(), [CHUNK_BYTES; 2]);
     fixture.commit_records();
-    fixture.replica.write_checkpoint_if_ready(&mut fixture.environment.storage);
+    fixture.storage.write_checkpoint_if_ready(SHARD, &fixture.replica.copy.log);
     fixture.sync_journal();
-    assert!(fixture.environment.storage.get_retained_bytes() < CHUNK_BYTES as u64);
+    assert!(fixture.storage.get_retained_bytes() < CHUNK_BYTES as u64);
     assert_eq!(fixture.recover_chunk_lengths(), []);
 }
 
@@ -205,11 +236,12 @@ fn checkpoint_omits_chunks_once_their_removal_is_appended() {
 fn forced_checkpoint_copies_only_the_unchanged_chunk() {
     let mut fixture = Fixture::start();
     let [compacted, _] = fixture.add_chunks();
-    fixture.replica.prepare_checkpoint(&mut fixture.environment);
+    fixture.storage.prepare_checkpoint(SHARD, &mut fixture.replica.copy.log);
     fixture.replica.copy.log.put_chunk(compacted, vec![1; 10].into());
-    fixture.replica.force_checkpoint(&mut fixture.environment);
+    fixture.seal_record();
+    fixture.storage.force_checkpoint(SHARD, &mut fixture.replica.copy.log);
     assert_eq!(fixture.sync_journal() / CHUNK_BYTES, 1);
-    assert_eq!(fixture.environment.storage.get_retained_bytes() as usize / CHUNK_BYTES, 1);
+    assert_eq!(fixture.storage.get_retained_bytes() as usize / CHUNK_BYTES, 1);
     assert_eq!(fixture.recover_chunk_lengths(), [10, CHUNK_BYTES]);
 }
 
@@ -217,11 +249,11 @@ fn forced_checkpoint_copies_only_the_unchanged_chunk() {
 fn standby_that_ignores_a_delta_is_probed_again() {
     let mut fixture = Fixture::start();
     assert!(fixture.flush() > 0, "no delta was sent");
-    let Fixture { replica, environment, .. } = &mut fixture;
-    let probe_count = replica.copy.next_nonce;
-    for (seconds, expected_count) in [(1, probe_count), (10, probe_count + 1)] {
-        environment.now = Instant(0) + Duration::from_secs(seconds);
-        replica.flush(environment);
-        assert_eq!(replica.copy.next_nonce, expected_count);
+    for (seconds, expected_count) in [(1, 0), (10, 1)] {
+        fixture.now = Instant(0) + Duration::from_secs(seconds);
+        fixture.flush();
+        let is_probe =
+            |transmit: &&Transmit| matches!(transmit.message, ReplicationMessage::Probe { .. });
+        assert_eq!(fixture.transmits.iter().filter(is_probe).count(), expected_count);
     }
 }

@@ -3,9 +3,8 @@
 //! Another shard journals the floors on which it depends, but a client journals nothing. So a
 //! response waits until the shard's *witness*, a node on a third machine, has synced its floor.
 
-use crate::format::peer::{EvidenceMessage, PeerMessage, ShardReport};
-use crate::id::{NodeId, Position, ShardId};
-use crate::link::Links;
+use crate::format::peer::ShardReport;
+use crate::id::{NodeId, Position};
 use crate::placement::Assignment;
 
 #[derive(Default)]
@@ -26,24 +25,22 @@ impl Witnessing {
         self.witnessed.index
     }
 
-    /// Asks the witness to sync `committed`, unless it has been asked for record `awaited_index`.
-    pub fn request(
+    /// Returns the witness to ask for `committed`, unless it was asked for record `awaited_index`.
+    pub fn poll_request(
         &mut self,
-        shard: ShardId,
         assignment: &Assignment,
         awaited_index: u64,
         committed: Position,
-        links: &mut Links,
-    ) {
-        let Some(witness) = get_current_witness(assignment) else { return };
+    ) -> Option<NodeId> {
+        let witness = get_current_witness(assignment)?;
         let is_requested = |(node_id, position): (NodeId, Position)| {
             node_id == witness && position.index >= awaited_index
         };
-        if !self.request.is_some_and(is_requested) {
-            self.request = Some((witness, committed));
-            let message = EvidenceMessage::StoreFloor { shard, position: committed };
-            links.send(witness, PeerMessage::Evidence(message), vec![]);
+        if self.request.is_some_and(is_requested) {
+            return None;
         }
+        self.request = Some((witness, committed));
+        Some(witness)
     }
 
     /// `position` is at most the commit position.

@@ -63,7 +63,6 @@ use crate::image::{ActorImage, ShardLog, Slot};
 use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
-use crate::replication::Environment;
 use crate::status::{ActorFault, ShardStatus};
 use crate::time::Instant;
 use crate::turn::{Application, Behavior};
@@ -182,20 +181,21 @@ impl ShardHost {
     /// Releases everything that the shard's commit index now covers.
     pub fn release_committed(
         &mut self,
+        now: Instant,
         log: &mut ShardLog,
         shard_map: &ShardMap,
         outbox: &mut Outbox,
-        environment: &mut Environment,
+        links: &mut Links,
     ) {
         let commit_index = log.commit_index;
-        let commit_index = commit_index.min(self.get_releasable_index(environment.now));
+        let commit_index = commit_index.min(self.get_releasable_index(now));
         if self.next_routed_index <= commit_index {
             let chunks = log.image.iter_chunks(self.next_routed_index);
             let chunks = chunks
                 .take_while(|(id, _)| id.index <= commit_index)
                 .filter(|(id, _)| id.is_outbox());
             for (id, bytes) in chunks {
-                outbox.add_chunk(environment.now, (self.shard, id), bytes, shard_map);
+                outbox.add_chunk(now, (self.shard, id), bytes, shard_map);
             }
             self.next_routed_index = commit_index + 1;
         }
@@ -205,8 +205,8 @@ impl ShardHost {
             self.inbox.mark_committed(section);
             self.acks.pop_front();
         }
-        self.inbox.send_acks(environment.now, self.shard, &mut environment.links);
-        self.flow.send_messages(&mut environment.links);
+        self.inbox.send_acks(now, self.shard, links);
+        self.flow.send_messages(links);
     }
 
     /// Returns the record that the next response waits for.

@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use super::{EntryHeader, Owner, Pin, Storage};
 use crate::format::peer::FragmentHeader;
-use crate::id::ShardId;
-use crate::image::{PendingTransfer, ShardImage, Update};
+use crate::id::{Position, ShardId};
+use crate::image::{PendingTransfer, ShardImage, ShardLog, Update};
 use crate::journal::{BLOCK_BYTES, Lsn};
 use crate::time::Instant;
 
@@ -97,13 +97,14 @@ impl Storage {
         (is_upcoming && !self.is_blocked(Owner::Shard(shard), pin)).then_some(shard)
     }
 
-    pub fn has_checkpoint_in_progress(&self, shard: ShardId) -> bool {
+    fn has_checkpoint_in_progress(&self, shard: ShardId) -> bool {
         self.prepared_checkpoints.contains_key(&shard)
             || self.checkpoint.as_ref().is_some_and(|checkpoint| checkpoint.shard == shard)
     }
 
-    /// `transfer` is a full copy that includes every update appended for `shard` so far.
-    pub fn prepare_checkpoint(&mut self, shard: ShardId, transfer: PendingTransfer) {
+    /// Every change to `log` must be appended.
+    pub fn prepare_checkpoint(&mut self, shard: ShardId, log: &mut ShardLog) {
+        let transfer = log.start_transfer(Position::default());
         let end = transfer.get_end();
         let fragment = FragmentHeader { base: None, end, is_first: true, is_last: false };
         let header = EntryHeader::Checkpoint { shard, fragment };
@@ -111,17 +112,30 @@ impl Storage {
         self.prepared_checkpoints.insert(shard, PreparedCheckpoint { lsn, transfer });
     }
 
-    /// Returns whether the shard has a prepared checkpoint that can be written now, without any
-    /// outbox chunk.
-    pub fn poll_checkpoint_ready(&mut self, shard: ShardId, image: &ShardImage) -> bool {
-        self.checkpoint.is_none()
+    /// Writes a checkpoint now, with the outbox chunks that have not been released. Every change
+    /// to `log` must be appended.
+    pub fn force_checkpoint(&mut self, shard: ShardId, log: &mut ShardLog) {
+        assert!(!log.has_open_record(), "shard {shard} has a change that is not appended");
+        if !self.has_checkpoint_in_progress(shard) {
+            self.prepare_checkpoint(shard, log);
+        }
+        self.write_checkpoint(shard, &log.image);
+    }
+
+    /// Writes the prepared checkpoint if appended records have released all its outbox chunks.
+    pub fn write_checkpoint_if_ready(&mut self, shard: ShardId, log: &ShardLog) {
+        if !log.has_open_record()
+            && self.checkpoint.is_none()
             && (self.prepared_checkpoints.get_mut(&shard))
-                .is_some_and(|prepared| prepared.transfer.poll_released(image))
+                .is_some_and(|prepared| prepared.transfer.poll_released(&log.image))
+        {
+            self.write_checkpoint(shard, &log.image);
+        }
     }
 
     /// Starts to write the shard's prepared checkpoint. No other may be in the middle of its write,
     /// and every change to `image` must be appended.
-    pub fn write_checkpoint(&mut self, shard: ShardId, image: &ShardImage) {
+    fn write_checkpoint(&mut self, shard: ShardId, image: &ShardImage) {
         // A malformed update empties the image, and the journal does not contain that change.
         let Some(PreparedCheckpoint { lsn, transfer }) = (self.prepared_checkpoints.remove(&shard))
             .filter(|prepared| image.has_ancestor(prepared.transfer.get_end()))

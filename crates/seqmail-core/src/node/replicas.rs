@@ -1,0 +1,114 @@
+//! Executes the effects of the node's replicas on its journal, links and floors.
+
+use super::Node;
+use crate::format::peer::{EvidenceMessage, PeerMessage};
+use crate::id::ShardId;
+use crate::image::ShardLog;
+use crate::replication::{Effect, Replica, Transmit};
+use crate::storage::{Owner, Storage};
+
+impl Node {
+    /// Gives an input to the replica of `shard`, if the node has one, and executes its effects.
+    pub(super) fn update_replica<T>(
+        &mut self,
+        shard: ShardId,
+        update: impl FnOnce(&mut Replica) -> T,
+    ) -> Option<T> {
+        let result = update(&mut self.shards.get_mut(shard)?.replica);
+        self.execute_effects(shard);
+        Some(result)
+    }
+
+    /// Advances the takeover or the commit index, and sends what the links have room for.
+    pub(super) fn advance_replica(&mut self, shard: ShardId) {
+        let (now, floor) = (self.now, self.evidence.floors.get_floor(shard));
+        self.update_replica(shard, |replica| replica.advance(now, floor));
+        while let Some(transmit) = self.shards[shard].replica.poll_fragment(
+            now,
+            |peer| self.links.get_backlog(peer),
+            &mut self.repair_limit,
+        ) {
+            self.send_transmit(shard, transmit);
+        }
+    }
+
+    pub(super) fn execute_effects(&mut self, shard: ShardId) {
+        while let Some(effect) = self.shards[shard].replica.poll_effect() {
+            match effect {
+                Effect::Send(transmit) => self.send_transmit(shard, transmit),
+                Effect::AppendUpdate { update, priority } => {
+                    self.evidence.store_floors(&mut self.storage);
+                    let end = update.end;
+                    let lsn = self.storage.append_update(shard, update, priority);
+                    self.shards[shard].replica.handle_appended(lsn, end);
+                }
+                Effect::AppendCopyFragment { header, body } => {
+                    self.evidence.store_floors(&mut self.storage);
+                    let lsn = self.storage.append_received_copy(shard, header, body);
+                    if header.is_last {
+                        self.shards[shard].replica.handle_appended(lsn, header.end);
+                    }
+                }
+                Effect::DiscardCopyFragments => self.storage.discard_received_copy(shard),
+                Effect::StoreFloor { witness, position } => {
+                    let message = EvidenceMessage::StoreFloor { shard, position };
+                    self.links.send(witness, PeerMessage::Evidence(message), vec![]);
+                }
+                Effect::Committed(position) => self.evidence.floors.record_commit(shard, position),
+                Effect::CommitLatency(latency) => {
+                    self.meter.counters.commit_latency.record(latency, 1);
+                    self.links.pacer.record_commit(latency);
+                }
+            }
+        }
+    }
+
+    /// Copies the oldest live data forward when the journal is too long.
+    pub(super) fn truncate_journal(&mut self) {
+        if self.storage.poll_estimate_due(self.now) {
+            for local in self.shards.iter() {
+                let byte_count = local.replica.copy.log.image.estimate_copy_bytes();
+                self.storage.limit_live_bytes(local.id, byte_count);
+            }
+        }
+        let replicas = self.shards.iter_present().map(|local| &local.replica);
+        let outbox_bytes = replicas.map(|replica| replica.copy.log.get_outbox_bytes()).sum();
+        if let Some(shard) = self.storage.get_upcoming_shard(outbox_bytes) {
+            self.copy_shard(shard, Storage::prepare_checkpoint);
+        }
+        for local in self.shards.iter_present() {
+            self.storage.write_checkpoint_if_ready(local.id, &local.replica.copy.log);
+        }
+        match self.storage.get_overdue_owner() {
+            Some(Owner::Shard(shard)) => self.copy_shard(shard, Storage::force_checkpoint),
+            Some(Owner::Table) => {
+                self.tables.table.iter().for_each(|table| self.storage.append_table(table))
+            }
+            Some(Owner::Consensus) => self.controller.request_checkpoint(),
+            Some(Owner::Evidence) => self.evidence.write_checkpoint(&mut self.storage),
+            Some(Owner::Crashes) => self.crashes.store_ledger(&mut self.storage),
+            None => {}
+        }
+    }
+
+    /// Calls `copy_log` once every change to the shard is appended to the journal.
+    fn copy_shard(&mut self, shard: ShardId, copy_log: fn(&mut Storage, ShardId, &mut ShardLog)) {
+        let now = self.now;
+        if self.update_replica(shard, |replica| replica.seal_record(now)).is_some() {
+            copy_log(&mut self.storage, shard, &mut self.shards[shard].replica.copy.log);
+            self.advance_replica(shard);
+        }
+    }
+
+    fn send_transmit(&mut self, shard: ShardId, transmit: Transmit) {
+        let Transmit { peer, epoch, message, body, is_background } = transmit;
+        self.evidence.attach_floors(peer, &message);
+        let body = body.into_iter().map(Into::into).collect();
+        let message = PeerMessage::Replication { shard, epoch, message };
+        if is_background {
+            self.links.send_in_background(peer, message, body);
+        } else {
+            self.links.send(peer, message, body);
+        }
+    }
+}
