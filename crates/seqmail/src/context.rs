@@ -33,6 +33,12 @@ pub struct Timer {
 pub struct Refusals(pub Vec<(ActorId, SendError)>);
 
 impl Context<'_> {
+    /// Returns the address of the running actor.
+    #[inline]
+    pub fn get_actor(&self) -> ActorId {
+        self.turn.get_actor()
+    }
+
     /// Returns the key of the running actor.
     #[inline]
     pub fn get_key(&self) -> u64 {

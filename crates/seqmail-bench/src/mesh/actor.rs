@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use seqmail::{
-    Actor, ActorId, Address, App, Batch, CodecError, Context, Payload, Placement, State, Timer,
-    TimerId,
+    Actor, ActorId, App, Batch, CodecError, Context, Payload, Placement, State, Timer, TimerId,
 };
 
 use super::churn::ChurnActor;
 use super::graph::find_descendants;
+use super::handler::Batched;
 use super::latency::{self, Bucket, Recorder, SampleKey};
 use super::lock_step::Cell;
 use super::vote::VoteHeader;
@@ -24,6 +24,9 @@ pub fn build_app() -> App {
         .register::<VoterActor<true>>()
         .register_step_actor::<Cell>()
         .register::<ChurnActor>()
+        .register::<Batched<VoterActor<false>>>()
+        .register::<Batched<VoterActor<true>>>()
+        .register_step_actor::<Batched<Cell>>()
         .on_query(|_| postcard::to_stdvec(&latency::take_samples()).expect("integers serialize"))
 }
 
@@ -80,11 +83,7 @@ impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
         }
         SCRATCH.with_borrow_mut(|Scratch { rng, vote_buffer, .. }| {
             let is_typed = self.0.header.workload.is_typed();
-            self.0.run_tick(
-                &mut ContextSink::<IS_GRAPH_PLACED> { context, is_typed },
-                rng,
-                vote_buffer,
-            );
+            self.0.run_tick(&mut ContextSink { context, is_typed }, rng, vote_buffer);
         });
         self.schedule_tick(context);
     }
@@ -275,8 +274,10 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
         let get_bit = |child: u32| 1 << ((child - keys.start) / stride);
         let children = (keys.clone().step_by(stride as usize))
             .filter(|child| header.pending_children & get_bit(*child) != 0)
-            .map(|child| Address::<Self>::new(child.into()));
-        let result = context.multicast(children, &Control::SetWorkload(workload).encode());
+            .map(u64::from);
+        let group = context.get_actor().group;
+        let result =
+            context.multicast_to(group, children, &Control::SetWorkload(workload).encode());
         header.pending_children = 0;
         if let Err(refusals) = result {
             for (child, _) in refusals.0 {
@@ -287,12 +288,12 @@ impl<const IS_GRAPH_PLACED: bool> VoterActor<IS_GRAPH_PLACED> {
     }
 }
 
-struct ContextSink<'a, 'b, const IS_GRAPH_PLACED: bool> {
+struct ContextSink<'a, 'b> {
     context: &'a mut Context<'b>,
     is_typed: bool,
 }
 
-impl<const IS_GRAPH_PLACED: bool> VoteSink for ContextSink<'_, '_, IS_GRAPH_PLACED> {
+impl VoteSink for ContextSink<'_, '_> {
     #[inline(always)]
     fn send_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
         if self.is_typed {
@@ -303,7 +304,7 @@ impl<const IS_GRAPH_PLACED: bool> VoteSink for ContextSink<'_, '_, IS_GRAPH_PLAC
     }
 }
 
-impl<const IS_GRAPH_PLACED: bool> ContextSink<'_, '_, IS_GRAPH_PLACED> {
+impl ContextSink<'_, '_> {
     #[inline(never)]
     fn send_typed_vote(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
         let values: Vec<f32> = bytemuck::pod_collect_to_vec(vote);
@@ -312,8 +313,8 @@ impl<const IS_GRAPH_PLACED: bool> ContextSink<'_, '_, IS_GRAPH_PLACED> {
 
     #[inline(always)]
     fn send_bytes(&mut self, recipients: &[u32], vote: &[u8]) -> Vec<u32> {
-        let to_address = |key: &u32| Address::<VoterActor<IS_GRAPH_PLACED>>::new((*key).into());
-        match self.context.multicast(recipients.iter().map(to_address), vote) {
+        let group = self.context.get_actor().group;
+        match self.context.multicast_to(group, recipients.iter().map(|key| u64::from(*key)), vote) {
             Ok(()) => Vec::new(),
             Err(refusals) => refusals.0.iter().map(|(actor, _)| actor.key as u32).collect(),
         }

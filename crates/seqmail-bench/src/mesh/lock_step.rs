@@ -6,7 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use fastrand::Rng;
-use seqmail::{Actor, ActorId, Address, Context, StepActor, Timer, TrackedBuffer, Votes};
+use seqmail::{Actor, ActorId, Context, StepActor, Timer, TrackedBuffer, Votes};
 use serde::{Deserialize, Serialize};
 
 use super::command::Command;
@@ -156,7 +156,8 @@ impl Actor for Cell {
 
     fn handle_timer(&mut self, context: &mut Context, _: Timer) {
         if self.vote_count == 0 {
-            context.set_voters(mem::take(&mut self.initial_voters).iter().map(to_address));
+            let (group, keys) = (context.get_actor().group, mem::take(&mut self.initial_voters));
+            context.set_voters(keys.into_iter().map(|key| ActorId { group, key: key.into() }));
             context.set_step_period(Duration::from_micros(self.settings.step_period));
             context.set_vote_delay::<Self>(self.settings.vote_delay.into());
             self.vote_count = self.settings.vote_delay;
@@ -205,20 +206,17 @@ impl Cell {
         thread_local! {
             static BUFFER: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) };
         }
-        let recipients = self.recipients.iter().map(to_address);
+        let (group, keys) =
+            (context.get_actor().group, self.recipients.iter().map(|key| u64::from(*key)));
         let result = match output.get_vote() {
-            None => context.send_empty_vote(recipients),
+            None => context.send_vote_to(group, keys, None),
             Some(_) => BUFFER.with_borrow_mut(|buffer| {
                 output.write_vote(&self.workload, context.get_key() as u32, buffer);
-                context.send_vote(recipients, buffer)
+                context.send_vote_to(group, keys, Some(buffer))
             }),
         };
         self.error_count += result.err().map_or(0, |refusals| refusals.0.len() as u32);
     }
-}
-
-fn to_address(key: &u32) -> Address<Cell> {
-    Address::new((*key).into())
 }
 
 /// Returns `None` unless `vote` is an intact vote of `voter` after `step` steps.

@@ -4,6 +4,7 @@ pub mod actor;
 pub mod churn;
 pub mod command;
 pub mod graph;
+pub mod handler;
 pub mod irregular;
 pub mod latency;
 pub mod ledger;

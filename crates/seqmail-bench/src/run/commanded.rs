@@ -6,19 +6,20 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use seqmail::{Address, Client, SendFailure};
 
-use super::driver::{Mesh, POLL_INTERVAL, REFUSAL_TIMEOUT};
+use super::driver::{Mesh, POLL_INTERVAL, REFUSAL_TIMEOUT, read_actors};
 use crate::mesh::churn::ChurnActor;
 use crate::mesh::command::Command;
+use crate::mesh::handler::Handler;
 use crate::mesh::lock_step::{Cell, compute_voters};
 use crate::mesh::workload::{Profile, Workload, read_clock};
 use crate::verify::{ReferenceRun, SumAudit, Totals, Violations};
 
 /// Returns the first key after the profile's earlier runs. Fails if one of them is still running.
-pub fn find_unused_key(client: &Client, profile: Profile) -> Result<u32> {
+pub fn find_unused_key(client: &Client, handler: Handler, profile: Profile) -> Result<u32> {
     let read_workload = |key: u32| -> Result<Option<Workload>> {
         Ok(match profile {
             Profile::LockStep => {
-                client.read(Address::<Cell>::new(key.into()))?.map(|it| it.workload)
+                read_actors::<Cell>(client, handler, [key])?.remove(0).map(|it| it.workload)
             }
             _ => client.read(Address::<ChurnActor>::new(key.into()))?.map(|it| it.workload),
         })

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use seqmail::{Actor, ActorId, Address, Client, ClusterFile, SendFailure};
+use seqmail::{Actor, ActorId, Client, ClusterFile, SendFailure, load_state};
 
 use super::monitor::Monitor;
 use super::prober::Prober;
@@ -15,6 +15,7 @@ use crate::mesh::actor::{Control, VoterActor, build_app};
 use crate::mesh::churn::ChurnActor;
 use crate::mesh::command::Command;
 use crate::mesh::graph::compute_neighbors;
+use crate::mesh::handler::{Batched, Handler};
 use crate::mesh::lock_step::{Cell, StepSettings};
 use crate::mesh::voter::{Header, Voter};
 use crate::mesh::workload::{Profile, Workload, read_clock};
@@ -33,6 +34,7 @@ pub struct Outcome {
 /// The client's handle to the actors of one run.
 pub struct Mesh {
     pub client: Client,
+    pub handler: Handler,
     pub workload: Workload,
     pub step_settings: StepSettings,
 }
@@ -66,18 +68,20 @@ pub fn drive_run(run: &Run, cluster_file: &ClusterFile) -> Result<Outcome> {
 impl Mesh {
     pub fn get_actor_id(&self, key: u32) -> ActorId {
         let group = match self.workload.profile {
-            Profile::Random | Profile::Distinct | Profile::Skewed => HashVoter::GROUP,
-            Profile::Sheet => GraphVoter::GROUP,
-            Profile::LockStep => Cell::GROUP,
-            Profile::Churn => ChurnActor::GROUP,
+            Profile::Random | Profile::Distinct | Profile::Skewed => {
+                self.handler.get_group::<HashVoter>()
+            }
+            Profile::Sheet => self.handler.get_group::<GraphVoter>(),
+            Profile::LockStep => self.handler.get_group::<Cell>(),
+            Profile::Churn => self.handler.get_group::<ChurnActor>(),
         };
         ActorId { group, key: key.into() }
     }
 
     pub fn read_voters(&self, keys: impl IntoIterator<Item = u32>) -> Result<Vec<Option<Voter>>> {
         match self.workload.profile {
-            Profile::Sheet => read_voters::<true>(&self.client, keys),
-            _ => read_voters::<false>(&self.client, keys),
+            Profile::Sheet => read_voters::<true>(&self.client, self.handler, keys),
+            _ => read_voters::<false>(&self.client, self.handler, keys),
         }
     }
 
@@ -88,8 +92,7 @@ impl Mesh {
         let keys_per_read = READ_BYTES.div_ceil(actor_bytes) as usize;
         for first_key in workload.get_keys().step_by(keys_per_read) {
             let keys = (first_key..workload.get_keys().end).take(keys_per_read);
-            let addresses: Vec<_> = keys.clone().map(|key| Address::new(key.into())).collect();
-            let actors = self.client.read_many(&addresses).context("cannot read the actors")?;
+            let actors = read_actors(&self.client, self.handler, keys.clone())?;
             keys.zip(actors).for_each(|(key, actor)| visit(key, actor));
         }
         Ok(())
@@ -200,9 +203,10 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
     let node_count = table.members.values().filter(|member| member.is_up).count();
     let mut workload = run.options.build_workload(node_count)?;
 
-    let unused_hash_key = find_unused_key::<false>(&inspector)?;
-    let has_graph = table.shard_map.graphs.contains_key(&GraphVoter::GROUP);
-    let has_run_sheet = has_graph && find_unused_key::<true>(&inspector)? > 0;
+    let handler = run.options.handler;
+    let unused_hash_key = find_unused_key::<false>(&inspector, handler)?;
+    let has_graph = table.shard_map.graphs.contains_key(&handler.get_group::<GraphVoter>());
+    let has_run_sheet = has_graph && find_unused_key::<true>(&inspector, handler)? > 0;
     let client_name = if workload.profile == Profile::Sheet {
         ensure!(
             !has_run_sheet,
@@ -213,10 +217,13 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
             let neighbors = compute_neighbors(&workload, key).into_iter();
             neighbors.map(move |neighbor| (u64::from(key), u64::from(neighbor)))
         });
-        inspector.place_graph::<GraphVoter>(edges)?;
+        match handler {
+            Handler::Actor => inspector.place_graph::<GraphVoter>(edges),
+            Handler::Batch => inspector.place_graph::<Batched<GraphVoter>>(edges),
+        }?;
         "bench-sheet".to_owned()
     } else if workload.is_commanded() {
-        workload.first_key = commanded::find_unused_key(&inspector, workload.profile)?;
+        workload.first_key = commanded::find_unused_key(&inspector, handler, workload.profile)?;
         ensure!(
             workload.is_valid_for(workload.first_key),
             "earlier runs have used up the actor keys"
@@ -228,19 +235,23 @@ fn prepare_mesh(run: &Run, cluster_file: &ClusterFile) -> Result<(Mesh, usize)> 
         format!("bench-{unused_hash_key}")
     };
     drop(inspector);
+    let client_name = client_name + if handler == Handler::Batch { "-batch" } else { "" };
 
     let client = Client::connect_with_timeout(cluster_file, &build_app(), &client_name, timeout)?;
     // Discards the latency samples that an interrupted run has left.
     client.query_nodes(&[])?;
     let start_delay = START_DELAY + START_DELAY_PER_ACTOR * u64::from(workload.actor_count);
     workload.start_time = read_clock() + start_delay;
-    Ok((Mesh { client, workload, step_settings: run.options.build_step_settings() }, node_count))
+    Ok((
+        Mesh { client, handler, workload, step_settings: run.options.build_step_settings() },
+        node_count,
+    ))
 }
 
 /// Returns the first key after the group's earlier runs. Fails if one of them is still ticking.
-fn find_unused_key<const IS_GRAPH_PLACED: bool>(client: &Client) -> Result<u32> {
+fn find_unused_key<const IS_GRAPH_PLACED: bool>(client: &Client, handler: Handler) -> Result<u32> {
     let mut key = 0;
-    while let Some(Some(root)) = read_voters::<IS_GRAPH_PLACED>(client, [key])?.pop()
+    while let Some(Some(root)) = read_voters::<IS_GRAPH_PLACED>(client, handler, [key])?.pop()
         && root.header.workload.is_started()
     {
         let Header { workload, tick_count, .. } = root.header;
@@ -255,13 +266,24 @@ fn find_unused_key<const IS_GRAPH_PLACED: bool>(client: &Client) -> Result<u32> 
     Ok(key)
 }
 
+pub fn read_actors<A: Actor>(
+    client: &Client,
+    handler: Handler,
+    keys: impl IntoIterator<Item = u32>,
+) -> Result<Vec<Option<A>>> {
+    let group = handler.get_group::<A>();
+    let actors = keys.into_iter().map(|key| ActorId { group, key: key.into() });
+    let states = client.read_saved_states(actors).context("cannot read the actors")?;
+    let load = |state: &[u8]| Ok(load_state(state)?.0);
+    states.iter().map(|state| state.as_deref().map(load).transpose()).collect()
+}
+
 fn read_voters<const IS_GRAPH_PLACED: bool>(
     client: &Client,
+    handler: Handler,
     keys: impl IntoIterator<Item = u32>,
 ) -> Result<Vec<Option<Voter>>> {
-    let addresses: Vec<Address<VoterActor<IS_GRAPH_PLACED>>> =
-        keys.into_iter().map(|key| Address::new(key.into())).collect();
-    let actors = client.read_many(&addresses).context("cannot read the actors")?;
+    let actors = read_actors::<VoterActor<IS_GRAPH_PLACED>>(client, handler, keys)?;
     Ok(actors.into_iter().map(|actor| Some(actor?.0)).collect())
 }
 

@@ -7,6 +7,7 @@ use anyhow::{Result, ensure};
 use clap::{Parser, value_parser};
 
 use super::faults::{Fault, validate_faults};
+use crate::mesh::handler::Handler;
 use crate::mesh::irregular::Share;
 use crate::mesh::lock_step::{MIN_STEP_VOTE_BYTES, StepSettings};
 use crate::mesh::vote::MIN_VOTE_BYTES;
@@ -62,6 +63,9 @@ pub struct BenchOptions {
     /// The fraction of the payloads that have a random size, whose mean is --payload-bytes
     #[arg(long, value_name = "FRACTION")]
     pub mixed_size_share: Option<Share>,
+    /// The kind of handler that runs the actors
+    #[arg(long, value_enum, default_value_t)]
+    pub handler: Handler,
     /// Send each vote as a `serde` sequence of `f32` instead of as raw bytes
     #[arg(long)]
     pub typed: bool,
@@ -259,6 +263,10 @@ impl BenchOptions {
             !matches!(profile, Profile::LockStep | Profile::Churn)
                 || !(self.unaligned || self.typed),
             "--profile {profile} takes neither --unaligned nor --typed"
+        );
+        ensure!(
+            profile != Profile::Churn || self.handler == Handler::Actor,
+            "--profile {profile} does not take --handler batch"
         );
         ensure!(
             !matches!(profile, Profile::LockStep | Profile::Churn)

@@ -34,6 +34,14 @@ fn sheet_is_verified() {
 }
 
 #[test]
+fn batch_handlers_are_verified() {
+    for profile in ["random", "sheet", "lock-step"] {
+        let report = run_bench(&format!("--profile {profile} --duration 1 --handler batch"));
+        assert!(report["handled"].as_u64() > Some(0), "{report}");
+    }
+}
+
+#[test]
 fn distinct_is_verified() {
     let report = run_bench("--profile distinct --duration 1 --rate 20 --fan-out 7");
     assert_eq!(report["sent"], 100 * 7 * 20);

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use super::Node;
-use super::shards::LoanSlot;
+use super::lendable::Loan;
+use super::shards::LocalShard;
 use super::turn_summary::TurnSummary;
 use crate::config::Limits;
 use crate::format::peer::{PeerMessage, ReplicationMessage};
@@ -20,7 +21,8 @@ use crate::turn::{Admission, TurnBatch};
 /// shard commits and releases nothing.
 pub struct ShardLoan {
     shard: ShardId,
-    slot: LoanSlot,
+    /// It is never accessed while a handler runs.
+    slot: Loan<LocalShard>,
     now: Now,
     limits: Limits,
     admission: Arc<Admission>,
@@ -41,11 +43,11 @@ impl ShardLoan {
     /// Like [`Node::start_turns`]. It also returns false after a recall.
     #[inline]
     pub fn start_turns(&mut self, batch: &mut TurnBatch) -> bool {
-        let Ok(mut slot) = self.slot.lock() else { return false };
-        slot.as_mut().is_some_and(|local| {
+        let result = self.slot.access(|local| {
             local.has_ready_turn(&self.limits)
                 && local.start_turns(self.now.wall, &self.limits, &self.admission, true, batch)
-        })
+        });
+        result == Some(true)
     }
 
     /// Takes the effects of turns that this loan has started. After a recall it returns false, and
@@ -53,15 +55,16 @@ impl ShardLoan {
     #[inline]
     #[must_use]
     pub fn finish_turns(&mut self, batch: &mut TurnBatch) -> bool {
-        let Ok(mut slot) = self.slot.lock() else { return false };
-        let Some(local) = slot.as_mut() else { return false };
         let owner = batch.get_turns()[0].owner;
         assert_eq!(owner.shard, self.shard, "the turns are of another shard");
-        let (host, log) = local.get_owner(owner).expect("a primary stops only after its recall");
-        host.finish_turns(self.now, &self.limits, log, batch, |turn, host| {
-            self.summaries.push(TurnSummary::new(turn, Some(host)));
+        let result = self.slot.access(|local| {
+            let (host, log) =
+                local.get_owner(owner).expect("a primary stops only after its recall");
+            host.finish_turns(self.now, &self.limits, log, batch, |turn, host| {
+                self.summaries.push(TurnSummary::new(turn, Some(host)));
+            });
         });
-        true
+        result.is_some()
     }
 
     /// Like [`Node::record_turn_duration`].

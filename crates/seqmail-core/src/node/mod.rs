@@ -11,6 +11,7 @@ mod dispatch;
 pub(crate) mod divergence;
 mod flush;
 mod imports;
+mod lendable;
 mod load;
 mod loan;
 mod metrics;
@@ -25,7 +26,8 @@ mod timer_admission;
 mod turn_summary;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
+// `lendable` gets its locks from here, so that a model checker can replace them.
+use std::sync::{self, Arc};
 use std::time::Duration;
 
 use bytes::Bytes;

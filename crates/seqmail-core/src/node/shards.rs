@@ -3,11 +3,11 @@
 //! A shard can be *lent* to another thread, which runs its turns. Any access recalls it first, apart
 //! from the methods that say otherwise, so a loan changes when things happen and never what happens.
 
-use std::cell::OnceCell;
 use std::ops::{Index, IndexMut};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::Duration;
 
+use super::lendable::{Lendable, Loan};
 use crate::config::{Limits, NodeConfig};
 use crate::id::ShardId;
 use crate::image::{ShardImage, ShardLog};
@@ -20,10 +20,6 @@ use crate::turn::{Admission, TurnBatch, TurnOwner};
 const TURNS_PER_VISIT: u32 = 512;
 /// A shard is lent again only after a flush, unless it has had one this recently.
 const MAX_UNFLUSHED_TIME: Duration = Duration::from_millis(2);
-
-/// Empty once the node has recalled the shard. It is never locked while a handler runs.
-pub(super) type LoanSlot = Arc<Mutex<Option<Box<LocalShard>>>>;
-type HostUpdate = Box<dyn FnOnce(&mut ShardHost, &mut ShardLog) + Send>;
 
 pub(super) struct LocalShard {
     pub id: ShardId,
@@ -49,15 +45,7 @@ pub(super) struct Shards {
 
 struct Entry {
     id: ShardId,
-    /// Empty during a loan.
-    local: OnceCell<Box<LocalShard>>,
-    /// Stays after a recall through a shared reference, until the next exclusive access.
-    loan: Option<Loan>,
-}
-
-struct Loan {
-    slot: LoanSlot,
-    updates: Vec<HostUpdate>,
+    local: Lendable<LocalShard>,
 }
 
 impl LocalShard {
@@ -111,53 +99,36 @@ impl Entry {
             open_since: None,
             flushed_at,
         };
-        Self { id, local: Box::new(local).into(), loan: None }
+        Self { id, local: Lendable::new(local) }
     }
 
     #[inline]
     fn is_lent(&self) -> bool {
-        self.local.get().is_none()
+        self.local.is_lent()
     }
 
     #[inline]
     fn recall(&self) -> &LocalShard {
-        self.local.get_or_init(|| {
-            let slot = &self.loan.as_ref().expect("an absent shard is lent").slot;
-            let local = slot.lock().expect("a borrower has panicked").take();
-            local.expect("only the node empties the slot")
-        })
+        self.local.recall()
     }
 
     #[inline]
     fn recall_mut(&mut self) -> &mut LocalShard {
-        if self.loan.is_some() {
-            self.end_loan();
-        }
-        self.local.get_mut().expect("the shard is not lent")
-    }
-
-    #[inline(never)]
-    fn end_loan(&mut self) {
-        self.recall();
-        let local = self.local.get_mut().expect("the shard is recalled");
-        let (host, log) = local.get_host().expect("a lent shard has a host");
-        for update in self.loan.take().into_iter().flat_map(|loan| loan.updates) {
-            update(host, log);
-        }
+        self.local.recall_mut()
     }
 
     #[inline]
     fn update_host(&mut self, update: impl FnOnce(&mut ShardHost, &mut ShardLog) + Send + 'static) {
-        if let Some(loan) = self.loan.as_mut().filter(|_| self.local.get().is_none()) {
-            loan.updates.push(Box::new(update));
-        } else if let Some((host, log)) = self.recall_mut().get_host() {
-            update(host, log);
-        }
+        self.local.update(|local| {
+            if let Some((host, log)) = local.get_host() {
+                update(host, log);
+            }
+        });
     }
 
     #[inline]
     fn has_ready_turn(&self, limits: &Limits) -> bool {
-        self.local.get().is_some_and(|local| local.has_ready_turn(limits))
+        self.local.peek().is_some_and(|local| local.has_ready_turn(limits))
     }
 }
 
@@ -190,7 +161,7 @@ impl Shards {
 
     /// Skips the lent shards.
     pub fn iter_present(&self) -> impl Iterator<Item = &LocalShard> + Clone {
-        self.entries.iter().filter_map(|entry| entry.local.get().map(|local| &**local))
+        self.entries.iter().filter_map(|entry| entry.local.peek())
     }
 
     /// Skips the lent shards.
@@ -257,24 +228,23 @@ impl Shards {
     }
 
     /// Lends the next shard that has a ready turn.
-    pub fn lend_shard(&mut self, now: Instant, limits: &Limits) -> Option<(ShardId, LoanSlot)> {
+    pub fn lend_shard(
+        &mut self,
+        now: Instant,
+        limits: &Limits,
+    ) -> Option<(ShardId, Loan<LocalShard>)> {
         let index = self.find_next_index(|entry| {
             entry.has_ready_turn(limits) && now - entry.recall().flushed_at <= MAX_UNFLUSHED_TIME
         })?;
         self.current_index = index;
         let entry = &mut self.entries[index];
-        entry.recall_mut();
-        let slot = Arc::new(Mutex::new(entry.local.take()));
-        entry.loan = Some(Loan { slot: slot.clone(), updates: Vec::new() });
-        Some((entry.id, slot))
+        Some((entry.id, entry.local.lend()))
     }
 
     /// Does nothing if that loan has ended.
-    pub fn end_loan(&mut self, shard: ShardId, slot: &LoanSlot) {
-        if let Some(entry) = self.find_index(shard).map(|index| &mut self.entries[index])
-            && entry.loan.as_ref().is_some_and(|loan| Arc::ptr_eq(&loan.slot, slot))
-        {
-            entry.end_loan();
+    pub fn end_loan(&mut self, shard: ShardId, loan: &Loan<LocalShard>) {
+        if let Some(index) = self.find_index(shard) {
+            self.entries[index].local.end_loan(loan);
         }
     }
 

@@ -1,18 +1,10 @@
-//! The transport's job pool under `shuttle`, which explores its threads' interleavings and reports deadlocks.
+//! The transport's job pool.
 
-#[path = "../../seqmail/src/transport/job_pool.rs"]
-mod pool;
-mod sync {
-    pub use shuttle::sync::{Arc, Condvar, Mutex, MutexGuard};
-    pub use shuttle::thread;
-}
-
-use shuttle::scheduler::{PctScheduler, RandomScheduler};
 use shuttle::sync::mpsc::{self, Receiver};
-use shuttle::{Config, Runner};
 
-use self::pool::{Job, JobPool};
-use self::sync::Arc;
+use crate::explore_schedules;
+use crate::pool::{Job, JobPool};
+use crate::sync::Arc;
 
 struct Call(usize, Option<Box<dyn FnOnce() + Send>>);
 
@@ -22,11 +14,6 @@ impl Job for Call {
     fn run(&mut self, _: &mut ()) {
         self.1.take().expect("a job runs once")();
     }
-}
-
-fn explore_schedules(test: fn()) {
-    Runner::new(RandomScheduler::new_from_seed(1, 2000), Config::new()).run(test);
-    Runner::new(PctScheduler::new_from_seed(1, 3, 2000), Config::new()).run(test);
 }
 
 fn start_pool(max_thread_count: usize) -> (JobPool<Call>, Receiver<()>) {
