@@ -220,3 +220,19 @@ fn message_is_charged_when_its_first_delivery_is_held_or_released() {
     lane.push(second[0]);
     assert_eq!(lane.get_queued_bytes(), 3000 + 3 * DELIVERY_OVERHEAD_BYTES);
 }
+
+#[test]
+fn route_that_opens_or_closes_pairs_is_never_named() {
+    for kind in [DeliveryKind::Next, DeliveryKind::First, DeliveryKind::Close] {
+        let Fixture { mut chunks, shard_map } = Fixture::new(1);
+        let [_, repeated] = [1, 2].map(|index| {
+            let mut writer = ChunkWriter::default();
+            let tags = (0..20_u32)
+                .map(|key| DeliveryTag::new(ActorId { group: 1, key: key.into() }, index, kind));
+            writer.write_message(Message { actor: ActorId::default(), payload: &[] }, tags);
+            let origin = (ShardId(0), ChunkId { index, ordinal: 0 });
+            chunks.insert(Instant(0), origin, writer.finish().into(), &shard_map)
+        });
+        assert_eq!(chunks.get_route(repeated).name.is_some(), kind == DeliveryKind::Next);
+    }
+}

@@ -100,3 +100,19 @@ impl InstalledRoutes {
         self.routes.shrink_to(4 * self.routes.len());
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn route_is_unknown_once_another_has_its_key() {
+        let (mut routes, peer) = (InstalledRoutes::default(), NodeId(1));
+        let names = [1, 2].map(|id| RouteName { key: 7, id });
+        names.into_iter().for_each(|name| routes.install_route(peer, name, Vec::new()));
+        assert_eq!(
+            names.map(|name| routes.use_route(peer, name, |_| None).is_some()),
+            [false, true]
+        );
+    }
+}
