@@ -58,8 +58,8 @@ symbols say more.
 | Total | 354 | 127 |
 
 No source line takes more than 6 ns. Each tick loads an actor cold four times (timer, delivery and messages, backup,
-standby), in up to five allocations, where the reference has two passes over one array. Delivery, the largest term, was halved
-once. Removing it needs the second option above.
+standby), in up to five allocations, where the reference has two passes over one array. Removing delivery, the largest term,
+needs the second option above.
 
 ## Planted bugs
 
@@ -74,4 +74,8 @@ Each alone, at `4a992c0`. The count is of failing seeds.
 | An installation keeps the key's earlier targets | 86 of 300 | `ExactlyOnce`, `Liveness` |
 | An unknown route counts as empty | 2 of 300 | `ExactlyOnce` |
 | A route counts as installed on a reopened lane | 0 of 300 | The receiver rewinds the lane, which is a second guard |
-PLANTED
+| A route is found by its key alone | 0 of 300 | It needs over 16 routes of one shard. A unit test now covers it. |
+| A route that opens or closes pairs is reused | 0 of 300 | It needs two identical rounds of closes. A unit test now covers it. |
+
+The fault harness sends too little for routes of the default length, so most of its nodes run with `min_route_length=1`. A run
+of four faults at `--rate 100` then reused 1,724 routes 101,636 times.

@@ -136,7 +136,6 @@ impl Cluster {
             limits: workload::build_limits(),
             timeouts: workload::build_timeouts(),
             controller_timeouts: Default::default(),
-            min_route_length: 1,
         };
         match Node::recover(config, self.application.clone(), disk.read_files(), self.get_now()) {
             Ok(node) => Process { node_id, node, disk },

@@ -123,7 +123,7 @@ fn drain_cycles(app: &App, set_limits: fn(usize, &mut Command)) -> Result<()> {
         log_directory: None,
     };
     let mut cluster = LocalCluster::prepare(options, 0)?;
-    cluster.set_command_hook(set_limits);
+    cluster.add_command_hook(set_limits);
     let result = run_with_faults(app, &mut cluster);
     result.inspect_err(|_| eprintln!("{}", cluster.format_logs(20)))
 }

@@ -13,8 +13,6 @@ pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 pub const MAX_TURN_SEND_BYTES: usize = 64 << 20;
 /// The largest saved state of one actor.
 pub const MAX_STATE_BYTES: usize = 128 << 20;
-/// Fewer deliveries are compiled, or read from a frame, as fast as a route is found in memory.
-pub const DEFAULT_MIN_ROUTE_LENGTH: usize = 8;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {
@@ -31,8 +29,6 @@ pub struct NodeConfig {
     pub limits: Limits,
     pub timeouts: Timeouts,
     pub controller_timeouts: consensus::Timeouts,
-    /// The fewest deliveries of a route that is kept for reuse, at its sender or at a receiver.
-    pub min_route_length: usize,
 }
 
 /// Buffer limits. The defaults hold several seconds of 375,000 200-byte messages a second.
@@ -60,6 +56,9 @@ pub struct Limits {
     /// The rate of sent and received messages at which a node waits longest, 16 ms, to make its
     /// batches larger. Below a sixteenth of it the node never waits.
     pub batching_messages_per_second: usize,
+    /// The fewest deliveries of a route that is kept for reuse, at its sender or at a receiver. By
+    /// default, fewer are compiled or read from a frame as fast as a route is found in memory.
+    pub min_route_length: usize,
     /// The journal is truncated to this size, or to three times its live data if that is larger.
     pub journal_target_bytes: usize,
     /// The size of one journal file. A multiple of 4,096.
@@ -79,6 +78,7 @@ impl Default for Limits {
             part_bytes: 512 << 10,
             repair_bytes_per_second: 48 << 20,
             batching_messages_per_second: 800_000,
+            min_route_length: 8,
             journal_target_bytes: 256 << 20,
             journal_segment_bytes: 32 << 20,
         }

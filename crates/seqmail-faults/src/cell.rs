@@ -54,6 +54,7 @@ impl Cell {
 impl Actor for Cell {
     const GROUP: u16 = 2;
     const PLACEMENT: Placement = Placement::Graph;
+    const MAX_BATCH_TURNS: Option<usize> = Some(8);
 
     /// Starts the cell.
     type Message = ();

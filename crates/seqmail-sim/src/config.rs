@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::config::{DEFAULT_MIN_ROUTE_LENGTH, Limits, Timeouts};
+use seqmail_core::config::{Limits, Timeouts};
 use seqmail_core::consensus;
 use seqmail_core::journal::BLOCK_BYTES;
 
@@ -19,8 +19,6 @@ pub struct WorldConfig {
     pub client_count: usize,
     pub limits: Limits,
     pub timeouts: Timeouts,
-    /// Simulated shards have few actors, so most routes are shorter than the default.
-    pub min_route_length: usize,
     pub network: NetworkConfig,
     pub process: ProcessConfig,
     pub workload: WorkloadConfig,
@@ -87,12 +85,12 @@ impl WorldConfig {
             client_count: 2,
             // Every simulated file is held in memory, so the journal is far smaller than usual.
             limits: Limits {
+                min_route_length: 1,
                 journal_target_bytes: 1 << 20,
                 journal_segment_bytes: 256 << 10,
                 ..Limits::default()
             },
             timeouts: Timeouts::default(),
-            min_route_length: 1,
             network: NetworkConfig {
                 min_delay: micros(100),
                 max_delay: micros(500),
@@ -139,7 +137,6 @@ impl WorldConfig {
             client_count: rng.usize(1..=3),
             limits: draw_limits(rng),
             timeouts: draw_timeouts(rng),
-            min_route_length: [1, 1, 2, DEFAULT_MIN_ROUTE_LENGTH][rng.usize(..4)],
             network: NetworkConfig {
                 min_delay,
                 max_delay: rng.draw_duration(min_delay, millis(15)),
@@ -175,6 +172,7 @@ impl WorldConfig {
                 step_graph: StepGraph::draw(rng),
             },
         };
+        config.limits.min_route_length = [1, 1, 2, config.limits.min_route_length][rng.usize(..4)];
         if rng.draw_bool(0.3) {
             let max_bytes = config.get_max_acknowledgement_batch_bytes();
             config.workload.acknowledgement_batch_bytes = Some(max_bytes >> rng.u32(..3));
@@ -209,6 +207,7 @@ fn draw_limits(rng: &mut Rng) -> Limits {
         part_bytes: draw(defaults.part_bytes, 128, 8 << 10),
         repair_bytes_per_second: draw(defaults.repair_bytes_per_second, 128 << 10, 2 << 20),
         batching_messages_per_second: draw(defaults.batching_messages_per_second, 20, 2000),
+        min_route_length: defaults.min_route_length,
         journal_target_bytes,
         journal_segment_bytes,
     }

@@ -188,7 +188,6 @@ impl NodeProcess {
             seed_addresses: environment.seed_addresses.clone(),
             limits: environment.config.limits.clone(),
             timeouts: self.timeouts.as_ref().unwrap_or(&environment.config.timeouts).clone(),
-            min_route_length: environment.config.min_route_length,
             controller_timeouts: match self.timeouts.is_some() && environment.rng.bool() {
                 true => draw_controller_timeouts(&mut environment.rng),
                 false => Default::default(),

@@ -41,7 +41,7 @@ pub struct LocalCluster {
     options: LocalClusterOptions,
     cluster_file: ClusterFile,
     directory: RunDirectory,
-    command_hook: fn(usize, &mut Command),
+    command_hooks: Vec<fn(usize, &mut Command)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,14 +92,14 @@ impl LocalCluster {
         let listed_nodes = nodes.iter().take(nodes.len().saturating_sub(spare_count));
         let cluster_file =
             ClusterFile::generate(listed_nodes.map(|node| node.get_address()).collect())?;
-        let cluster = Self { nodes, options, cluster_file, directory, command_hook: |_, _| {} };
+        let cluster = Self { nodes, options, cluster_file, directory, command_hooks: Vec::new() };
         cluster.cluster_file.save_new(&cluster.get_cluster_file_path())?;
         Ok(cluster)
     }
 
     /// `hook` gets the machine and the command of each node that starts from now on.
-    pub fn set_command_hook(&mut self, hook: fn(usize, &mut Command)) {
-        self.command_hook = hook;
+    pub fn add_command_hook(&mut self, hook: fn(usize, &mut Command)) {
+        self.command_hooks.push(hook);
     }
 
     pub fn get_cluster_file(&self) -> &ClusterFile {
@@ -185,7 +185,7 @@ impl LocalCluster {
                 &node.get_address(),
                 &format!("machine-{machine}"),
             );
-            (self.command_hook)(machine, &mut command);
+            self.command_hooks.iter().for_each(|hook| hook(machine, &mut command));
             self.nodes[index].process =
                 Some(ChildProcess::spawn_with_log(command, &node.log_path)?);
         }

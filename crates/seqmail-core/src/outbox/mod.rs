@@ -77,7 +77,7 @@ pub(crate) struct Outbox {
 impl Outbox {
     pub fn new(config: &NodeConfig) -> Self {
         Self {
-            chunks: ChunkSet::new(config.min_route_length),
+            chunks: ChunkSet::new(config.limits.min_route_length),
             lanes: Vec::new(),
             used: Vec::new(),
             peer_queues: vec![PeerQueue::new(None)],

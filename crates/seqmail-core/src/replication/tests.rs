@@ -41,7 +41,6 @@ fn build_config(node: NodeHello) -> NodeConfig {
         limits: Limits { journal_segment_bytes: SEGMENT_BYTES, ..Limits::default() },
         timeouts: Timeouts::default(),
         controller_timeouts: Default::default(),
-        min_route_length: crate::config::DEFAULT_MIN_ROUTE_LENGTH,
     }
 }
 

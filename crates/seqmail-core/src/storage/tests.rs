@@ -14,7 +14,6 @@ fn build_storage() -> Storage {
         limits: Limits { journal_segment_bytes: 1 << 30, ..Limits::default() },
         timeouts: Timeouts::default(),
         controller_timeouts: Default::default(),
-        min_route_length: crate::config::DEFAULT_MIN_ROUTE_LENGTH,
     };
     Storage::recover(&config, Vec::new()).unwrap().0
 }

@@ -34,7 +34,7 @@ pub struct Network {
 impl Network {
     /// Call it before any node starts.
     pub fn install(cluster: &mut LocalCluster) -> Result<Self> {
-        cluster.set_command_hook(|machine, command| {
+        cluster.add_command_hook(|machine, command| {
             command.gid(FIRST_GROUP_ID + machine as u32);
         });
         let is_dial = "tcp flags & (syn | ack) == syn";

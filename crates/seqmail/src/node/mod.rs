@@ -128,7 +128,6 @@ impl Node {
             limits: options.limits.clone(),
             timeouts: options.timeouts.clone(),
             controller_timeouts: Default::default(),
-            min_route_length: seqmail_core::config::DEFAULT_MIN_ROUTE_LENGTH,
         };
         let application = Arc::new(app.build_application());
         let location = Location { machine: machine.clone(), address: address.clone() };
