@@ -30,6 +30,7 @@ pub fn build_application() -> Application {
     let build_group = |placement, voter_groups| Group {
         placement,
         voter_groups,
+        typed_voter_groups: Vec::new(),
         batch_handler: None,
         load: Box::new(|key, saved: Option<&[u8]>| {
             let initial_state = || vec![0; if key == LARGE_KEY { 4200 } else { 16 }];

@@ -32,6 +32,7 @@ mod outbox;
 mod pair;
 mod prefetch;
 mod rate_limit;
+pub mod reduction;
 mod replication;
 mod shard;
 mod storage;

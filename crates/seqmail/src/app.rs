@@ -1,18 +1,27 @@
 //! The set of actor types that a program runs.
 
-use std::collections::BTreeMap;
+use std::any::type_name;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
+use seqmail_core::reduction::{
+    CombineFunction, ReducerSetup, ReductionGroups, build_reducer_group,
+};
 use seqmail_core::turn::{Application, BatchHandler, Group};
 
 use crate::actor::{Role, load_behavior};
 use crate::dynamic::{build_batch_handler, load_dynamic_behavior};
 use crate::export::OutputTypes;
+use crate::group::remove_module_paths;
+use crate::reduction::{combine_values, get_groups};
 use crate::render::convert_to_plain_json;
 use crate::state::load_state;
 use crate::step::StepFunctions;
-use crate::{Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, StepActor, TurnCheck};
+use crate::{
+    Actor, ActorId, ActorLoader, Code, CodecError, GroupInfo, Placement, Reduction, State,
+    StepActor, TurnCheck, Voter,
+};
 
 /// An application: a name, a version and its actor types.
 #[derive(Clone)]
@@ -21,6 +30,8 @@ pub struct App {
     identity: String,
     code: Code,
     groups: BTreeMap<GroupId, Registration>,
+    /// For each group of step actors, the voter groups whose votes have a format of their own.
+    typed_voter_groups: BTreeMap<GroupId, BTreeSet<GroupId>>,
     pub(crate) query_handler: QueryHandlers,
     pub(crate) output_types: OutputTypes,
     pub(crate) has_global_lock: bool,
@@ -34,6 +45,8 @@ pub enum RegistrationError {
     DuplicateGroup(String, String, GroupId),
     #[error("{0} uses group 0, which is reserved for clients")]
     ClientGroup(String),
+    #[error("group {0} must be registered as a step actor before its voters and reductions")]
+    NotAStepActor(GroupId),
 }
 
 impl App {
@@ -45,6 +58,7 @@ impl App {
             identity: format!("{name} {version}"),
             code: Code::default(),
             groups: BTreeMap::new(),
+            typed_voter_groups: BTreeMap::new(),
             query_handler: QueryHandlers::default(),
             output_types: OutputTypes::default(),
             has_global_lock: false,
@@ -102,11 +116,75 @@ impl App {
                 Group {
                     placement,
                     voter_groups: voter_groups.clone(),
+                    typed_voter_groups: Vec::new(),
                     load: Box::new(load),
                     batch_handler,
                 }
             }),
         })
+    }
+
+    /// Lets the registered type `V` vote for `A` in a format of its own.
+    ///
+    /// # Panics
+    ///
+    /// If `A` is not registered as a step actor.
+    #[must_use]
+    #[track_caller]
+    pub fn register_voter<V: Voter<A>, A: StepActor>(self) -> Self {
+        expect_registered(self.register_dynamic_voter(V::GROUP, A::GROUP))
+    }
+
+    /// Like [`App::register_voter`], for types that are defined at run time.
+    pub fn register_dynamic_voter(
+        mut self,
+        voter_group: GroupId,
+        recipient_group: GroupId,
+    ) -> Result<Self, RegistrationError> {
+        let voter_groups = (self.groups.get_mut(&recipient_group))
+            .map(|entry| &mut entry.info.voter_groups)
+            .filter(|voter_groups| !voter_groups.is_empty())
+            .ok_or(RegistrationError::NotAStepActor(recipient_group))?;
+        if voter_group == CLIENT_GROUP {
+            return Err(RegistrationError::ClientGroup("voter_group".into()));
+        } else if !voter_groups.contains(&voter_group) {
+            voter_groups.push(voter_group);
+        }
+        self.typed_voter_groups.entry(recipient_group).or_default().insert(voter_group);
+        Ok(self)
+    }
+
+    /// Adds a reduction or a broadcast.
+    ///
+    /// # Panics
+    ///
+    /// If its `GROUP` is taken, or its `Recipient` is not registered as a step actor.
+    #[must_use]
+    #[track_caller]
+    pub fn register_reduction<R: Reduction>(self) -> Self {
+        let combine = |values: &[&[u8]]| combine_values::<R>(values).map_err(|it| it.to_string());
+        let name = remove_module_paths(type_name::<R>());
+        expect_registered(self.register_dynamic_reduction(
+            name,
+            get_groups::<R>(),
+            Arc::new(combine),
+        ))
+    }
+
+    /// Like [`App::register_reduction`], for a reduction that is defined at run time.
+    pub fn register_dynamic_reduction(
+        self,
+        name: String,
+        groups: ReductionGroups,
+        combine: Arc<CombineFunction>,
+    ) -> Result<Self, RegistrationError> {
+        let (id, voter_groups) = (groups.reducers, vec![groups.contributors, groups.reducers]);
+        let app = self.add_group(Registration {
+            info: GroupInfo { id, name, placement: Placement::Hash, voter_groups },
+            render_state: Arc::new(|_, bytes| ReducerSetup::load(bytes)?.render()),
+            build_group: Arc::new(move |_| build_reducer_group(groups, combine.clone())),
+        })?;
+        app.register_dynamic_voter(groups.reducers, groups.recipients)
     }
 
     /// Declares that handlers share one lock while they compute, such as Python's. A node then runs
@@ -193,7 +271,11 @@ impl App {
     pub fn build_application(&self) -> Application {
         let groups = self.groups.iter().map(|(id, entry)| {
             let voted = self.get_groups().filter(|other| other.voter_groups.contains(id));
-            (*id, (entry.build_group)(voted.map(|other| other.id).collect()))
+            let mut group = (entry.build_group)(voted.map(|other| other.id).collect());
+            // Typed voters are registered after their recipients.
+            group.voter_groups.clone_from(&entry.info.voter_groups);
+            group.typed_voter_groups.extend(self.typed_voter_groups.get(id).into_iter().flatten());
+            (*id, group)
         });
         Application { version: self.identity.clone(), groups: groups.collect() }
     }
@@ -221,15 +303,13 @@ impl App {
                 Group {
                     placement: A::PLACEMENT,
                     voter_groups: voter_groups.to_vec(),
+                    typed_voter_groups: Vec::new(),
                     load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
                     batch_handler,
                 }
             }),
         };
-        match self.add_group(entry) {
-            Ok(app) => app,
-            Err(error) => panic!("{error}"),
-        }
+        expect_registered(self.add_group(entry))
     }
 
     fn add_group(mut self, entry: Registration) -> Result<Self, RegistrationError> {
@@ -241,6 +321,14 @@ impl App {
             Some(other) => Err(RegistrationError::DuplicateGroup(other.info.name, name, id)),
             None => Ok(self),
         }
+    }
+}
+
+#[track_caller]
+fn expect_registered(result: Result<App, RegistrationError>) -> App {
+    match result {
+        Ok(app) => app,
+        Err(error) => panic!("{error}"),
     }
 }
 

@@ -76,6 +76,7 @@ impl Context<'_> {
         recipients: impl IntoIterator<Item = Address<A>>,
         vote: &A::Vote,
     ) -> Result<(), Refusals> {
+        self.check_untyped_voter(A::GROUP);
         let keys = recipients.into_iter().map(Address::get_key);
         expect_encoded(vote.encode_with(|payload| self.send_vote_to(A::GROUP, keys, Some(payload))))
     }
@@ -99,6 +100,7 @@ impl Context<'_> {
         recipients: impl IntoIterator<Item = Address<A>>,
         vote: &A::Vote,
     ) -> Result<(), Refusals> {
+        self.check_untyped_voter(A::GROUP);
         let keys = recipients.into_iter().map(Address::get_key);
         expect_encoded(vote.encode_with(|payload| {
             self.send_vote_for_step_to(Some(step), A::GROUP, keys, Some(payload))
@@ -280,7 +282,11 @@ impl Context<'_> {
 
     /// A recipient tells votes from other messages by the sender's group alone.
     #[inline]
-    fn check_kind(&self, recipient_group: GroupId, is_vote: bool) -> Result<(), SendError> {
+    pub(crate) fn check_kind(
+        &self,
+        recipient_group: GroupId,
+        is_vote: bool,
+    ) -> Result<(), SendError> {
         match (self.voted_groups.contains(&recipient_group), is_vote) {
             (true, false) => Err(SendError::VoteExpected(recipient_group)),
             (false, true) => Err(SendError::NotAVoter(recipient_group)),

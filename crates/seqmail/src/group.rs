@@ -84,7 +84,7 @@ fn list_groups<'a>(groups: impl IntoIterator<Item = &'a GroupInfo>) -> String {
 }
 
 /// Turns `a::B<c::D>` into `B<D>`.
-fn remove_module_paths(type_name: &str) -> String {
+pub(crate) fn remove_module_paths(type_name: &str) -> String {
     let is_delimiter = |character: char| !character.is_alphanumeric() && !"_:".contains(character);
     type_name.split_inclusive(is_delimiter).filter_map(|path| path.rsplit("::").next()).collect()
 }

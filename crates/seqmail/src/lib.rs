@@ -21,6 +21,7 @@ mod group;
 mod node;
 mod query;
 mod random;
+mod reduction;
 mod render;
 mod reply;
 mod state;
@@ -29,6 +30,7 @@ pub mod testing;
 mod topology;
 mod transport;
 mod turn;
+mod typed_vote;
 
 pub use seqmail_core::checkpoint::{
     AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError,
@@ -43,6 +45,9 @@ pub use seqmail_core::journal::{Damage, JournalError, JournalSummary};
 pub use seqmail_core::metrics;
 pub use seqmail_core::node::RecoveryError;
 pub use seqmail_core::placement::{Assignment, Member, RunPhase, RunState, ShardHealth, Table};
+pub use seqmail_core::reduction::{
+    BLOCK_LENGTH as REDUCTION_BLOCK_LENGTH, CombineFunction, ReductionError, ReductionGroups,
+};
 pub use seqmail_core::status::{ActorFault, LinkTraffic, NodeStatus, ShardStatus, summarize_error};
 pub use seqmail_core::turn::{MAX_VOTE_DELAY, Pacing, Placement, SaveFormat, SendError, TimerId};
 
@@ -67,11 +72,13 @@ pub use group::{AddressError, GroupInfo};
 pub use node::{Node, NodeError, NodeOptions, TurnCheck};
 pub use query::{DiskSpace, Usage};
 pub use random::Random;
+pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
 pub use topology::{EdgeListOptions, EdgeSink, Topology, TopologyError};
 pub use turn::{MessageTurn, StepTurn, TimerTurn, Turn};
+pub use typed_vote::Voter;
 
 /// Private decoders, for `fuzz/`.
 #[cfg(feature = "fuzzing")]

@@ -12,7 +12,7 @@ use super::churn::ChurnActor;
 use super::graph::find_descendants;
 use super::handler::Batched;
 use super::latency::{self, Bucket, Recorder, SampleKey};
-use super::lock_step::Cell;
+use super::lock_step::{Cell, ValueSum};
 use super::vote::VoteHeader;
 use super::voter::{Header, VoteSink, Voter};
 use super::workload::{Workload, read_clock, to_system_time};
@@ -23,6 +23,7 @@ pub fn build_app() -> App {
         .register::<VoterActor<false>>()
         .register::<VoterActor<true>>()
         .register_step_actor::<Cell>()
+        .register_reduction::<ValueSum>()
         .register::<ChurnActor>()
         .register::<Batched<VoterActor<false>>>()
         .register::<Batched<VoterActor<true>>>()

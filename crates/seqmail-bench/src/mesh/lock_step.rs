@@ -6,7 +6,7 @@ use std::mem;
 use std::time::Duration;
 
 use fastrand::Rng;
-use seqmail::{Actor, ActorId, Context, StepActor, Timer, TrackedBuffer, Votes};
+use seqmail::{Actor, ActorId, Context, Reduction, StepActor, Timer, TrackedBuffer, Votes};
 use serde::{Deserialize, Serialize};
 
 use super::command::Command;
@@ -24,6 +24,8 @@ pub struct StepSettings {
     pub vote_delay: u32,
     /// In microseconds. 0 if the steps have no rate limit.
     pub step_period: u64,
+    /// If present, each step also folds the sum of all cells' values of this many steps before.
+    pub reduction_delay: Option<u32>,
 }
 
 /// The result of a cell's latest step, which determines its vote.
@@ -63,13 +65,33 @@ pub struct Cell {
     pub computation: Computation,
 }
 
+pub struct ValueSum;
+
+impl Reduction for ValueSum {
+    const GROUP: u16 = 5;
+    type Contributor = Cell;
+    type Recipient = Cell;
+    type Value = f64;
+
+    fn combine(left: f64, right: f64) -> f64 {
+        left + right
+    }
+}
+
 impl Default for StepSettings {
     fn default() -> Self {
-        Self { vote_delay: 1, step_period: 0 }
+        Self { vote_delay: 1, step_period: 0, reduction_delay: None }
     }
 }
 
 impl Output {
+    /// The fold is chaotic, so a missing, repeated or reordered vote changes every later value.
+    #[inline]
+    pub fn fold_vote(&mut self, vote: Option<f64>) {
+        let sum = self.value * 3.7 + vote.unwrap_or(std::f64::consts::FRAC_1_PI);
+        self.value = sum - f64::from(sum as i32);
+    }
+
     /// One vote in 16 is empty.
     #[inline]
     pub fn get_vote(&self) -> Option<f64> {
@@ -95,14 +117,10 @@ impl Computation {
         Self { output: Output { value: rng.f64(), ..Output::default() }, model }
     }
 
-    /// The fold is chaotic, so a missing, repeated or reordered vote changes every later value.
     #[inline]
     pub fn run_step(&mut self, votes: impl Iterator<Item = Option<f64>>) {
+        votes.for_each(|vote| self.output.fold_vote(vote));
         let Output { value, step_count, digest } = &mut self.output;
-        for vote in votes {
-            let sum = *value * 3.7 + vote.unwrap_or(std::f64::consts::FRAC_1_PI);
-            *value = sum - f64::from(sum as i32);
-        }
         *digest = (*digest ^ value.to_bits()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
         *step_count += 1;
         update_model(&mut self.model, &mut Rng::with_seed(*digest));
@@ -157,9 +175,12 @@ impl Actor for Cell {
     fn handle_timer(&mut self, context: &mut Context, _: Timer) {
         if self.vote_count == 0 {
             let (group, keys) = (context.get_actor().group, mem::take(&mut self.initial_voters));
-            context.set_voters(keys.into_iter().map(|key| ActorId { group, key: key.into() }));
+            let sum = self.settings.reduction_delay.map(|_| ValueSum::get_voter(context.get_key()));
+            context.set_voters(
+                keys.into_iter().map(|key| ActorId { group, key: key.into() }).chain(sum),
+            );
             context.set_step_period(Duration::from_micros(self.settings.step_period));
-            context.set_vote_delay::<Self>(self.settings.vote_delay.into());
+            context.set_vote_delay_to(group, self.settings.vote_delay.into());
             self.vote_count = self.settings.vote_delay;
             self.send_vote(context, self.computation.output);
         }
@@ -173,13 +194,21 @@ impl StepActor for Cell {
     fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, [u8]>) {
         let step =
             (self.computation.output.step_count + 1).saturating_sub(self.settings.vote_delay);
-        let mut vote_count = 0;
+        let (has_reduction, mut vote_count) = (self.settings.reduction_delay.is_some(), 0);
+        if has_reduction {
+            self.computation.output.fold_vote(context.get_result::<ValueSum>());
+        }
         self.computation.run_step(votes.map(|(voter, vote)| {
             vote_count += 1;
             let value = read_vote(vote?, voter.key, step);
             self.error_count += u32::from(value.is_none());
             value
         }));
+        if has_reduction {
+            let result =
+                context.contribute::<ValueSum>(self.computation.output.get_vote().as_ref());
+            self.error_count += u32::from(result.is_err());
+        }
         let now = read_clock();
         let previous_time = mem::replace(&mut self.last_step_time, now);
         self.handled_count += u64::from(vote_count);
@@ -208,11 +237,13 @@ impl Cell {
         }
         let (group, keys) =
             (context.get_actor().group, self.recipients.iter().map(|key| u64::from(*key)));
+        // A step can have to send the votes of earlier steps first.
+        let step = (!self.unsent_outputs.is_empty()).then(|| u64::from(self.vote_count) - 1);
         let result = match output.get_vote() {
-            None => context.send_vote_to(group, keys, None),
+            None => context.send_vote_for_step_to(step, group, keys, None),
             Some(_) => BUFFER.with_borrow_mut(|buffer| {
                 output.write_vote(&self.workload, context.get_key() as u32, buffer);
-                context.send_vote_to(group, keys, Some(buffer))
+                context.send_vote_for_step_to(step, group, keys, Some(buffer))
             }),
         };
         self.error_count += result.err().map_or(0, |refusals| refusals.0.len() as u32);

@@ -4,13 +4,13 @@ use std::collections::VecDeque;
 use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{Address, Client, SendFailure};
+use seqmail::{Address, Client, REDUCTION_BLOCK_LENGTH, ReductionPlan, SendFailure};
 
 use super::driver::{Mesh, POLL_INTERVAL, REFUSAL_TIMEOUT, read_actors};
 use crate::mesh::churn::ChurnActor;
 use crate::mesh::command::Command;
 use crate::mesh::handler::Handler;
-use crate::mesh::lock_step::{Cell, compute_voters};
+use crate::mesh::lock_step::{Cell, ValueSum, compute_voters};
 use crate::mesh::workload::{Profile, Workload, read_clock};
 use crate::verify::{ReferenceRun, SumAudit, Totals, Violations};
 
@@ -30,13 +30,19 @@ pub fn find_unused_key(client: &Client, handler: Handler, profile: Profile) -> R
             workload.is_cancelled != 0 || workload.get_measured_window().end <= read_clock(),
             "another run is active on this cluster"
         );
-        key = workload.get_keys().end;
+        // Two runs must not share a reducer.
+        key = workload.get_keys().end.next_multiple_of(REDUCTION_BLOCK_LENGTH as u32);
     }
     Ok(key)
 }
 
 pub fn start_actors(mesh: &Mesh) -> Result<()> {
     let workload = mesh.workload;
+    if let Some(delay) = mesh.step_settings.reduction_delay {
+        let keys = workload.get_keys().map(u64::from);
+        let plan = ReductionPlan::new::<ValueSum>(keys.clone(), keys, delay.into())?;
+        mesh.client.start_reduction(&plan).context("cannot start the reduction")?;
+    }
     let voters =
         if workload.profile == Profile::LockStep { compute_voters(&workload) } else { vec![] };
     send_commands(mesh, |key| {

@@ -75,6 +75,9 @@ pub struct BenchOptions {
     /// For `lock-step`: step n takes the votes of step n - STEPS [default: 1]
     #[arg(long, value_name = "STEPS", value_parser = value_parser!(u32).range(1..=MAX_DELAY))]
     pub vote_delay: Option<u32>,
+    /// For `lock-step`: sum all actors' values in each step, and give each the sum STEPS later
+    #[arg(long, value_name = "STEPS", value_parser = value_parser!(u32).range(1..=MAX_DELAY))]
+    pub reduction_delay: Option<u32>,
     /// For `lock-step`: the most steps per second [default: no limit]
     #[arg(long)]
     pub step_rate: Option<f64>,
@@ -237,6 +240,7 @@ impl BenchOptions {
     pub fn build_step_settings(&self) -> StepSettings {
         StepSettings {
             vote_delay: self.vote_delay.unwrap_or(1),
+            reduction_delay: self.reduction_delay,
             step_period: self.step_rate.map_or(0, |rate| (1e6 / rate).round() as u64),
         }
     }
@@ -286,8 +290,13 @@ impl BenchOptions {
             "--typed needs --payload-bytes {payload_bytes} to be a multiple of 8 up to {MAX_TYPED_BYTES}, and no --large-bytes"
         );
         ensure!(
-            profile == Profile::LockStep || (self.vote_delay.is_none() && self.step_rate.is_none()),
-            "--vote-delay and --step-rate need --profile lock-step"
+            profile == Profile::LockStep
+                || (self.vote_delay.or(self.reduction_delay).is_none() && self.step_rate.is_none()),
+            "--vote-delay, --reduction-delay and --step-rate need --profile lock-step"
+        );
+        ensure!(
+            self.reduction_delay.is_none() || self.handler != Handler::Batch,
+            "--reduction-delay cannot be used with --handler batch"
         );
         if let Some(rate) = self.step_rate {
             ensure!((0.1..=10_000.0).contains(&rate), "--step-rate {rate} is not in 0.1..=10000");

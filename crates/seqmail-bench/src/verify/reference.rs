@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use seqmail::REDUCTION_BLOCK_LENGTH;
+
 use super::{Totals, Violation, Violations};
 use crate::mesh::lock_step::{Cell, Computation, StepSettings, compute_voters};
 use crate::mesh::workload::Workload;
@@ -12,6 +14,8 @@ pub struct ReferenceRun {
     computations: Vec<Computation>,
     /// Each cell's vote, for each of the next `vote_delay` steps.
     votes: VecDeque<Vec<Option<f64>>>,
+    /// The reduction's result for each of the next `reduction_delay` steps.
+    sums: VecDeque<Option<f64>>,
     step_count: u32,
 }
 
@@ -20,7 +24,15 @@ impl ReferenceRun {
         let computations: Vec<_> =
             workload.get_keys().map(|key| Computation::new(&workload, key)).collect();
         let votes = vec![list_votes(&computations); settings.vote_delay as usize].into();
-        Self { workload, voters: compute_voters(&workload), computations, votes, step_count: 0 }
+        let sums = vec![None; settings.reduction_delay.unwrap_or(0) as usize].into();
+        Self {
+            workload,
+            voters: compute_voters(&workload),
+            computations,
+            votes,
+            sums,
+            step_count: 0,
+        }
     }
 
     /// Does nothing if the reference has run that many steps.
@@ -28,10 +40,16 @@ impl ReferenceRun {
         while self.step_count < step_count {
             let votes = self.votes.pop_front().expect("vote_delay is at least 1");
             let get_vote = |voter: &u32| votes[(voter - self.workload.first_key) as usize];
+            let sum = self.sums.pop_front();
             for (computation, voters) in self.computations.iter_mut().zip(&self.voters) {
+                sum.into_iter().for_each(|sum| computation.output.fold_vote(sum));
                 computation.run_step(voters.iter().map(get_vote));
             }
-            self.votes.push_back(list_votes(&self.computations));
+            let votes = list_votes(&self.computations);
+            let blocks = votes.chunks(REDUCTION_BLOCK_LENGTH as usize);
+            let block_sums = blocks.map(|block| sum_values(block.iter().copied()));
+            self.sums.extend(sum.map(|_| sum_values(block_sums)));
+            self.votes.push_back(votes);
             self.step_count += 1;
         }
     }
@@ -58,6 +76,10 @@ impl ReferenceRun {
             violations.push(Violation::ReferenceMismatch { actor, step_count: actual });
         }
     }
+}
+
+fn sum_values(values: impl Iterator<Item = Option<f64>>) -> Option<f64> {
+    values.flatten().reduce(|sum, value| sum + value)
 }
 
 fn list_votes(computations: &[Computation]) -> Vec<Option<f64>> {

@@ -110,6 +110,11 @@ fn delayed_and_rate_limited_steps_match_the_reference_through_a_kill() {
 }
 
 #[test]
+fn reduction_matches_the_reference_through_a_kill() {
+    run_bench("--profile lock-step --reduction-delay 4 --duration 2 --fault kill@1");
+}
+
+#[test]
 fn churn_is_verified_through_a_kill() {
     let report = run_bench("--profile churn --duration 2 --fault kill@1");
     assert_eq!(report["sent"], 100 * 25 * 20);

@@ -278,7 +278,7 @@ impl ShardHost {
         let slot = self.cells.len() as Slot;
         let group =
             self.application.groups.get(&id.group).filter(|group| !group.voter_groups.is_empty());
-        let step = group.map(|group| Box::new(StepState::new(&group.voter_groups)));
+        let step = group.map(|group| Box::new(StepState::new(group)));
         self.cells.push(Cell { schedule: Schedule::new(id), step, ..Cell::default() });
         self.slots.insert(id, slot);
         slot

@@ -18,7 +18,7 @@ use crate::format::message::Message;
 use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
 use crate::time::{Instant, WallTime};
-use crate::turn::Vote;
+use crate::turn::{Group, Vote};
 
 /// The share of `StepState::interval` that is forgotten in each step.
 const INTERVAL_DECAY_DIVISOR: u32 = 32;
@@ -28,6 +28,7 @@ const MAX_INITIAL_INTERVAL: Duration = Duration::from_secs(5);
 /// Which of a step actor's messages can run.
 pub(super) struct StepState {
     voter_groups: SmallVec<[GroupId; 4]>,
+    typed_voter_groups: SmallVec<[GroupId; 4]>,
     /// Messages in the mailbox that are not votes.
     ordinary_count: usize,
     /// This many voters, from the first, are known to have a vote in the mailbox.
@@ -49,9 +50,10 @@ pub(super) struct StepState {
 }
 
 impl StepState {
-    pub fn new(voter_groups: &[GroupId]) -> Self {
+    pub fn new(group: &Group) -> Self {
         Self {
-            voter_groups: voter_groups.into(),
+            voter_groups: group.voter_groups[..].into(),
+            typed_voter_groups: group.typed_voter_groups[..].into(),
             ordinary_count: 0,
             present_count: 0,
             max_vote_delay: 1,
@@ -129,17 +131,27 @@ impl StepState {
             ordinary.map(|(index, _)| index).take(max_count.min(self.ordinary_count)).collect();
     }
 
-    /// Selects each voter's oldest vote. `has_all_votes` must hold.
+    /// Selects each voter's oldest vote. `has_all_votes` must hold. Returns the indexes of the typed
+    /// votes, which are the end of the selection.
     pub fn select_votes(
         &mut self,
         mailbox: &mut Mailbox,
         actor: &ActorImage,
         first_indexes: &mut Vec<u32>,
-    ) {
+    ) -> &[u32] {
         self.search.find_oldest_votes(mailbox, actor, first_indexes);
         self.selection.clear();
         self.selection
             .extend(actor.voters.iter().map(|pair_index| first_indexes[*pair_index as usize]));
+        let get_group = |pair_index: &u32| actor.inbound.get_peer(*pair_index as usize).group;
+        let mut typed_count = 0;
+        for group in &self.typed_voter_groups {
+            let start = actor.voters.partition_point(|index| get_group(index) < *group);
+            let count = actor.voters[start..].partition_point(|index| get_group(index) == *group);
+            self.selection[start - typed_count..].rotate_left(count);
+            typed_count += count;
+        }
+        &self.selection[self.selection.len() - typed_count..]
     }
 
     /// `host_started_at` is when the shard started on this node.

@@ -329,7 +329,11 @@ impl ShardHost {
             turn.is_step = room.allows(actor, Pacing::AllRecipients);
             step.is_waiting_for_room = !turn.is_step;
             if turn.is_step {
-                step.select_votes(mailbox, actor, &mut self.scratch_indexes);
+                for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
+                    let Envelope { section, offset, .. } = mailbox.envelopes[*index as usize];
+                    let bytes = &self.inbox.sections[section as usize].bytes;
+                    turn.context.typed_votes.push(Message::read_validated(bytes, offset));
+                }
                 turn.context.reserve_room();
             } else {
                 self.room_waiters.push(slot, &mut cell.schedule, room);

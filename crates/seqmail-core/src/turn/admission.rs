@@ -55,6 +55,7 @@ pub(crate) struct GroupRule {
     /// A client resolves its sends by its pairs' counts, and a step actor's voters are pairs, so a
     /// pair that ends at either is never reclaimed.
     pub is_reclaimable: bool,
+    pub typed_voter_groups: Vec<GroupId>,
     /// `None` unless the group has a batch handler.
     pub max_batch_length: Option<usize>,
 }
@@ -104,7 +105,7 @@ impl Admission {
     }
 
     #[inline]
-    fn find_rule(&self, group: GroupId) -> Option<&GroupRule> {
+    pub(super) fn find_rule(&self, group: GroupId) -> Option<&GroupRule> {
         self.groups.iter().find(|rule| rule.id == group)
     }
 }

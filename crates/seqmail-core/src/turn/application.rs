@@ -47,6 +47,8 @@ pub struct Group {
     /// Messages from these groups are votes, and wait for a step. Empty unless the group's actors
     /// are step actors.
     pub voter_groups: Vec<GroupId>,
+    /// Those of `voter_groups` whose votes have a format of their own. Ascending and distinct.
+    pub typed_voter_groups: Vec<GroupId>,
     /// Builds the actor with a key from its saved state, or a new one if it has none.
     pub load: Box<LoadFunction>,
     /// If present, it replaces the handlers of [`Behavior`].

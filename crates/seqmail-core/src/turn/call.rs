@@ -65,7 +65,7 @@ impl Call<'_> {
             }
             Input::Messages(messages) => Ok(messages.taken_count),
             Input::Timer(_) => Ok(0),
-            Input::Step(votes) => Ok(votes.inputs.len()),
+            Input::Step(votes) => Ok(votes.inputs.len() + self.context.typed_votes.count),
         }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use super::typed_votes::TypedVotes;
 use super::vote_numbering::VoteNumbering;
 use super::{Admission, SendError};
 use crate::config::{MAX_MESSAGE_BYTES, MAX_TURN_SEND_BYTES};
@@ -67,6 +68,7 @@ pub struct TurnContext {
     pub(crate) timer_changes: Vec<(TimerId, Option<Timer>)>,
     pub(crate) voters: Option<Vec<ActorId>>,
     pub(crate) numbering: VoteNumbering,
+    pub(crate) typed_votes: TypedVotes,
     /// The refusals that the node has not counted yet.
     pub(crate) refusal_counts: Option<RefusalCounts>,
 }
@@ -155,6 +157,13 @@ impl TurnContext {
         self.voters = Some(voters);
     }
 
+    /// Whether the votes of `voter_group` for `recipient_group` have a format of their own.
+    #[inline]
+    pub fn has_typed_votes(&self, voter_group: GroupId, recipient_group: GroupId) -> bool {
+        let rule = self.admission.as_ref().and_then(|it| it.find_rule(recipient_group));
+        rule.is_some_and(|rule| rule.typed_voter_groups.contains(&voter_group))
+    }
+
     pub fn cancel_timer(&mut self, id: TimerId) {
         self.timer_changes.push((id, None));
     }
@@ -173,6 +182,7 @@ impl TurnContext {
         self.timer_changes.clear();
         self.voters = None;
         self.numbering.reset();
+        self.typed_votes.clear();
         self.is_paced = false;
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }

@@ -9,6 +9,7 @@ mod batch;
 mod call;
 mod context;
 mod input_buffers;
+mod typed_votes;
 mod unwinding;
 mod vote;
 mod vote_numbering;
@@ -170,7 +171,10 @@ impl Turn {
         static STEP_SHOULD_YIELD: AtomicBool = AtomicBool::new(false);
         let input = match self.get_kind()? {
             TurnKind::Timer => Input::Timer(self.timer?),
-            TurnKind::Step => Input::Step(Messages::new(buffers, &self.inputs, &STEP_SHOULD_YIELD)),
+            TurnKind::Step => {
+                let votes = &self.inputs[..self.inputs.len() - self.context.typed_votes.count];
+                Input::Step(Messages::new(buffers, votes, &STEP_SHOULD_YIELD))
+            }
             TurnKind::Messages => {
                 Input::Messages(Messages::new(buffers, &self.inputs, should_yield))
             }

@@ -15,6 +15,7 @@ use super::{SendError, TurnContext};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
+use crate::reduction::get_combiner_key;
 
 /// The durable step numbers of a step actor.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -114,7 +115,14 @@ impl VoteNumbering {
         }
     }
 
-    fn check_repeated_votes(&self, recipients: &[ActorId]) -> Result<(), String> {
+    fn check_repeated_votes(&mut self, recipients: &[ActorId]) -> Result<(), String> {
+        // Most turns have one vote for each group, and then need no sort of their recipients.
+        self.exact_votes.retain(|(_, range)| !range.is_empty());
+        let get_key = |(step, range): &(u64, Range<usize>)| (*step, recipients[range.start].group);
+        self.exact_votes.sort_unstable_by_key(get_key);
+        if self.exact_votes.is_sorted_by(|left, right| get_key(left) < get_key(right)) {
+            return Ok(());
+        }
         let votes = self.exact_votes.iter().flat_map(|(step, range)| {
             recipients[range.clone()].iter().map(move |recipient| (*recipient, *step))
         });
@@ -238,6 +246,19 @@ impl TurnContext {
             self.send_ends.push((self.messages.len() as u32, self.recipients.len() as u32));
             self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
         }
+    }
+
+    /// Sends the reduction `group` the actor's value for the running step. The values of an actor
+    /// without steps are for steps 0, 1, 2 and so on.
+    #[inline]
+    pub fn contribute(&mut self, group: GroupId, value: Option<&[u8]>) -> Result<(), SendError> {
+        let (step, mut result) = (self.get_step(), Ok(()));
+        if step.is_some() && self.numbering.running_step.is_none() {
+            self.numbering.error = Some("a step actor can contribute only in a step".into());
+        }
+        let keys = [get_combiner_key(self.get_actor().key)];
+        self.send_vote(group, keys, step, value, |_, error| result = Err(error));
+        result
     }
 
     /// Makes the vote for `group` in step `n` count for step `n + delay`, and the vote before the

@@ -47,7 +47,8 @@ impl Bounds<'_> {
             // input. Each can keep a whole parked mailbox, as can the turn that is running.
             let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
             // Each step of vote delay beyond the first adds a vote.
-            let vote_count = 1 + self.config.workload.step_graph.vote_delay.unwrap_or(1);
+            let graph = &self.config.workload.step_graph;
+            let vote_count = 1 + graph.vote_delay.max(graph.reduction_delay).unwrap_or(1);
             let extra_count: usize =
                 local.map(|(_, voter_count)| vote_count * voter_count + 2).sum();
             let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
@@ -94,9 +95,14 @@ impl Bounds<'_> {
     fn iter_step_actors(&self) -> impl Iterator<Item = (ShardId, usize)> {
         let graph = &self.config.workload.step_graph;
         let vertices = graph.iter_actors().zip(&graph.vertices);
+        let reducers = graph.get_reducers().into_iter().flatten().zip([graph.vertices.len(), 1]);
         vertices
             .filter(|(_, vertex)| !vertex.voters.is_empty())
-            .map(|(actor, vertex)| (self.shard_map.get_shard(actor), vertex.voters.len()))
+            .map(|(actor, vertex)| {
+                (actor, vertex.voters.len() + usize::from(graph.reduction_delay.is_some()))
+            })
+            .chain(reducers)
+            .map(|(actor, voter_count)| (self.shard_map.get_shard(actor), voter_count))
     }
 
     /// Returns the size that `Limits::journal_target_bytes` promises. Each part of a checkpoint

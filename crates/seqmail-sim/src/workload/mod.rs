@@ -1,6 +1,7 @@
 //! The simulated application: one nondeterministic actor type that reports to the history checker.
 
 pub(crate) mod pacing;
+pub(crate) mod reduction;
 pub(crate) mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -20,6 +21,7 @@ use seqmail_core::turn::{
 };
 use serde::{Deserialize, Serialize};
 
+use self::reduction::REDUCER_GROUP;
 use self::steps::{SOURCE_GROUP, STEP_GROUP, VertexState, is_vertex};
 use crate::checker::history::{History, TurnId};
 use crate::checker::{Violation, ensure, violation};
@@ -51,7 +53,7 @@ pub enum Reaction {
     SendLater { recipient: ActorId, delay: Duration },
     /// Replaces the state's data, and replies so that the turn is recorded at once.
     Store(Vec<u8>),
-    /// Starts a vertex of the step graph, unless it has started.
+    /// Starts a vertex of the step graph, unless it has started. Another actor starts its reduction.
     StartVertex,
     /// An input of the recipient's step `step`.
     Vote { step: usize, value: u64 },
@@ -160,15 +162,26 @@ impl SharedWorkload {
                 let saved_bytes = bytes.unwrap_or_default().to_vec();
                 Ok(Box::new(Actor { state, saved_bytes, workload: workload.clone() }))
             };
-            let voter_groups =
-                if group == STEP_GROUP { vec![STEP_GROUP, SOURCE_GROUP] } else { vec![] };
+            let (voter_groups, typed_voter_groups) = match group {
+                STEP_GROUP => (vec![STEP_GROUP, SOURCE_GROUP, REDUCER_GROUP], vec![REDUCER_GROUP]),
+                _ => (vec![], vec![]),
+            };
             let workload = self.clone();
             let batch_handler =
                 self.lock().config.max_batch_length.map(|max_length| BatchHandler {
                     max_length,
                     handle: Box::new(move |calls| workload.run_batch(calls)),
                 });
-            (group, Group { placement, voter_groups, load: Box::new(load), batch_handler })
+            (
+                group,
+                Group {
+                    placement,
+                    voter_groups,
+                    typed_voter_groups,
+                    load: Box::new(load),
+                    batch_handler,
+                },
+            )
         };
         let groups = [
             (HASH_GROUP, Placement::Hash),
@@ -176,7 +189,9 @@ impl SharedWorkload {
             (STEP_GROUP, Placement::Hash),
             (SOURCE_GROUP, Placement::Hash),
         ];
-        Application { version: "simulator".into(), groups: groups.map(build_group).into() }
+        let mut groups = BTreeMap::from(groups.map(build_group));
+        groups.insert(REDUCER_GROUP, reduction::build_group());
+        Application { version: "simulator".into(), groups }
     }
 
     /// A call that never returns would block all of its actors, so a slow actor fails a shared one.

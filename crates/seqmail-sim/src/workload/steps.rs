@@ -8,6 +8,7 @@ use seqmail_core::id::{ActorId, GroupId};
 use seqmail_core::turn::{Messages, Pacing, TimerId, Vote};
 use serde::{Deserialize, Serialize};
 
+use super::reduction::combine_values;
 use super::{Handler, Reaction};
 use crate::checker::{Violation, ensure, violation};
 use crate::random::{Draw, Rng, millis};
@@ -26,6 +27,8 @@ pub struct StepGraph {
     /// What the step actors declare. It is at most `step_count`.
     pub vote_delay: Option<usize>,
     pub step_period: Duration,
+    /// If present, each step also takes a reduction of the step actors' values. At most `step_count`.
+    pub reduction_delay: Option<usize>,
 }
 
 /// What the two ends of an edge do in one step.
@@ -81,7 +84,8 @@ impl StepGraph {
         let vote_delay = [None, Some(2), None, Some(4), Some(1)][step_count / 4 % 5];
         let step_period =
             if step_count.is_multiple_of(3) { max_step_time / 4 } else { Duration::ZERO };
-        Self { vertices, step_count, rewiring_period, vote_delay, step_period }
+        let reduction_delay = [None, Some(1), None, Some(2), None, Some(5), None][step_count % 7];
+        Self { vertices, step_count, rewiring_period, vote_delay, step_period, reduction_delay }
     }
 
     /// Returns the value of each vertex after each step.
@@ -89,8 +93,13 @@ impl StepGraph {
         let mut rows = vec![(0..self.vertices.len() as u64).collect::<Vec<_>>()];
         for step in 0..self.step_count {
             let get_vote = |voter| rows[self.get_voter_step(voter, step)][voter.key as usize];
-            let compute_value = |actor| {
-                let votes = self.list_voters(actor, step).into_iter().map(get_vote);
+            let row =
+                self.reduction_delay.and_then(|delay| Some(&rows[step.checked_sub(delay)? + 1]));
+            let result = row
+                .and_then(|row| combine_values(self.iter_step_keys().map(|key| row[key as usize])));
+            let compute_value = |actor: ActorId| {
+                let result = result.filter(|_| actor.group == STEP_GROUP);
+                let votes = self.list_voters(actor, step).into_iter().map(get_vote).chain(result);
                 compute_step(rows[step][actor.key as usize], &votes.collect::<Vec<_>>())
             };
             rows.push(self.iter_actors().map(compute_value).collect());
@@ -151,6 +160,9 @@ impl Handler<'_> {
             return;
         }
         let actor = self.context.get_actor();
+        if !is_vertex(actor) {
+            return self.set_timer(VOTE_TIMER, self.workload.turn.wall, Pacing::AllRecipients);
+        }
         self.state.vertex = Some(VertexState { step: 0, value: actor.key, has_voted: false });
         let graph = &self.workload.config.step_graph;
         if actor.group == STEP_GROUP {
@@ -167,6 +179,9 @@ impl Handler<'_> {
     }
 
     pub(super) fn handle_vote_timer(&mut self) {
+        if !is_vertex(self.context.get_actor()) {
+            return self.start_reduction();
+        }
         self.set_voters(0);
         self.send_vote();
         if self.context.get_actor().group == SOURCE_GROUP && self.advance_vertex(&[]) {
@@ -198,6 +213,8 @@ impl Handler<'_> {
             self.cancel_timer(VOTE_TIMER);
             self.send_vote();
         }
+        values.extend(self.take_result()?);
+        self.contribute_value(vertex.step, compute_step(vertex.value, &values))?;
         if self.advance_vertex(&values) {
             self.set_voters(vertex.step + 1);
             self.send_vote();
@@ -217,7 +234,9 @@ impl Handler<'_> {
         let actor = self.context.get_actor();
         if actor.group == STEP_GROUP {
             let voters = self.workload.config.step_graph.list_voters(actor, step);
-            self.context.set_voters(voters.into_iter().rev());
+            let reducers = self.workload.config.step_graph.get_reducers();
+            let distributor = reducers.map(|[_, distributor]| distributor);
+            self.context.set_voters(voters.into_iter().rev().chain(distributor));
         }
     }
 

@@ -24,9 +24,12 @@ impl World {
         self.commands.push(Command { recipient, reaction, last_attempt: None });
     }
 
-    /// Starts every vertex of `WorkloadConfig::step_graph`.
+    /// Starts every vertex of `WorkloadConfig::step_graph`, and its reduction.
     pub fn start_steps(&mut self) {
-        for actor in self.get_config().workload.step_graph.iter_actors().collect::<Vec<_>>() {
+        let graph = &self.get_config().workload.step_graph;
+        let starter =
+            graph.get_reducers().map(|_| ActorId { group: crate::workload::HASH_GROUP, key: 0 });
+        for actor in graph.iter_actors().chain(starter).collect::<Vec<_>>() {
             self.submit_command(actor, Reaction::StartVertex);
         }
     }

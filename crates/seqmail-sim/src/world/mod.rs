@@ -40,6 +40,7 @@ use crate::node_process::NodeProcess;
 use crate::payload::MessageId;
 use crate::random::{Rng, millis};
 use crate::scheduler::{Event, Scheduler};
+use crate::workload::reduction::REDUCER_GROUP;
 use crate::workload::steps::STEP_GROUP;
 use crate::workload::{GRAPH_GROUP, HASH_GROUP, Reaction, SharedWorkload};
 
@@ -441,7 +442,9 @@ impl World {
             actor_count: workload.actors.len() + workload.clients.len(),
             sent_bytes: workload.history.get_sent_bytes(),
             shard_map: workload.shard_map.clone(),
-            step_senders: workload.history.list_senders(STEP_GROUP),
+            step_senders: [STEP_GROUP, REDUCER_GROUP]
+                .map(|group| workload.history.list_senders(group))
+                .concat(),
         }
     }
 

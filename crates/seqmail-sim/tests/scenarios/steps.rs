@@ -156,12 +156,14 @@ fn rewired_graph_with_the_smallest_buffers_matches_its_reference_through_faults(
 }
 
 #[test]
-fn delayed_votes_with_the_smallest_buffers_match_their_reference_through_faults() {
+fn delayed_votes_and_reduction_with_the_smallest_buffers_match_their_reference_through_faults() {
     let build_config = |seed| {
         let mut config = shrink_buffers(build_five_machines(seed));
         let graph = build_graph(&[&[0, 1, 3, 4], &[0, 2, 3], &[1, 0, 4], &[0, 1, 2, 4], &[]], 60);
         let (vote_delay, rewiring_period) = (Some(2 + seed as usize % 5), Some(7));
-        config.workload.step_graph = StepGraph { vote_delay, rewiring_period, ..graph };
+        let reduction_delay = Some(1 + seed as usize % 7);
+        config.workload.step_graph =
+            StepGraph { vote_delay, rewiring_period, reduction_delay, ..graph };
         config
     };
     assert_scenario(build_config, |world| {

@@ -80,6 +80,11 @@ impl Run {
         &self.shared.client
     }
 
+    /// Like `Client::start_reduction`, as input.
+    pub fn start_reduction(&self, plan: &seqmail::ReductionPlan) -> Result<()> {
+        plan.iter_messages().try_for_each(|(recipient, payload)| self.send_to(recipient, payload))
+    }
+
     pub fn get_config(&self) -> &Config {
         &self.config
     }

@@ -62,6 +62,8 @@ struct TurnRecord {
     outputs: Vec<MessageId>,
     /// The recipients of the votes that must be discarded.
     ignored_votes: Vec<ActorId>,
+    /// The sender of the reduction's result that it has handled.
+    reducer: Option<ActorId>,
     /// `None` while the turn runs, and after it failed.
     state_digest: Option<u64>,
     /// The turn's index in its actor's chain.
@@ -116,6 +118,7 @@ impl History {
             inputs: Vec::new(),
             outputs: Vec::new(),
             ignored_votes: Vec::new(),
+            reducer: None,
             state_digest: None,
             confirmed_index: None,
         });
@@ -167,6 +170,11 @@ impl History {
             self.pairs.entry((record.actor, recipient)).or_default();
             record.ignored_votes.push(recipient);
         }
+    }
+
+    /// Records that `turn` has handled a vote of `reducer`, whose turns are not in the history.
+    pub fn record_reducer_input(&mut self, turn: TurnId, reducer: ActorId) {
+        self.turns[turn.0 as usize].reducer = Some(reducer);
     }
 
     /// Records that a handler's send of `id` was refused for `recipient`.
@@ -447,6 +455,9 @@ impl History {
         }
         for recipient in &self.turns[turn.0 as usize].ignored_votes {
             self.pairs.entry((actor, *recipient)).or_default().ignored_count += 1;
+        }
+        if let Some(reducer) = self.turns[turn.0 as usize].reducer {
+            self.pairs.entry((reducer, actor)).or_default().ignored_count += 1;
         }
         inputs.into_iter().try_for_each(|id| self.confirm_receipt(id, actor))
     }

@@ -1,0 +1,127 @@
+//! Reductions and broadcasts over many step actors.
+
+use std::any::type_name;
+
+use seqmail_core::format::encode_value;
+use seqmail_core::id::{ActorId, GroupId};
+use seqmail_core::reduction::{ReductionError, ReductionGroups, get_distributor_key};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::context::expect_encoded;
+use crate::{Actor, CodecError, Context, Payload, SendError, StepActor};
+
+/// Combines one value of each contributor in each step, and gives every recipient the result.
+/// Register it with [`App::register_reduction`](crate::App::register_reduction).
+///
+/// The values of each block of 256 keys are combined in key order, and then the blocks' results. The
+/// result therefore does not depend on placement, cluster size or faults.
+pub trait Reduction: 'static {
+    /// Like [`Actor::GROUP`], for the actors that the runtime uses to combine the values.
+    const GROUP: u16;
+
+    type Contributor: Actor;
+    type Recipient: StepActor;
+    type Value: Serialize + DeserializeOwned;
+
+    /// Must be deterministic, and associative apart from rounding. The default is for a *broadcast*,
+    /// in which at most one contributor has a value in each step.
+    fn combine(left: Self::Value, right: Self::Value) -> Self::Value {
+        let _ = (left, right);
+        panic!("{} got two values in one step, and has no combine function", type_name::<Self>())
+    }
+
+    /// Returns the voter that the recipient `key` must name in [`Context::set_voters`].
+    fn get_voter(key: u64) -> ActorId {
+        ActorId { group: Self::GROUP, key: get_distributor_key(key) }
+    }
+}
+
+/// The members and the delay of a reduction, for `Client::start_reduction`.
+pub struct ReductionPlan {
+    messages: Vec<(ActorId, Vec<u8>)>,
+}
+
+impl ReductionPlan {
+    /// Step `n + delay` of each recipient gets the result of the contributors' step `n`.
+    pub fn new<R: Reduction>(
+        contributor_keys: impl IntoIterator<Item = u64>,
+        recipient_keys: impl IntoIterator<Item = u64>,
+        delay: u64,
+    ) -> Result<Self, ReductionError> {
+        Self::for_groups(get_groups::<R>(), contributor_keys, recipient_keys, delay)
+    }
+
+    /// Like [`ReductionPlan::new`], for a reduction that is defined at run time.
+    pub fn for_groups(
+        groups: ReductionGroups,
+        contributor_keys: impl IntoIterator<Item = u64>,
+        recipient_keys: impl IntoIterator<Item = u64>,
+        delay: u64,
+    ) -> Result<Self, ReductionError> {
+        let reducers = groups.plan_reducers(contributor_keys, recipient_keys, delay)?.into_iter();
+        Ok(Self { messages: reducers.map(|(id, setup)| (id, encode_value(&setup))).collect() })
+    }
+
+    /// Iterates over the recipient and the payload of each message that starts the reduction.
+    pub fn iter_messages(&self) -> impl Iterator<Item = (ActorId, &[u8])> {
+        self.messages.iter().map(|(recipient, payload)| (*recipient, &payload[..]))
+    }
+}
+
+impl crate::Client {
+    /// Starts a reduction at step 0. Repeating it with the same plan has no effect. A graph that
+    /// places the recipients must have been declared.
+    pub fn start_reduction(&self, plan: &ReductionPlan) -> Result<(), crate::SendFailure> {
+        let sends = plan.iter_messages().map(|(id, payload)| self.start_send_to(id, payload));
+        sends.collect::<Vec<_>>().iter().try_for_each(|send| send.wait())
+    }
+}
+
+impl Context<'_> {
+    /// Sends `R` the running actor's value for this step, or `None` to abstain. Each contributor
+    /// calls it once in every step. An actor without steps contributes to steps 0, 1, 2 and so on.
+    #[inline]
+    pub fn contribute<R: Reduction>(&mut self, value: Option<&R::Value>) -> Result<(), SendError> {
+        let Some(value) = value else { return self.contribute_to(R::GROUP, None) };
+        expect_encoded(value.encode_with(|bytes| self.contribute_to(R::GROUP, Some(bytes))))
+    }
+
+    /// Like [`Context::contribute`], with an encoded value for the reduction `group`.
+    #[inline]
+    pub fn contribute_to(&mut self, group: GroupId, value: Option<&[u8]>) -> Result<(), SendError> {
+        self.check_kind(group, true).inspect_err(|error| self.turn.count_refusals(*error, 1))?;
+        self.turn.contribute(group, value)
+    }
+
+    /// Returns the result of `R` for the running step. It is `None` in the first `delay` steps, and
+    /// if every contributor has abstained. The turn fails unless it is a step that has `R` as a voter.
+    #[inline]
+    pub fn get_result<R: Reduction>(&self) -> Option<R::Value> {
+        let bytes = self.get_encoded_result(R::GROUP);
+        expect_encoded(bytes.and_then(|bytes| bytes.map(R::Value::decode).transpose()))
+    }
+
+    /// Like [`Context::get_result`], with the encoded result of the reduction `group`.
+    #[inline]
+    pub fn get_encoded_result(&self, group: GroupId) -> Result<Option<&[u8]>, CodecError> {
+        let (_, result) = self.turn.iter_typed_votes(group).next().ok_or_else(|| {
+            CodecError::new(format!(
+                "the turn has no result of the reduction with group {group}: name the reduction \
+                 in set_voters, and read its result in a step"
+            ))
+        })?;
+        Ok(result)
+    }
+}
+
+pub(crate) fn get_groups<R: Reduction>() -> ReductionGroups {
+    let (contributors, recipients) = (R::Contributor::GROUP, R::Recipient::GROUP);
+    ReductionGroups { reducers: R::GROUP, contributors, recipients }
+}
+
+pub(crate) fn combine_values<R: Reduction>(values: &[&[u8]]) -> Result<Vec<u8>, CodecError> {
+    let add_value = |result, bytes: &&[u8]| Ok(R::combine(result, R::Value::decode(bytes)?));
+    let result = values[1..].iter().try_fold(R::Value::decode(values[0])?, add_value);
+    result.and_then(|result| result.encode_with(<[u8]>::to_vec))
+}
