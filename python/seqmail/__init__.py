@@ -30,6 +30,7 @@ from seqmail._native import (
     Run,
     Timer,
 )
+from seqmail._reduction import Reduction
 from seqmail._startup_files import record_startup_files as _record_startup_files
 from seqmail._tables import read_table
 from seqmail._topology import Topology
@@ -52,6 +53,7 @@ __all__ = [
     "PendingRequest",
     "PendingSend",
     "Received",
+    "Reduction",
     "RefusedError",
     "ReplyTo",
     "Run",

@@ -5,9 +5,9 @@ import dataclasses
 import inspect
 import os
 import sys
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from pathlib import Path
-from typing import Literal, NoReturn, TypeVar
+from typing import Any, Literal, NoReturn, TypeVar
 
 from seqmail import _native
 from seqmail._code import build_saved_code_command, freeze_code
@@ -16,6 +16,7 @@ from seqmail._formats import Array
 from seqmail._handler_process import prepare_handler_process
 from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
+from seqmail._reduction import Reduction
 from seqmail._startup_files import StartupFiles
 from seqmail._user_code import application_packages
 
@@ -65,6 +66,7 @@ class App:
             raise TypeError(f"host_inputs must be a list of names and paths, not {host_inputs!r}")
         self._host_inputs = [os.fspath(entry) for entry in host_inputs]
         self._types: list[ActorType] = []
+        self._reductions: list[Reduction] = []
         self._hooks = Hooks()
         self._application: _native.Application | None = None
         # The modules that were running, innermost first. One of them will hold this object.
@@ -79,6 +81,7 @@ class App:
         message: Format = None,
         vote: Format = None,
         voter_groups: Iterable[int] | None = None,
+        vote_formats: Mapping[Any, Format] | None = None,
         placement: Literal["hash", "graph"] = "hash",
         verify_every_save: bool = False,
     ) -> Callable[[ActorClass], ActorClass]:
@@ -89,12 +92,17 @@ class App:
             message: The format of messages: an `Array`, `bytes`, or `None` for pickled objects.
             vote: The same for the votes of a class with `handle_step`.
             voter_groups: The groups that may vote, by default its own. They can send it only votes.
+            vote_formats: Further classes or groups that may vote, each with its own format. A step
+                gets their votes from `Context.get_votes`.
             placement: With "graph", sends are refused until a client has called `place_graph`.
             verify_every_save: Load each saved state again before it commits, not only some.
         """
         _check_integer("group", group, 1, 65535)
         _check_format("message", message)
         _check_format("vote", vote)
+        formats = {_get_group(voter): value for voter, value in (vote_formats or {}).items()}
+        for value in formats.values():
+            _check_format("a value of vote_formats", value)
         if placement not in ("hash", "graph"):
             raise ValueError(f"placement must be 'hash' or 'graph', not {placement!r}")
 
@@ -102,11 +110,49 @@ class App:
             _check_class(actor_class)
             voters = _resolve_voter_groups(actor_class, group, vote, voter_groups)
             self._add_type(
-                ActorType(actor_class, group, message, vote, voters, placement, verify_every_save)
+                ActorType(
+                    actor_class, group, message, vote, voters, formats, placement, verify_every_save
+                )
             )
             return actor_class
 
         return register
+
+    def add_reduction(
+        self,
+        group: int,
+        contributors: type,
+        recipients: type | None = None,
+        *,
+        combine: Callable[[Any, Any], Any] | None,
+        value: Format = None,
+    ) -> Reduction:
+        """Registers a value that is combined over many actors in each step, for all recipients.
+
+        Args:
+            group: Like that of `actor`, for the actors that the runtime uses to combine the values.
+            contributors: The class whose actors call `Context.contribute`.
+            recipients: The class whose steps get the result, by default `contributors`.
+            combine: An associative function of two values, such as `np.add` or `max`.
+            value: The format of a value: an `Array` of a fixed shape, `bytes` or `None`.
+        """
+        _check_integer("group", group, 1, 65535)
+        _check_format("value", value)
+        if combine is not None and not callable(combine):
+            raise TypeError(f"combine must be a function of two values, not {combine!r}")
+        if combine is not None and isinstance(value, Array) and None in value.shape:
+            raise ValueError(f"value must have a fixed shape, not {value!r}")
+        groups = _get_group(contributors), _get_group(recipients or contributors)
+        name = f"{'Broadcast' if combine is None else 'Reduction'}{group}"
+        self._check_new_group(name, group)
+        self._reductions.append(Reduction(name, group, *groups, value, combine))
+        return self._reductions[-1]
+
+    def add_broadcast(
+        self, group: int, senders: type, recipients: type, *, value: Format = None
+    ) -> Reduction:
+        """Registers a reduction in which at most one actor has a value in each step."""
+        return self.add_reduction(group, senders, recipients, combine=None, value=value)
 
     def on_start(self, hook: Hook) -> Hook:
         """Decorates the function with which `launch` places graphs and supplies input."""
@@ -156,14 +202,18 @@ class App:
         class_modules = [actor_type.actor_class.__module__ for actor_type in self._types]
         return freeze_code([*self._creator_names[:1], *class_modules], self._host_inputs)
 
+    def _check_new_group(self, name: str, group: int) -> None:
+        if self._application is not None:
+            raise SeqmailError(f"cannot register {name}: the application is already in use")
+        names = {other.group: other.actor_class.__name__ for other in self._types}
+        names |= {other.group: other.name for other in self._reductions}
+        if group in names:
+            raise ValueError(f"{names[group]} and {name} both have group {group}")
+
     def _add_type(self, new_type: "ActorType") -> None:
         actor_class, group = new_type.actor_class, new_type.group
         name = actor_class.__name__
-        if self._application is not None:
-            raise SeqmailError(f"cannot register {name}: the application is already in use")
-        for other in self._types:
-            if other.group == group:
-                raise ValueError(f"{other.actor_class.__name__} and {name} both have group {group}")
+        self._check_new_group(name, group)
         _, earlier_group = vars(actor_class).get("_seqmail_group", (None, group))
         if earlier_group != group:
             raise ValueError(f"{name} already has group {earlier_group}, so it cannot have {group}")
@@ -177,12 +227,13 @@ class App:
         if self._application is None:
             groups = {actor_type.group for actor_type in self._types}
             for actor_type in self._types:
-                if unknown_groups := sorted(set(actor_type.voter_groups) - groups):
+                voter_groups = {*actor_type.voter_groups, *actor_type.vote_formats}
+                if unknown_groups := sorted(voter_groups - groups):
                     name = actor_type.actor_class.__name__
                     raise ValueError(f"voter_groups of {name} has unregistered {unknown_groups}")
             rename_main_definitions()
             self._application = _native.Application(
-                self._name, self._version, self._seed, self._types
+                self._name, self._version, self._seed, self._types, self._reductions
             )
         return self._application
 
@@ -194,6 +245,7 @@ class ActorType:
     message: Format
     vote: Format
     voter_groups: list[int]
+    vote_formats: dict[int, Format]
     placement: str
     verify_every_save: bool
 
@@ -213,6 +265,10 @@ def _list_running_modules() -> list[str]:
             names.append(frame.f_globals.get("__name__", ""))
         frame = frame.f_back
     return names
+
+
+def _get_group(actor_type: type | int) -> int:
+    return _native.Address(actor_type, 0).group
 
 
 def _check_integer(name: str, value: object, minimum: int, maximum: int) -> None:

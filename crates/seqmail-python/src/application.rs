@@ -18,6 +18,7 @@ use crate::errors::convert_error;
 use crate::format::Format;
 use crate::globals::{GlobalCheck, check_all_globals};
 use crate::message::add_message_header;
+use crate::reduction::ReductionType;
 use crate::run::Hooks;
 
 /// The frozen form of a `seqmail.App`.
@@ -32,6 +33,7 @@ pub struct Registry {
     version: String,
     pub seed: u64,
     pub types: Vec<ActorType>,
+    pub reductions: Vec<ReductionType>,
 }
 
 pub struct ActorType {
@@ -39,6 +41,8 @@ pub struct ActorType {
     pub class: Py<PyType>,
     pub message_format: Format,
     pub vote_format: Format,
+    /// Of the voter groups that do not use `vote_format`.
+    pub typed_vote_formats: BTreeMap<GroupId, Format>,
     pub should_verify_every_save: bool,
     pub has_batch_handler: bool,
     pub has_message_handler: bool,
@@ -48,10 +52,17 @@ pub struct ActorType {
 #[pymethods]
 impl Application {
     #[new]
-    fn new(name: &str, version: &str, seed: u64, types: Vec<Bound<'_, PyAny>>) -> PyResult<Self> {
+    fn new(
+        name: &str,
+        version: &str,
+        seed: u64,
+        types: Vec<Bound<'_, PyAny>>,
+        reductions: Vec<Bound<'_, PyAny>>,
+    ) -> PyResult<Self> {
         let types = types.iter().map(ActorType::new).collect::<PyResult<_>>()?;
+        let reductions = reductions.iter().map(ReductionType::new).collect::<PyResult<_>>()?;
         let (name, version) = (name.to_owned(), version.to_owned());
-        let registry = Arc::new(Registry { name, version, seed, types });
+        let registry = Arc::new(Registry { name, version, seed, types, reductions });
         Ok(Self { app: registry.build_app()?, registry })
     }
 
@@ -130,8 +141,19 @@ impl Registry {
         for (index, actor_type) in self.types.iter().enumerate() {
             let loader = Arc::new(Loader::new(self.clone(), index));
             app = app.register_dynamic(actor_type.info.clone(), loader).map_err(convert_error)?;
+            for group in actor_type.typed_vote_formats.keys() {
+                app = app
+                    .register_dynamic_voter(*group, actor_type.info.id)
+                    .map_err(convert_error)?;
+            }
         }
-        Ok(app)
+        self.register_reductions(app)
+    }
+
+    #[inline]
+    pub fn get_vote_format(&self, voter_group: GroupId, group: GroupId) -> PyResult<&Format> {
+        let actor_type = self.get_type(group)?;
+        Ok(actor_type.typed_vote_formats.get(&voter_group).unwrap_or(&actor_type.vote_format))
     }
 
     #[inline]
@@ -166,6 +188,9 @@ impl ActorType {
     fn new(declaration: &Bound<'_, PyAny>) -> PyResult<Self> {
         let class = declaration.getattr("actor_class")?.cast_into::<PyType>()?;
         let is_graph_placed = declaration.getattr("placement")?.eq("graph")?;
+        let formats: BTreeMap<GroupId, Bound<'_, PyAny>> =
+            declaration.getattr("vote_formats")?.extract()?;
+        let formats = formats.iter().map(|(group, format)| Ok((*group, Format::new(format)?)));
         let has_batch_handler = class.hasattr("handle_batch")?;
         Ok(Self {
             info: GroupInfo {
@@ -176,6 +201,7 @@ impl ActorType {
             },
             message_format: Format::new(&declaration.getattr("message")?)?,
             vote_format: Format::new(&declaration.getattr("vote")?)?,
+            typed_vote_formats: formats.collect::<PyResult<_>>()?,
             should_verify_every_save: declaration.getattr("verify_every_save")?.is_truthy()?,
             has_batch_handler,
             has_message_handler: has_batch_handler || class.hasattr("handle")?,

@@ -154,6 +154,29 @@ impl Client {
         self.call(py, |client| client.get_accepted_count(recipient.0))
     }
 
+    /// Starts `reduction` for the actors with these keys. By default the recipients have those of the
+    /// contributors. Their step `n + delay` gets the result of the contributors' step `n`.
+    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay))]
+    fn start_reduction(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        contributors: &Bound<'_, PyAny>,
+        recipients: Option<&Bound<'_, PyAny>>,
+        delay: u64,
+    ) -> PyResult<()> {
+        let plan =
+            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay)?;
+        let sends: Vec<_> = self.call(reduction.py(), |client| {
+            client.check_sends_enabled()?;
+            let start_send = |(recipient, payload): (_, &[u8])| PendingSend {
+                send: client.start_send_to(recipient, payload),
+                recipient,
+            };
+            Ok(plan.iter_messages().map(start_send).collect())
+        })?;
+        sends.iter().try_for_each(|send| send.wait(reduction.py(), None))
+    }
+
     /// Places the actors of `actor_type` so that neighbors share a node. `edges` is a
     /// `Topology`, or anything that makes one.
     fn place_graph(

@@ -9,9 +9,11 @@ use pyo3::prelude::*;
 use pyo3::types::PyDict;
 use seqmail::{ActorId, Refusals, SendError, TimerId};
 use seqmail_core::id::GroupId;
+use seqmail_core::reduction::{get_combiner_key, get_distributor_key};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::Registry;
+use crate::batch::{Batch, BatchBuilder};
 use crate::errors::convert_refusals;
 use crate::format::Format;
 use crate::interpreter::{convert_seconds, import_cached};
@@ -105,7 +107,7 @@ impl Context {
             return Err(PyTypeError::new_err("vote is None; call send_empty_vote to abstain"));
         }
         let (group, keys) = (extract_group(actor_type)?, extract_keys(keys)?);
-        let encoded = self.registry.get_type(group)?.vote_format.encode(vote)?;
+        let encoded = self.registry.get_vote_format(self.actor.group, group)?.encode(vote)?;
         let result = self.use_context(|context| {
             encoded.read(|vote| {
                 context.send_vote_for_step_to(step, group, keys.iter().copied(), Some(vote))
@@ -129,13 +131,67 @@ impl Context {
     }
 
     /// Replaces the actors whose votes make the next steps. `voters` maps actor types to keys.
-    fn set_voters(&self, voters: &Bound<'_, PyDict>) -> PyResult<()> {
+    /// Each step also waits for the results of `reductions`.
+    #[pyo3(signature = (voters, *, reductions = None))]
+    fn set_voters(
+        &self,
+        voters: &Bound<'_, PyDict>,
+        reductions: Option<Vec<Bound<'_, PyAny>>>,
+    ) -> PyResult<()> {
         let mut actors = Vec::new();
+        for reduction in reductions.iter().flatten() {
+            let group = self.registry.get_reduction(reduction)?.groups.reducers;
+            actors.push(ActorId { group, key: get_distributor_key(self.actor.key) });
+        }
         for (actor_type, keys) in voters {
             let group: GroupId = extract_group(&actor_type)?;
             actors.extend(extract_keys(&keys)?.into_iter().map(|key| ActorId { group, key }));
         }
         self.use_context(|context| context.set_voters(actors))
+    }
+
+    /// Returns the running step's votes from `actor_type`, which is in the class's `vote_formats`.
+    fn get_votes<'py>(&self, actor_type: &Bound<'py, PyAny>) -> PyResult<Bound<'py, Batch>> {
+        let (group, own_type) =
+            (extract_group(actor_type)?, self.registry.get_type(self.actor.group)?);
+        let format = own_type.typed_vote_formats.get(&group).ok_or_else(|| {
+            let name = &own_type.info.name;
+            PyValueError::new_err(format!("group {group} is not in vote_formats of {name}"))
+        })?;
+        let votes: Vec<_> = self.use_context(|context| {
+            let votes = context.get_encoded_votes(group);
+            votes.map(|(key, vote)| (ActorId { group, key }, vote.map(<[u8]>::to_vec))).collect()
+        })?;
+        let mut batch = BatchBuilder::with_capacity(votes.len());
+        votes.iter().for_each(|(voter, vote)| batch.push(*voter, vote.as_deref()));
+        batch.take_batch(actor_type.py(), format).map_err(|(_, error)| error)
+    }
+
+    /// Sends `reduction` the actor's value for this step, or `None` to abstain. Each contributor
+    /// calls it once in every step. An actor without steps contributes to steps 0, 1, 2 and so on.
+    fn contribute(&self, reduction: &Bound<'_, PyAny>, value: &Bound<'_, PyAny>) -> PyResult<()> {
+        let reduction = self.registry.get_reduction(reduction)?;
+        let group = reduction.groups.reducers;
+        let encoded = (!value.is_none()).then(|| reduction.format.encode(value)).transpose()?;
+        let result = self.use_context(|context| match &encoded {
+            Some(encoded) => encoded.read(|bytes| context.contribute_to(group, Some(bytes))),
+            None => context.contribute_to(group, None),
+        })?;
+        check_send(value.py(), ActorId { group, key: get_combiner_key(self.actor.key) }, result)
+    }
+
+    /// Returns the result of `reduction` for the running step. It is `None` in the first `delay`
+    /// steps, and if every contributor has abstained.
+    fn get_result<'py>(
+        &self,
+        reduction: &Bound<'py, PyAny>,
+    ) -> PyResult<Option<Bound<'py, PyAny>>> {
+        let (py, reduction) = (reduction.py(), self.registry.get_reduction(reduction)?);
+        let result = self.use_context(|context| {
+            context.get_encoded_result(reduction.groups.reducers).map(|it| it.map(<[u8]>::to_vec))
+        })?;
+        let bytes = result.map_err(|error| PyValueError::new_err(error.to_string()))?;
+        bytes.map(|bytes| reduction.format.decode(py, &bytes)).transpose()
     }
 
     /// Makes `step` the actor's next step, so that it can join a model that is already running.

@@ -36,11 +36,7 @@ pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
 #[cold]
 pub fn convert_refusals(py: Python<'_>, refusals: &[(ActorId, SendError)]) -> PyErr {
     let describe = |&(actor, error): &(ActorId, SendError)| {
-        let is_backlog = matches!(
-            error,
-            SendError::OutboxFull | SendError::ShardBacklogged(_) | SendError::RecipientBacklogged
-        );
-        (Address(actor), error.to_string(), is_backlog)
+        (Address(actor), error.to_string(), error.is_backlog())
     };
     let refusals: Vec<_> = refusals.iter().map(describe).collect();
     import_cached!(py, "seqmail._errors", "build_refused_error")

@@ -16,6 +16,7 @@ mod interpreter;
 mod local_cluster;
 mod message;
 mod pending;
+mod reduction;
 mod run;
 mod state;
 mod streams;

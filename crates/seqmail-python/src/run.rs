@@ -122,6 +122,20 @@ impl Run {
             .map_err(convert_error)
     }
 
+    /// Like `Client.start_reduction`, as input.
+    #[pyo3(signature = (reduction, contributors, recipients = None, *, delay))]
+    fn start_reduction(
+        &self,
+        reduction: &Bound<'_, PyAny>,
+        contributors: &Bound<'_, PyAny>,
+        recipients: Option<&Bound<'_, PyAny>>,
+        delay: u64,
+    ) -> PyResult<()> {
+        let plan =
+            self.registry.get_reduction(reduction)?.build_plan(contributors, recipients, delay)?;
+        run_blocking(reduction.py(), || self.run.start_reduction(&plan))?.map_err(convert_error)
+    }
+
     /// Like `Client.request`, as input: the actor handles the request exactly once, in order with
     /// `send`, and a hook that runs again gets the same reply. It has no timeout.
     fn request<'py>(

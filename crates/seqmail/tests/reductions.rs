@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
-    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits,
+    Activity, Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits,
     REDUCTION_BLOCK_LENGTH, Reduction, ReductionPlan, StepActor, Timer, Voter, Votes,
 };
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,23 @@ fn start_sum(client: &Client, delay: usize) {
     client.start_reduction(&ReductionPlan::new::<Sum>(KEYS, KEYS, delay as u64).unwrap()).unwrap();
 }
 
+fn start_model(client: &Client) {
+    KEYS.iter().for_each(|key| client.send(Address::<Cell>::new(*key), &Command::Start).unwrap());
+    start_sum(client, SUM_DELAY);
+    client.start_reduction(&ReductionPlan::new::<Gain>([0], KEYS, 0).unwrap()).unwrap();
+}
+
+#[track_caller]
+fn check_values(client: &Client, step_count: usize) {
+    for (key, expected) in KEYS.into_iter().zip(compute_reference(step_count)) {
+        let cell = wait_until("the cell has run every step", || {
+            let cell = client.read(Address::<Cell>::new(key)).unwrap();
+            cell.filter(|cell| cell.values.len() >= expected.len())
+        });
+        assert_eq!(cell.values, expected);
+    }
+}
+
 fn send_frames(client: &Client, steps: std::ops::Range<u32>) {
     steps.for_each(|step| client.send(SENSOR, &Some(step)).unwrap());
 }
@@ -182,11 +199,8 @@ fn check_suspended(client: &Client, expected_error: &str) {
 fn results_match_the_reference_through_a_restart_and_a_move_to_another_cluster_size() {
     let mut cluster = TestCluster::start(build_app());
     let client = cluster.connect("driver");
-    let cells = KEYS.map(Address::<Cell>::new);
-    cells.iter().for_each(|cell| client.send(*cell, &Command::Start).unwrap());
     send_frames(&client, 0..10);
-    start_sum(&client, SUM_DELAY);
-    client.start_reduction(&ReductionPlan::new::<Gain>([0], KEYS, 0).unwrap()).unwrap();
+    start_model(&client);
     cluster.stop_all();
     cluster.start_all();
     send_frames(&client, 10..30);
@@ -200,18 +214,31 @@ fn results_match_the_reference_through_a_restart_and_a_move_to_another_cluster_s
     let client = cluster.connect("driver");
     start_sum(&client, SUM_DELAY);
     send_frames(&client, 30..40);
-    for (address, expected) in cells.into_iter().zip(compute_reference(40)) {
-        let cell = wait_until("the cell has run every step", || {
-            client.read(address).unwrap().filter(|cell| cell.values.len() >= expected.len())
-        });
-        assert_eq!(cell.values, expected);
-    }
+    check_values(&client, 40);
     // The votes and results for the steps after the last do not keep a run from finishing.
     wait_until("the reducers have run every step", || {
         (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
     });
     let queued_count = client.audit().unwrap().queued_count as usize;
     assert_eq!(queued_count, KEYS.len() * (VOTE_DELAY + SUM_DELAY));
+}
+
+#[test]
+fn sensor_whose_vote_is_refused_waits_for_room_also_after_a_restart() {
+    let limits = Limits { actor_backlog_bytes: 100, ..Limits::default() };
+    let mut cluster = TestCluster::start_with_limits(build_app(), limits);
+    let (client, mut step_count) = (cluster.connect("driver"), 0);
+    for _ in 0..2 {
+        wait_until("the sensor waits for room", || {
+            send_frames(&client, step_count..step_count + 1);
+            step_count += 1;
+            client.inspect(SENSOR).unwrap().filter(|it| it.activity == Activity::WaitingForRoom)
+        });
+        cluster.stop_all();
+        cluster.start_all();
+    }
+    start_model(&client);
+    check_values(&client, step_count as usize);
 }
 
 #[test]

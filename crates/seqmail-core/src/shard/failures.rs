@@ -17,6 +17,8 @@ pub(super) struct Failures {
     message_failure_count: u32,
     timer_failure_count: u32,
     pub suspension_error: Option<String>,
+    /// A message's turn has failed after a refused vote, so messages now wait for room, as steps do.
+    pub is_relay: bool,
 }
 
 impl Failures {
@@ -46,6 +48,7 @@ impl Failures {
     /// The failure of `turn` has undone `undone_count` messages. Returns whether the actor must be
     /// suspended.
     pub fn record_failure(&mut self, turn: &Turn, undone_count: usize) -> bool {
+        self.is_relay |= turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
         if let Some(kind) = turn.get_kind().filter(|_| turn.failed_batch_length > 1) {
             self.max_batch_lengths[kind as usize] = NonZeroUsize::new(turn.failed_batch_length / 2);
             return false;

@@ -114,7 +114,7 @@ impl Cell {
     #[inline(always)]
     fn has_runnable_message(&mut self, actor: &ActorImage) -> bool {
         match &mut self.step {
-            None => self.mailbox.has_unhandled(),
+            None => self.mailbox.has_unhandled() && !self.schedule.has_blocked_messages,
             Some(step) => {
                 step.has_ordinary_message()
                     || step.scan.is_due
@@ -126,6 +126,7 @@ impl Cell {
     /// Whether the actor's messages wait for the actor itself, and not just for their turn.
     fn is_slow(&self) -> bool {
         self.schedule.is_behind
+            || self.schedule.has_blocked_messages
             || self.step.is_some()
             || matches!(self.schedule.state, TurnState::Running | TurnState::Suspended)
     }

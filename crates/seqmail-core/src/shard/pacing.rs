@@ -1,5 +1,5 @@
-//! Paced work: timers and steps that wait until their sends have room, so a model slows down
-//! instead of being refused.
+//! Paced work: timers, steps and a relay's messages wait until their sends have room, so a model
+//! slows down instead of being refused.
 
 use std::mem;
 use std::time::Duration;
@@ -51,11 +51,14 @@ impl<'a> Room<'a> {
     }
 
     pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
+        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor))
+            && self.has_room(actor, pacing)
+    }
+
+    /// Like `allows`, for messages, which are also handled while the run finishes.
+    pub(super) fn has_room(self, actor: &ActorImage, pacing: Pacing) -> bool {
         let has_room = |recipient| self.admission.check_room(actor.id, recipient).is_ok();
         match pacing {
-            _ if self.admission.finish_rule.as_ref().is_some_and(|rule| !rule.allows(actor)) => {
-                false
-            }
             Pacing::None => true,
             _ if self.outbox_bytes == 0 => false,
             Pacing::Recipient(recipient) => has_room(recipient),
@@ -102,13 +105,15 @@ impl ShardHost {
             let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
             let is_step_due = cell.step.as_mut().is_some_and(|step| step.has_all_votes(actor));
             // If the clock has stepped back, the actor's turn watches its timers again.
-            let is_blocked = is_step_due || actor.timers.has_due_timer(now.wall);
+            let has_messages = cell.schedule.has_blocked_messages;
+            let is_blocked = is_step_due || has_messages || actor.timers.has_due_timer(now.wall);
             let can_run = room.choose_timer(now.wall, actor).is_some()
-                || (is_step_due && room.allows(actor, Pacing::AllRecipients));
+                || (is_step_due && room.allows(actor, Pacing::AllRecipients))
+                || (has_messages && room.has_room(actor, Pacing::AllRecipients));
             cell.schedule.is_waiting_for_room = is_blocked && !can_run;
             if !cell.schedule.is_waiting_for_room {
                 cell.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);
-                cell.schedule.is_timer_due = true;
+                (cell.schedule.is_timer_due, cell.schedule.has_blocked_messages) = (true, false);
                 self.scheduler.wake_actor(slot, &mut cell.schedule);
             }
             cell.schedule.is_waiting_for_room

@@ -36,6 +36,8 @@ pub(super) struct Schedule {
     /// The last batch left messages waiting: it ran long, or had the maximum length.
     pub is_behind: bool,
     pub is_waiting_for_room: bool,
+    /// The messages of an actor without steps wait for room.
+    pub has_blocked_messages: bool,
     is_late: bool,
     /// The bit length of the size of the last recorded turn's outputs, if the actor is batched.
     pub output_bit_length: u8,

@@ -316,6 +316,15 @@ impl ShardHost {
             (envelope.section, envelope.offset)
         };
         let Some(step) = &mut cell.step else {
+            if cell.failures.as_ref().is_some_and(|failures| failures.is_relay) {
+                let has_room =
+                    room.has_room(&log.image.actors[slot as usize], Pacing::AllRecipients);
+                cell.schedule.has_blocked_messages = !has_room && mailbox.has_unhandled();
+                if cell.schedule.has_blocked_messages {
+                    return self.room_waiters.push(slot, &mut cell.schedule, room);
+                }
+                turn.context.reserve_room();
+            }
             let start = mailbox.handled_count as usize;
             let end = mailbox.get_length().min(start + max_count);
             turn.inputs.extend(mailbox.envelopes.range(start..end).map(to_input));

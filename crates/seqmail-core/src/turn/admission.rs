@@ -36,6 +36,13 @@ pub enum SendError {
     NotAVoter(GroupId),
 }
 
+impl SendError {
+    /// Whether the send can succeed once there is room.
+    pub fn is_backlog(self) -> bool {
+        matches!(self, Self::OutboxFull | Self::ShardBacklogged(_) | Self::RecipientBacklogged)
+    }
+}
+
 /// A snapshot of what the node accepts, so that a handler gets its refusal without a lock.
 pub(crate) struct Admission {
     /// Differs between any two snapshots of one node.

@@ -50,6 +50,8 @@ pub(crate) struct VoteNumbering {
     pub counted_groups: Vec<(GroupId, u64)>,
     /// The step of each vote that has a number, and its range in the turn's recipients.
     exact_votes: Vec<(u64, Range<usize>)>,
+    /// A vote has been refused for lack of room.
+    pub has_backlogged_vote: bool,
     error: Option<String>,
     keys: Vec<u64>,
     header: Vec<u8>,
@@ -92,7 +94,7 @@ impl VoteNumbering {
     pub fn reset(&mut self) {
         self.voter_kind = VoterKind::Ordinary;
         self.exact_votes.clear();
-        self.error = None;
+        (self.has_backlogged_vote, self.error) = (false, None);
     }
 
     /// Prepares a turn of a step actor, whose `progress` is `None` if it is unnumbered.
@@ -190,7 +192,7 @@ impl TurnContext {
         keys: impl IntoIterator<Item = u64>,
         step: Option<u64>,
         value: Option<&[u8]>,
-        on_refusal: impl FnMut(ActorId, SendError),
+        mut on_refusal: impl FnMut(ActorId, SendError),
     ) {
         let sender_group = self.get_actor().group;
         let initial_steps = self.numbering.find_initial_steps(group).filter(|_| step.is_none());
@@ -216,7 +218,12 @@ impl TurnContext {
         Vote { step, value }.write_header(&mut header);
         let first_index = self.recipients.len();
         let recipients = distinct_keys.drain(..).map(|key| ActorId { group, key });
-        self.multicast_with_prefix(recipients, &header, value.unwrap_or_default(), on_refusal);
+        let mut is_backlogged = false;
+        self.multicast_with_prefix(recipients, &header, value.unwrap_or_default(), |id, error| {
+            is_backlogged |= error.is_backlog();
+            on_refusal(id, error);
+        });
+        self.numbering.has_backlogged_vote |= is_backlogged;
         if let Some(step) = step.get_number() {
             self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
         }

@@ -1,0 +1,82 @@
+//! Reductions and broadcasts whose values are combined by a Python function.
+
+use std::sync::Arc;
+
+use pyo3::exceptions::{PyTypeError, PyValueError};
+use pyo3::intern;
+use pyo3::prelude::*;
+use seqmail::{App, ReductionGroups, ReductionPlan};
+
+use crate::address::extract_keys;
+use crate::application::Registry;
+use crate::errors::convert_error;
+use crate::format::Format;
+use crate::interpreter::attach_worker;
+
+pub struct ReductionType {
+    /// A `seqmail.Reduction`.
+    declaration: Py<PyAny>,
+    name: String,
+    pub groups: ReductionGroups,
+    pub format: Format,
+}
+
+impl ReductionType {
+    pub fn new(declaration: &Bound<'_, PyAny>) -> PyResult<Self> {
+        let get_group = |name: &str| declaration.getattr(name)?.extract();
+        Ok(Self {
+            declaration: declaration.clone().unbind(),
+            name: declaration.getattr("name")?.extract()?,
+            groups: ReductionGroups {
+                reducers: get_group("group")?,
+                contributors: get_group("contributor_group")?,
+                recipients: get_group("recipient_group")?,
+            },
+            format: Format::new(&declaration.getattr("value")?)?,
+        })
+    }
+
+    /// Without `recipients`, they have the keys of the contributors.
+    pub fn build_plan(
+        &self,
+        contributors: &Bound<'_, PyAny>,
+        recipients: Option<&Bound<'_, PyAny>>,
+        delay: u64,
+    ) -> PyResult<ReductionPlan> {
+        let contributors = extract_keys(contributors)?;
+        let recipients = recipients.map_or_else(|| Ok(contributors.clone()), extract_keys)?;
+        ReductionPlan::for_groups(self.groups, contributors, recipients, delay)
+            .map_err(|error| PyValueError::new_err(error.to_string()))
+    }
+
+    fn combine_values(&self, py: Python<'_>, values: &[&[u8]]) -> PyResult<Vec<u8>> {
+        let values = self.format.decode_all(py, values)?;
+        let result =
+            self.declaration.bind(py).call_method1(intern!(py, "_combine_all"), (values,))?;
+        Ok(self.format.encode(&result)?.read(<[u8]>::to_vec))
+    }
+}
+
+impl Registry {
+    #[inline]
+    pub fn get_reduction(&self, declaration: &Bound<'_, PyAny>) -> PyResult<&ReductionType> {
+        self.reductions.iter().find(|other| declaration.is(&other.declaration)).ok_or_else(|| {
+            PyTypeError::new_err(format!("{declaration:?} is not a reduction of this application"))
+        })
+    }
+
+    pub fn register_reductions(self: &Arc<Self>, mut app: App) -> PyResult<App> {
+        for (index, ReductionType { name, groups, .. }) in self.reductions.iter().enumerate() {
+            let registry = self.clone();
+            let combine = move |values: &[&[u8]]| {
+                attach_worker(|py| {
+                    (registry.reductions[index].combine_values(py, values))
+                        .map_err(|error| format!("cannot combine a step's values: {error}"))
+                })
+            };
+            app = (app.register_dynamic_reduction(name.clone(), *groups, Arc::new(combine)))
+                .map_err(convert_error)?;
+        }
+        Ok(app)
+    }
+}

@@ -1,0 +1,76 @@
+"""Reductions of Python objects, with delayed votes and a step rate."""
+
+import operator
+
+import numpy as np
+import pytest
+
+import seqmail
+from seqmail import Address, Batch, Context
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("reductions")
+KEYS, STEP_COUNT, VOTE_DELAY = [1, 2, 300, 301, 2**64 - 1], 12, 3
+
+
+@app.actor(1)
+class Module:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        with pytest.raises(ValueError, match="rate must be a positive number or None, not 0"):
+            context.set_step_rate(0)
+        with pytest.raises(ValueError, match="group 2 is not in vote_formats of Module"):
+            context.get_votes(Monitor)
+        context.set_step_rate(100)
+        context.set_vote_delay(Module, VOTE_DELAY)
+        context.set_voters({Module: [context.key]})
+        context.send_vote(Module, [context.key], -1)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        context.contribute(VOTES, [(context.key, *votes.values)] if context.step else None)
+        if context.step + VOTE_DELAY < STEP_COUNT:
+            context.send_vote(Module, [context.key], context.step)
+
+
+@app.actor(2)
+class Monitor:
+    def __init__(self, key: int) -> None:
+        self.results: list[object] = []
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({}, reductions=[VOTES])
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        assert not votes
+        self.results.append(context.get_result(VOTES))
+
+
+VOTES = app.add_reduction(3, Module, Monitor, combine=operator.add)
+
+
+def test_monitor_gets_the_values_of_each_step_in_key_order() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, monitor = cluster.connect(), Address(Monitor, 0)
+        for address in [monitor, *(Address(Module, key) for key in KEYS)]:
+            client.send(address, None)
+        with pytest.raises(ValueError, match="at least one contributor"):
+            client.start_reduction(VOTES, [], delay=0)
+        client.start_reduction(VOTES, KEYS[::-1], [0], delay=0)
+
+        def read_results() -> list[object]:
+            return getattr(client.read(monitor), "results", [])
+
+        cluster.wait_until(lambda: len(read_results()) == STEP_COUNT)
+        votes = [max(step - VOTE_DELAY, -1) for step in range(1, STEP_COUNT)]
+        assert read_results() == [None, *([(key, vote) for key in KEYS] for vote in votes)]
+
+
+def test_invalid_declaration_is_rejected() -> None:
+    other = seqmail.App("other")
+    other.actor(1)(Module)
+    with pytest.raises(ValueError, match="Module and Broadcast1 both have group 1"):
+        other.add_broadcast(1, Module, Module)
+    with pytest.raises(ValueError, match="value must have a fixed shape"):
+        other.add_reduction(2, Module, combine=np.add, value=seqmail.Array(np.int8, (None,)))
