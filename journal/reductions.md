@@ -20,3 +20,17 @@ only for the plan's delivery counts, and was not run on separate machines.
 Results and other typed votes reach the handler through its context. Its argument then has one format, which batch handlers need.
 
 ## Cost
+
+`bench --profile lock-step --duration 5`, 8 nodes on one shared host at a load average of 32 to 48, alternating, all verified:
+
+| `--reduction-delay` | Steps/s | Million votes per CPU-second |
+|-|-|-|
+| No reduction | 30, 15, 17, 37 | 2.41, 1.95, 2.00, 2.98 |
+| 1 | 6 | 1.17 |
+| 3 | 20 | 1.89 |
+| 4 | 21, 22, 27, 30 | 1.82, 1.88, 2.01, 2.43 |
+| 6 | 14, 14, 17, 45 | 1.54, 1.53, 1.97, 2.64 |
+
+The noise is far larger than the target of 10% of the step rate, so that target is not shown. Votes per CPU-second fell by a mean of 13% at
+a delay of 4 and 18% at 6. In two seconds of one node's log, cohorts timed out 6 or 7 times a second at a delay of 3, 2 to 4
+times at 4, and never at 6, where each step took one round and one frame for each link, as without a reduction.
