@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
-use crate::{ActorId, App, Client, ClusterFile, Limits, Node, NodeOptions};
+use crate::{ActorFault, ActorId, App, Checkpoint, Client, ClusterFile, Limits, Node, NodeOptions};
 
 /// Only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -57,6 +57,14 @@ impl TestCluster {
         cluster.start_all();
         Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
         cluster.connect("creator").wait_until_redundant().unwrap();
+        cluster
+    }
+
+    /// Returns a new cluster of `node_count` nodes that continues from `checkpoint`.
+    pub fn restore(app: App, checkpoint: &Checkpoint, node_count: usize) -> Self {
+        let mut cluster = Self::prepare_nodes(app, Limits::default(), node_count);
+        cluster.start_all();
+        Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, TIMEOUT).unwrap();
         cluster
     }
 
@@ -134,6 +142,12 @@ impl TestCluster {
     pub fn stop_all(&mut self) {
         (0..self.nodes.len()).for_each(|index| self.stop_node(index));
     }
+}
+
+/// Iterates over the faults that the nodes report now.
+pub fn read_faults(client: &Client) -> impl Iterator<Item = ActorFault> {
+    let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+    nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults)
 }
 
 /// Polls `check` until it returns a value.

@@ -4,7 +4,7 @@ use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
-use seqmail::testing::{TestCluster, wait_until};
+use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Batch, Client, CodecError, Context, Limits, Payload,
     SendError, State, Timer,
@@ -166,9 +166,7 @@ fn wait_for_state<A: Actor>(client: &Client, address: Address<A>, check: impl Fn
 #[track_caller]
 fn wait_for_suspension(client: &Client, address: Address<Script>) -> String {
     wait_until("the actor is suspended", || {
-        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
-        let mut faults = nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults);
-        faults.find_map(|fault| match fault {
+        read_faults(client).find_map(|fault| match fault {
             ActorFault::Suspended { actor, error } if actor == address.into() => Some(error),
             _ => None,
         })

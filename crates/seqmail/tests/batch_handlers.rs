@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use seqmail::testing::{TestCluster, wait_until};
+use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Client, Context, MessageTurn, StepActor, StepTurn,
     TimerTurn, Votes,
@@ -142,9 +142,7 @@ fn list_batch_lengths(cell: &Cell<2>) -> [&Vec<usize>; 3] {
 fn check_only_failing_actor_is_suspended(failure: Failure) {
     let (_cluster, client, _) = run_cells(failure);
     let suspensions = wait_until("an actor is suspended", || {
-        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
-        let faults = nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults);
-        let suspensions = faults.filter_map(|fault| match fault {
+        let suspensions = read_faults(&client).filter_map(|fault| match fault {
             ActorFault::Suspended { actor, error } => Some((actor, error.contains(PANIC_MESSAGE))),
             _ => None,
         });

@@ -106,9 +106,7 @@ fn start_empty_nodes(node_count: usize) -> TestCluster {
 }
 
 fn restore(checkpoint: &Checkpoint, node_count: usize) -> TestCluster {
-    let cluster = start_empty_nodes(node_count);
-    Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, TIMEOUT).unwrap();
-    cluster
+    TestCluster::restore(build_app(), checkpoint, node_count)
 }
 
 fn get_phase(client: &Client) -> RunPhase {

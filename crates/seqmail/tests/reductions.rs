@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Activity, Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits,
     REDUCTION_BLOCK_LENGTH, Reduction, ReductionPlan, StepActor, Timer, Voter, Votes,
@@ -187,9 +187,7 @@ fn send_frames(client: &Client, steps: std::ops::Range<u32>) {
 #[track_caller]
 fn check_suspended(client: &Client, expected_error: &str) {
     wait_until(expected_error, || {
-        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
-        let mut faults = nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults);
-        faults.find(|fault| {
+        read_faults(client).find(|fault| {
             matches!(fault, ActorFault::Suspended { error, .. } if error.contains(expected_error))
         })
     });
@@ -207,10 +205,8 @@ fn results_match_the_reference_through_a_restart_and_a_move_to_another_cluster_s
     let directory = TempDir::new().unwrap();
     client.write_checkpoint_and_stop(directory.path()).unwrap();
 
-    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), 2);
-    cluster.start_all();
     let checkpoint = Checkpoint::open(directory.path()).unwrap();
-    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+    let cluster = TestCluster::restore(build_app(), &checkpoint, 2);
     let client = cluster.connect("driver");
     start_sum(&client, SUM_DELAY);
     send_frames(&client, 30..40);

@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{
-    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor,
-    Timer, Votes,
+    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, StepActor, Timer, Votes,
 };
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -240,10 +239,8 @@ fn pruned_clock_with_step_numbers_continues_through_a_restart_and_a_checkpoint()
     let directory = TempDir::new().unwrap();
     client.write_checkpoint_and_stop(directory.path()).unwrap();
 
-    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), 2);
-    cluster.start_all();
     let checkpoint = Checkpoint::open(directory.path()).unwrap();
-    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+    let cluster = TestCluster::restore(build_app(), &checkpoint, 2);
     let client = cluster.connect("driver");
     client.send(CLOCK, &(FIRST_STEP + 6, STEP_COUNT, true)).unwrap();
     check_finished(&client, Script::PruneClock);

@@ -3,10 +3,8 @@
 use seqmail::{
     Actor, ActorId, Batch, CodecError, Context, Placement, State, StepActor, Timer, Votes,
 };
-use serde::Serialize;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum, Serialize)]
-#[serde(rename_all = "kebab-case")]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Handler {
     /// One call for each turn
     #[default]

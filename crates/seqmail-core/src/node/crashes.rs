@@ -224,8 +224,7 @@ impl Node {
     fn clear_innocent_actors(&mut self) {
         let mut committed = Vec::new();
         self.crashes.successes.retain(|key, (owner, index)| {
-            let host = self.shards.get_host(owner.shard);
-            let host = host.filter(|(host, _)| host.primary_epoch == owner.primary_epoch);
+            let host = self.shards.get_owner(*owner);
             let is_committed = host.map(|(_, log)| log.commit_index >= *index);
             committed.extend((is_committed == Some(true)).then_some(*key));
             is_committed == Some(false)
@@ -259,11 +258,7 @@ impl Node {
     fn release_actors(&mut self) {
         let Crashes { ledger, holds, .. } = &mut self.crashes;
         holds.retain(|actor, hold| {
-            let host = self.shards.get_host(hold.owner.shard).map(|(host, _)| host);
-            let Some(host) = host.filter(|host| host.primary_epoch == hold.owner.primary_epoch)
-            else {
-                return false;
-            };
+            let Some((host, _)) = self.shards.get_owner(hold.owner) else { return false };
             let severity =
                 ledger.get_verdict(*actor, hold.source).map(|verdict| verdict.get_severity());
             // Some of the crashes may have been cleared elsewhere.

@@ -58,7 +58,7 @@ impl UpdateQueue {
         self.find_whole_update(part_bytes).map_or(part_bytes, Update::get_length)
     }
 
-    /// The queue must not be empty. `next_nonce` names transfers uniquely within this process.
+    /// The queue must not be empty. `next_nonce` names transfers uniquely within this replica.
     pub fn take_fragment(&mut self, part_bytes: usize, next_nonce: &mut u64) -> Fragment {
         let is_whole = self.find_whole_update(part_bytes).is_some();
         let mut transfer = match self.current.take() {

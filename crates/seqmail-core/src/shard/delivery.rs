@@ -4,7 +4,6 @@ use super::arrivals::ArrivedSection;
 use super::delivery_batch::{SortedBatch, StagedDelivery};
 use super::mailbox::{Envelope, SectionKey};
 use super::reclamation::PairClose;
-use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::codec::Reader;
 use crate::format::message::Message;
@@ -125,12 +124,8 @@ impl ShardHost {
             section.added_count += 1;
             position += 1;
         }
-        if position > positions.start
-            && cell.schedule.state == TurnState::Idle
-            && cell.has_runnable_message(actor)
-            && !self.try_hold_step(slot, log)
-        {
-            self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+        if position > positions.start {
+            self.wake_runnable_actor(slot, log);
         }
         position
     }

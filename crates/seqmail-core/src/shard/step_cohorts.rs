@@ -121,9 +121,21 @@ impl ShardHost {
         }
     }
 
+    /// Queues an idle actor that has a runnable message, unless its cohort holds it.
+    #[inline(always)]
+    pub(super) fn wake_runnable_actor(&mut self, slot: Slot, log: &ShardLog) {
+        let cell = &mut self.cells[slot as usize];
+        if cell.schedule.state == TurnState::Idle
+            && cell.has_runnable_message(&log.image.actors[slot as usize])
+            && !self.try_hold_step(slot, log)
+        {
+            self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+        }
+    }
+
     /// Returns true if the actor has only a step to run, and its cohort now holds it.
     #[inline]
-    pub(super) fn try_hold_step(&mut self, slot: Slot, log: &ShardLog) -> bool {
+    fn try_hold_step(&mut self, slot: Slot, log: &ShardLog) -> bool {
         let cell = &mut self.cells[slot as usize];
         let Some(step) = &mut cell.step else { return false };
         let has_other_work = step.has_ordinary_message()

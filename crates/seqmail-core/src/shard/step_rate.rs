@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::ShardHost;
-use super::scheduler::TurnState;
 use crate::image::{ShardLog, Slot};
 use crate::time::WallTime;
 
@@ -37,12 +36,8 @@ impl ShardHost {
             for slot in entry.remove() {
                 let cell = &mut self.cells[slot as usize];
                 let step = cell.step.as_mut().expect("only a step actor has a step period");
-                if step.deferred_until.take_if(|until| *until == due).is_some()
-                    && cell.schedule.state == TurnState::Idle
-                    && cell.has_runnable_message(&log.image.actors[slot as usize])
-                    && !self.try_hold_step(slot, log)
-                {
-                    self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
+                if step.deferred_until.take_if(|until| *until == due).is_some() {
+                    self.wake_runnable_actor(slot, log);
                 }
             }
         }

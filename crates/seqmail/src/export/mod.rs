@@ -80,9 +80,8 @@ impl Client {
         client_name: &str,
         stored_outputs: impl Iterator<Item = io::Result<Received>>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        let mut export = self.collect_rows(app, output_directory.as_ref())?;
-        export.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
-        Ok(export.publish()?)
+        self.collect_rows(app, output_directory.as_ref())?
+            .publish_with_outputs(client_name, stored_outputs)
     }
 
     fn collect_rows<'a>(
@@ -116,9 +115,8 @@ impl Checkpoint {
         client_name: &str,
         stored_outputs: impl Iterator<Item = io::Result<Received>>,
     ) -> Result<Vec<ExportedTable>, CheckpointError> {
-        let mut export = self.collect_rows(app, output_directory.as_ref())?;
-        export.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
-        Ok(export.publish()?)
+        self.collect_rows(app, output_directory.as_ref())?
+            .publish_with_outputs(client_name, stored_outputs)
     }
 
     fn collect_rows<'a>(
@@ -193,6 +191,15 @@ impl<'a> PendingExport<'a> {
             sync_path(output_directory)?;
         }
         Ok(summaries)
+    }
+
+    fn publish_with_outputs(
+        mut self,
+        client_name: &str,
+        stored_outputs: impl Iterator<Item = io::Result<Received>>,
+    ) -> Result<Vec<ExportedTable>, CheckpointError> {
+        self.collector.add_acknowledged(ActorId::for_client(client_name), stored_outputs)?;
+        Ok(self.publish()?)
     }
 }
 

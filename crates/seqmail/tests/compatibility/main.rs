@@ -12,7 +12,7 @@ use std::process;
 
 use application::*;
 use rand_core::Rng;
-use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{Actor, Address, Checkpoint, Client, ClusterFile, Limits, Node, Pacing, Random};
 use tempfile::TempDir;
 
@@ -42,9 +42,7 @@ fn checkpoint_of_version_1_continues() {
     extract_archive(VERSION_1, directory.path());
     let checkpoint = Checkpoint::open(directory.path().join("checkpoints")).unwrap();
     assert_eq!(checkpoint.get_description().application_name, "fixture");
-    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), 2);
-    cluster.start_all();
-    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+    let cluster = TestCluster::restore(build_app(), &checkpoint, 2);
     check_run(&cluster);
 }
 

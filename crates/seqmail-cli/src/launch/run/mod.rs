@@ -195,11 +195,7 @@ impl Run {
                 thread::sleep(MAX_HOLD_TIME);
                 notifications.try_iter().for_each(drop);
                 if let Some(shared) = shared.upgrade() {
-                    shared
-                        .input
-                        .lock()
-                        .unwrap_or_else(PoisonError::into_inner)
-                        .send_held_messages();
+                    shared.lock_input().send_held_messages();
                 }
             }
         })?;
@@ -237,7 +233,7 @@ impl Run {
     }
 
     fn lock_input(&self) -> MutexGuard<'_, Input> {
-        self.shared.input.lock().unwrap_or_else(PoisonError::into_inner)
+        self.shared.lock_input()
     }
 }
 
@@ -264,4 +260,10 @@ struct Shared {
     inbox: Mutex<Inbox>,
     recorder: Arc<Recorder>,
     request_count: AtomicU64,
+}
+
+impl Shared {
+    fn lock_input(&self) -> MutexGuard<'_, Input> {
+        self.input.lock().unwrap_or_else(PoisonError::into_inner)
+    }
 }
