@@ -27,6 +27,9 @@ a batch was expected to save the work around each turn, too.
 be divided while it runs. Abandoning it after a timeout would leak a thread at each halving, and would repeat every legitimately long call. So this is a
 documented limit, and the simulator's batch handler fails a shared call that has a slow actor, which exercises the splitting.
 
+That was incomplete. A batch also has turns of other kinds, and turns that only save, which finish with the call although they are not in it.
+This is the suspected cause of about 3 failures in 10,000 seeds, and is not fixed.
+
 | Planted bug | Failing seeds of 300 | Properties |
 |-|-:|-|
 | Actors that a batch skips leave the run queue | 96 | `Liveness`, `ExactlyOnce` |

@@ -75,7 +75,7 @@ Each alone, at `4a992c0`. The count is of failing seeds.
 | An unknown route counts as empty | 2 of 300 | `ExactlyOnce` |
 | A route counts as installed on a reopened lane | 0 of 300 | The receiver rewinds the lane, which is a second guard |
 | A route is found by its key alone | 0 of 300 | It needs over 16 routes of one shard. A unit test now covers it. |
-| A route that opens or closes pairs is reused | 0 of 300 | It needs two identical rounds of closes. A unit test now covers it. |
+| A route that opens or closes pairs is reused | 0 of 3,000 | It needs two identical rounds of closes. A unit test now covers it. |
 
 The fault harness sends too little for routes of the default length, so most of its nodes run with `min_route_length=1`. A run
 of four faults at `--rate 100` then reused 1,724 routes 101,636 times.

@@ -26,7 +26,8 @@ Two nodes on tmpfs, on a loaded host, in million votes/s for both:
 | `random`, 6,000 actors | 3.3 | 20 |
 | `random`, 24,000 actors at 40 Hz, which is an overload | | 5.9 |
 
-The last row is a collapse under large rounds, whose cause was not established here.
+The last row is a collapse under large rounds, whose cause was not established here. On an idle host, one run of `benchmarks/cores.py`
+gave 4.86 million votes/s for a node with 1 core and 13.78 with 8, of which 3.2 were busy: 2.84 times, against a target of 5.
 
 ## Tests
 
