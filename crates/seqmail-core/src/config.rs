@@ -101,6 +101,8 @@ pub struct Timeouts {
     pub receipt_delay: Duration,
     /// How long a message may wait unhandled before it is parked in the inbox journal.
     pub park_delay: Duration,
+    /// How long a call of a batch handler may hold several actors before each runs again alone.
+    pub batch_call: Duration,
     /// A pair that has sent nothing for one to two such intervals is reclaimed.
     pub idle_pair: Duration,
     /// The interval between a standby's deltas.
@@ -125,6 +127,7 @@ impl Default for Timeouts {
             failure: Duration::from_millis(800),
             receipt_delay: Duration::from_millis(150),
             park_delay: Duration::from_secs(2),
+            batch_call: Duration::from_secs(1),
             idle_pair: Duration::from_secs(5),
             standby_interval: Duration::from_secs(1),
             cold_start: Duration::from_secs(2),

@@ -238,6 +238,7 @@ pub(crate) fn draw_any_timeouts(rng: &mut Rng) -> Timeouts {
         failure: draw(),
         receipt_delay: draw(),
         park_delay: draw(),
+        batch_call: draw(),
         idle_pair: draw(),
         standby_interval: draw(),
         cold_start: draw(),

@@ -10,7 +10,7 @@ use super::scheduler::TurnState;
 use super::{Cell, ShardHost};
 use crate::format::client::{RequestId, Response, SnapshotReply};
 use crate::id::ConnectionId;
-use crate::image::ShardLog;
+use crate::image::{ShardLog, Slot};
 use crate::time::Instant;
 use crate::turn::Turn;
 
@@ -76,17 +76,28 @@ impl ShardHost {
 
     /// Returns the actor to its last record, because the turn ended during a pause.
     pub fn discard_turn(&mut self, turn: &mut Turn) {
-        self.undo_turn(turn).schedule.state = TurnState::Idle;
-        let slot = turn.owner.slot;
+        if !turn.is_abandoned() {
+            self.restart_turn(turn.owner.slot, turn.timer.is_some());
+        }
+        turn.drop_actor();
+    }
+
+    /// Returns a running actor to its last record, and queues it again.
+    pub(super) fn restart_turn(&mut self, slot: Slot, is_timer: bool) {
+        self.reset_actor(slot, is_timer).schedule.state = TurnState::Idle;
         self.scheduler.wake_actor(slot, &mut self.cells[slot as usize].schedule);
     }
 
     pub(super) fn undo_turn(&mut self, turn: &mut Turn) -> &mut Cell {
-        (turn.behavior, turn.saved_state, turn.error) = (None, None, None);
-        let cell = &mut self.cells[turn.owner.slot as usize];
+        turn.drop_actor();
+        self.reset_actor(turn.owner.slot, turn.timer.is_some())
+    }
+
+    fn reset_actor(&mut self, slot: Slot, is_timer: bool) -> &mut Cell {
+        let cell = &mut self.cells[slot as usize];
         (cell.mailbox.running_count, cell.mailbox.handled_count) = (0, 0);
         (cell.schedule.unrecorded_since, cell.schedule.is_save_due) = (None, false);
-        cell.schedule.is_timer_due |= turn.timer.is_some();
+        cell.schedule.is_timer_due |= is_timer;
         cell
     }
 }

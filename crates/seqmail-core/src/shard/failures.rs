@@ -14,6 +14,8 @@ pub(super) struct Failures {
     /// For each kind of turn, half the length of the batch in which it last failed. A success of
     /// another kind must not reset that, or the batch might never shrink.
     max_batch_lengths: [Option<NonZeroUsize>; TurnKind::ALL.len()],
+    /// The longest batch that the actor may join, since it was in a slow one.
+    pub slow_batch_length: Option<usize>,
     message_failure_count: u32,
     timer_failure_count: u32,
     pub suspension_error: Option<String>,
@@ -24,6 +26,7 @@ pub(super) struct Failures {
 impl Failures {
     pub fn get_max_batch_length(&self) -> usize {
         let lengths = self.max_batch_lengths.iter().flatten().map(|length| length.get());
+        let lengths = lengths.chain(self.slow_batch_length);
         let is_failing = self.message_failure_count + self.timer_failure_count > 0;
         if is_failing || self.isolated_count > 0 { 1 } else { lengths.min().unwrap_or(usize::MAX) }
     }

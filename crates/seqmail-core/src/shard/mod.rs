@@ -23,6 +23,7 @@ mod reclamation;
 mod requests;
 mod routes;
 mod scheduler;
+mod slow_batches;
 mod stale_votes;
 mod step_cohorts;
 mod step_rate;
@@ -53,6 +54,7 @@ use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
 use self::requests::Session;
 use self::scheduler::{Schedule, Scheduler, TurnState};
+use self::slow_batches::RunningBatch;
 use self::step_cohorts::StepCohorts;
 use self::step_rate::RateWaiters;
 use self::steps::StepState;
@@ -75,6 +77,7 @@ pub(crate) struct ShardHost {
     /// Indexed by slot, like the image's actors.
     cells: Vec<Cell>,
     scheduler: Scheduler,
+    running_batches: Vec<RunningBatch>,
     pub step_cohorts: StepCohorts,
     rate_waiters: RateWaiters,
     inbox: Inbox,
@@ -148,6 +151,7 @@ impl ShardHost {
             slots: FxHashMap::default(),
             cells: Vec::new(),
             scheduler: Scheduler::default(),
+            running_batches: Vec::new(),
             step_cohorts: StepCohorts::default(),
             rate_waiters: RateWaiters::new(),
             inbox: Inbox::default(),

@@ -53,8 +53,9 @@ impl ShardHost {
         self.scheduler.wake_late_actors(&mut self.cells);
     }
 
-    /// Queues the actors whose receipts have waited long enough.
+    /// Queues the actors whose receipts or batches have waited long enough. Call once for each tick.
     pub fn wake_overdue_actors(&mut self, now: Instant, config: &NodeConfig) {
+        self.abandon_overdue_batches(now, &config.timeouts);
         if let Some(cutoff) = now.0.checked_sub(config.timeouts.receipt_delay.as_micros() as u64) {
             self.scheduler.wake_unrecorded(Instant(cutoff), &mut self.cells);
         }
@@ -81,13 +82,17 @@ impl ShardHost {
         loop {
             let (turn, buffers) = batch.add_turn();
             turn.owner = TurnOwner { shard: self.shard, primary_epoch: self.primary_epoch, slot };
-            turn.is_batched = budget.is_some();
+            (turn.is_batched, turn.watch) = (budget.is_some(), None);
             self.start_turn(now, admission, limits, log, turn, buffers);
             match budget.as_mut().and_then(|budget| self.pop_batch_member(budget, log)) {
                 Some(next) => slot = next,
-                None => return true,
+                None => break,
             }
         }
+        if budget.is_some() {
+            self.watch_batch(batch);
+        }
+        true
     }
 
     /// Takes the effects of `batch`. `visit` sees each turn just before.
@@ -102,7 +107,11 @@ impl ShardHost {
     ) {
         let max_open_bytes = log.get_open_bytes() + batch_budget::MAX_RECORDED_BYTES;
         let turns = batch.get_turns();
-        for index in 0..turns.len() {
+        if turns[0].is_abandoned() {
+            return turns.iter_mut().for_each(Turn::drop_actor);
+        }
+        let length = turns.len();
+        for index in 0..length {
             if let Some(next) = turns.get(index + 1).filter(|next| next.should_save) {
                 let actor = &log.image.actors[next.owner.slot as usize];
                 actor.prefetch_tables();
@@ -110,6 +119,7 @@ impl ShardHost {
             }
             let turn = &mut turns[index];
             if turn.is_batched {
+                self.adapt_batch_length(turn, length);
                 batch_budget::record_output_bytes(&mut self.cells[turn.owner.slot as usize], turn);
             }
             if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {

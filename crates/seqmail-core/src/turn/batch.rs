@@ -52,6 +52,7 @@ impl TurnBatch {
         if !turn.is_batched {
             return turn.run(application, self.buffers.as_slice(), should_yield);
         }
+        turn.watch.iter().for_each(|watch| watch.mark_started());
         let handler = application.groups[&turn.get_actor().group].batch_handler.as_ref();
         self.run_batched(application, handler.expect("the group is batched"), should_yield);
     }

@@ -6,6 +6,7 @@
 mod admission;
 mod application;
 mod batch;
+mod batch_watch;
 mod call;
 mod context;
 mod input_buffers;
@@ -16,6 +17,7 @@ mod vote_numbering;
 
 use std::num::NonZeroU64;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
@@ -24,6 +26,7 @@ pub use admission::SendError;
 pub(crate) use admission::{Admission, Backlogs, GroupRule};
 pub use application::{Application, BatchHandler, Behavior, Group, Placement, SaveFormat};
 pub use batch::TurnBatch;
+pub(crate) use batch_watch::BatchWatch;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
@@ -49,6 +52,8 @@ pub(crate) struct Turn {
     pub is_step: bool,
     /// The actor's group has a batch handler.
     pub is_batched: bool,
+    /// Present while a batched turn is in progress.
+    pub watch: Option<Arc<BatchWatch>>,
     /// The messages, as (index in the batch's buffers, offset).
     pub inputs: Vec<(u32, u32)>,
     /// Before the run: save even if the turn has no outputs. After it: `state` is filled.
@@ -89,6 +94,16 @@ impl Turn {
     #[inline]
     pub fn get_actor(&self) -> ActorId {
         self.context.get_actor()
+    }
+
+    /// Forgets the actor's object and the outcome, since the turn will not be recorded.
+    pub fn drop_actor(&mut self) {
+        (self.behavior, self.saved_state, self.error, self.watch) = (None, None, None, None);
+    }
+
+    #[inline]
+    pub fn is_abandoned(&self) -> bool {
+        self.watch.as_ref().is_some_and(|watch| watch.is_abandoned())
     }
 
     /// Returns `None` for a turn that only saves its actor.

@@ -166,11 +166,10 @@ impl SharedWorkload {
                 STEP_GROUP => (vec![STEP_GROUP, SOURCE_GROUP, REDUCER_GROUP], vec![REDUCER_GROUP]),
                 _ => (vec![], vec![]),
             };
-            let workload = self.clone();
             let batch_handler =
                 self.lock().config.max_batch_length.map(|max_length| BatchHandler {
                     max_length,
-                    handle: Box::new(move |calls| workload.run_batch(calls)),
+                    handle: Box::new(|calls| calls.iter_mut().try_for_each(Call::run)),
                 });
             (
                 group,
@@ -192,15 +191,6 @@ impl SharedWorkload {
         let mut groups = BTreeMap::from(groups.map(build_group));
         groups.insert(REDUCER_GROUP, reduction::build_group());
         Application { version: "simulator".into(), groups }
-    }
-
-    /// A call that never returns would block all of its actors, so a slow actor fails a shared one.
-    fn run_batch(&self, calls: &mut [Call<'_>]) -> Result<(), String> {
-        let is_slow = |call: &Call| self.lock().slow_actors.contains_key(&call.context.get_actor());
-        if calls.len() > 1 && calls.iter().any(is_slow) {
-            return Err("a slow actor shares the batch".into());
-        }
-        calls.iter_mut().try_for_each(Call::run)
     }
 
     /// Runs `check` inside a turn. A violation fails the turn and is left for the simulator.

@@ -80,6 +80,7 @@ pub(super) fn list_timeouts(
         failure: 1,
         receipt_delay: 0,
         park_delay: 0,
+        batch_call: 1,
         idle_pair: 1,
         standby_interval: 1,
         cold_start: 0,
