@@ -295,6 +295,7 @@ impl Cluster {
                 let application = Some(APPLICATION_VERSION.to_owned());
                 let own_hello = Hello {
                     cluster_id: CLUSTER_ID,
+                    creation_id: None,
                     application,
                     node: None,
                     code: None,

@@ -46,6 +46,17 @@ impl fmt::Display for NodeId {
     }
 }
 
+/// One `create` or `restore`. Table versions, epochs, positions and message numbers start again in
+/// each, so they compare only within one. Every cluster of format version 1 or 2 has the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CreationId(pub u64);
+
+impl fmt::Display for CreationId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:016x}", self.0)
+    }
+}
+
 /// One run of a node's process. Random, so a table that contains it is newer than that start.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);

@@ -88,6 +88,14 @@ impl Creation {
                 Err(error) => return Some(Err(error.into())),
             }
         }
+        // The nodes have taken the table of a concurrent creation, or of an earlier one.
+        let genesis_id = self.genesis.as_ref().map(|genesis| genesis.creation_id);
+        if let Some(seed) = seeds.iter().find(|seed| seed.node.table_version > 0)
+            && links.get_creation_id().is_some_and(|id| Some(id) != genesis_id)
+        {
+            let (address, table_version) = (seed.address.to_owned(), seed.node.table_version);
+            return Some(Err(CreationError::AlreadyExists { address, table_version }.into()));
+        }
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
             if self.is_controller_durable() {
@@ -171,6 +179,7 @@ fn choose_genesis(
         if let Some((table, (checkpoint_id, shard_map))) = genesis.as_mut().zip(restore) {
             table.run.phase = RunPhase::Restoring { checkpoint_id: *checkpoint_id };
             table.shard_map.graphs.clone_from(&shard_map.graphs);
+            table.assign_creation_id();
         }
         return Ok(genesis);
     };

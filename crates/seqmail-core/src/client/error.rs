@@ -58,4 +58,10 @@ pub enum SessionError {
          which has had {confirmed} confirmed and has transmitted {transmitted}"
     )]
     Diverged { name: String, reported: u64, confirmed: u64, transmitted: u64 },
+    /// Likewise. The next messages would repeat numbers that the client has already received.
+    #[error(
+        "the cluster reports {reported} acknowledged messages of client {name:?}, \
+         which has had {confirmed} confirmed"
+    )]
+    InboxDiverged { name: String, reported: u64, confirmed: u64 },
 }

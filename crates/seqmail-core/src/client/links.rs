@@ -6,9 +6,9 @@ use std::time::Duration;
 use super::{NodeFailure, SLOW_THRESHOLD};
 use crate::format::client::{Request, RequestId, Response};
 use crate::format::code::NodeCode;
-use crate::format::handshake::{Hello, NodeHello};
+use crate::format::handshake::{HandshakeError, Hello, NodeHello};
 use crate::format::{DecodeError, encode_value};
-use crate::id::ConnectionId;
+use crate::id::{ConnectionId, CreationId};
 use crate::io::{Frame, NetworkCommand};
 use crate::time::Instant;
 
@@ -28,6 +28,8 @@ const MISMATCH_GRACE: Duration = Duration::from_millis(200);
 pub(super) struct Links {
     pub now: Instant,
     hello: Hello,
+    /// The client has used the creation in `hello`, and never follows another.
+    pub is_creation_final: bool,
     links: BTreeMap<ConnectionId, Link>,
     peers: BTreeMap<String, Peer>,
     /// The first mismatch since the last successful handshake.
@@ -56,6 +58,8 @@ struct Peer {
     /// The connection that all operations except the session share.
     shared: Option<ConnectionId>,
     failure: Option<NodeFailure>,
+    /// From the node's last handshake, until a connection fails in another way.
+    creation_id: Option<CreationId>,
     retry_time: Instant,
     retry_delay: Duration,
     silence_timeout: Duration,
@@ -66,6 +70,7 @@ impl Links {
         Self {
             now,
             hello,
+            is_creation_final: false,
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             mismatch: None,
@@ -204,10 +209,12 @@ impl Links {
         if link.node.is_some() {
             return Ok(true);
         }
-        let Hello { node, code, .. } = self.hello.accept_peer(frame)?;
+        let Hello { node, code, creation_id, .. } = self.hello.accept_peer(frame)?;
+        self.hello.creation_id = self.hello.creation_id.or(creation_id);
         link.code = code;
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
-        self.peers.get_mut(&link.address).expect("each link has a peer").failure = None;
+        let peer = self.peers.get_mut(&link.address).expect("each link has a peer");
+        (peer.failure, peer.creation_id) = (None, creation_id);
         self.mismatch = None;
         Ok(false)
     }
@@ -218,6 +225,13 @@ impl Links {
         let node = link.node.as_mut().expect("responses follow the handshake");
         peer.retry_delay = MIN_RETRY_DELAY;
         peer.failure = None;
+        self.is_creation_final |= matches!(
+            response,
+            Response::Read { .. }
+                | Response::SessionOpened { .. }
+                | Response::Imported { .. }
+                | Response::Snapshot { .. }
+        );
         match response {
             Response::Table(table) => (link.probe_time, node.table_version) = (None, table.version),
             Response::TableDeltas { version, .. } => {
@@ -271,7 +285,31 @@ impl Links {
         if failure == NodeFailure::Silent && link.node.is_some() {
             peer.silence_timeout = (peer.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
         }
+        peer.creation_id = match failure {
+            NodeFailure::Handshake(HandshakeError::Creation { peer, .. }) => Some(peer),
+            _ => None,
+        };
         peer.failure = Some(failure);
+    }
+
+    pub fn get_creation_id(&self) -> Option<CreationId> {
+        self.hello.creation_id
+    }
+
+    /// The first node to answer may be a leftover one, so a client that has not used its creation
+    /// follows one that more nodes have. Returns the connections that must then be closed.
+    pub fn follow_creation(&mut self, creation_id: CreationId) -> Option<Vec<ConnectionId>> {
+        let count_nodes = |id| self.peers.values().filter(|peer| peer.creation_id == id).count();
+        if self.is_creation_final
+            || count_nodes(Some(creation_id)) <= count_nodes(self.hello.creation_id)
+        {
+            return None;
+        }
+        (self.hello.creation_id, self.mismatch) = (Some(creation_id), None);
+        for peer in self.peers.values_mut().filter(|peer| peer.creation_id == Some(creation_id)) {
+            (peer.failure, peer.retry_time) = (None, self.now);
+        }
+        Some(self.links.keys().copied().collect())
     }
 
     /// Allows one immediate redial of every node: a new table may name one that has just returned.
@@ -328,6 +366,7 @@ impl Links {
         self.peers.entry(address.to_owned()).or_insert(Peer {
             shared: None,
             failure: None,
+            creation_id: None,
             retry_time: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             silence_timeout: MIN_SILENCE_TIMEOUT,

@@ -40,9 +40,9 @@ use self::snapshot::Snapshot;
 pub use self::snapshot::{SnapshotKind, SnapshotStep};
 use crate::checkpoint::ImportBatch;
 use crate::format::client::{Administration, ReadKind, Response};
-use crate::format::handshake::Hello;
+use crate::format::handshake::{HandshakeError, Hello};
 use crate::format::{DecodeError, decode_value};
-use crate::id::{ActorId, ConnectionId, ShardId};
+use crate::id::{ActorId, ConnectionId, CreationId, ShardId};
 use crate::io::{CloseReason, NetworkEvent};
 use crate::placement::{ShardMap, Table};
 use crate::time::Instant;
@@ -91,7 +91,14 @@ impl ClientCore {
         let ClientConfig { cluster_id, application, name, instance, seed_addresses } = config;
         Self {
             links: Links::new(
-                Hello { cluster_id, application, node: None, code: None, is_control: false },
+                Hello {
+                    cluster_id,
+                    creation_id: None,
+                    application,
+                    node: None,
+                    code: None,
+                    is_control: false,
+                },
                 now,
             ),
             routing: Routing::new(seed_addresses, instance),
@@ -177,6 +184,7 @@ impl ClientCore {
     /// map of the group: compare it with the requested one.
     pub fn administer(&mut self, administration: Administration) -> OperationId {
         let operation_id = self.start_operation();
+        self.links.is_creation_final |= self.routing.get_table().is_some();
         self.administrations.start(operation_id, Some(administration));
         operation_id
     }
@@ -233,6 +241,11 @@ impl ClientCore {
         self.routing.get_table()
     }
 
+    /// Returns the creation of the cluster whose nodes the client accepts, once it has met one.
+    pub fn get_creation_id(&self) -> Option<CreationId> {
+        self.links.get_creation_id()
+    }
+
     /// Returns the shards that a read, a resume, a snapshot or an import is waiting for.
     pub fn get_pending_shards(&self, operation_id: OperationId) -> Vec<ShardId> {
         let mut shards = self.reads.get_pending_shards(operation_id);
@@ -263,7 +276,10 @@ impl ClientCore {
             NetworkEvent::Received { connection, frame } => {
                 if let Err(failure) = self.handle_frame(connection, &frame) {
                     self.links.close(connection);
-                    self.handle_failure(connection, failure);
+                    self.handle_failure(connection, failure.clone());
+                    if let NodeFailure::Handshake(HandshakeError::Creation { peer, .. }) = failure {
+                        self.follow_creation(peer);
+                    }
                 }
             }
             NetworkEvent::Receiving { connection } => self.links.record_progress(connection),
@@ -415,6 +431,17 @@ impl ClientCore {
             }
         }
         Ok(())
+    }
+
+    fn follow_creation(&mut self, creation_id: CreationId) {
+        let Some(connections) = self.links.follow_creation(creation_id) else { return };
+        for connection in connections {
+            self.links.close(connection);
+            let cause = "the client has changed to another creation of the cluster".to_owned();
+            self.handle_failure(connection, NodeFailure::Disconnected(cause));
+        }
+        self.routing.discard_table();
+        self.reads.discard_shard_queues();
     }
 
     fn handle_table_change(&mut self) {

@@ -179,9 +179,14 @@ impl Reads {
         let has_new_graph = mem::replace(&mut self.graph_count, graph_count) != graph_count;
         self.recall_where(|sent| has_new_graph || !routing.is_current(sent.shard, sent.route));
         if has_new_graph {
-            let queues = mem::take(&mut self.waiting).into_values();
-            self.unsplit.extend(queues.flat_map(|queue| queue.parts));
+            self.discard_shard_queues();
         }
+    }
+
+    /// Makes the waiting parts be grouped by shard again.
+    pub fn discard_shard_queues(&mut self) {
+        let queues = mem::take(&mut self.waiting).into_values();
+        self.unsplit.extend(queues.flat_map(|queue| queue.parts));
     }
 
     fn split(&mut self, part: Part, routing: &Routing) {

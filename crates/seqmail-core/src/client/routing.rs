@@ -69,6 +69,10 @@ impl Routing {
         self.table.as_ref()
     }
 
+    pub fn discard_table(&mut self) {
+        *self = Self::new(std::mem::take(&mut self.seed_addresses), self.all_nodes.index as u64);
+    }
+
     pub fn get_version(&self) -> u64 {
         self.table.as_ref().map_or(0, |table| table.version)
     }

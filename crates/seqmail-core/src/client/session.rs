@@ -293,6 +293,14 @@ impl Session {
             let (name, reported) = (self.name.clone(), accepted_count);
             return Err(SessionError::Diverged { name, reported, confirmed, transmitted });
         }
+        if consumed_count < self.consumed_count {
+            let (name, reported) = (self.name.clone(), consumed_count);
+            return Err(SessionError::InboxDiverged {
+                name,
+                reported,
+                confirmed: self.consumed_count,
+            });
+        }
         self.sends.accept(accepted_count, events);
         self.sends.rewind();
         self.record_consumed(consumed_count, events);

@@ -21,7 +21,7 @@ use super::{WIRE_VERSION, data, decode_value, encode_value};
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::consensus::format as raft;
 use crate::consensus::membership::{Membership, MembershipChange};
-use crate::id::{ActorId, Epoch, Incarnation, NodeId, Position, ShardId};
+use crate::id::{ActorId, CreationId, Epoch, Incarnation, NodeId, Position, ShardId};
 use crate::inspection::{Activity, ActorInspection, InboundPair, StepInspection};
 use crate::journal::Lsn;
 use crate::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity, SlowTurn};
@@ -414,6 +414,7 @@ fn build_hello() -> Hello {
     let code = Some(NodeCode { version, replaced_id: Some("b".into()) });
     Hello {
         cluster_id: 1,
+        creation_id: Some(CreationId(16)),
         application: Some("a 1".into()),
         node: Some(node),
         code,
@@ -482,6 +483,7 @@ fn build_table() -> Table {
         assignments: vec![assignment],
         shard_map: ShardMap { shard_count: 2, graphs: [(14, build_graph())].into() },
         run: RunState { generation: 15, phase: RunPhase::Stopped },
+        creation_id: CreationId(16),
     }
 }
 

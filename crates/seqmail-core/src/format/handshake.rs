@@ -4,11 +4,13 @@ use serde::{Deserialize, Serialize};
 
 use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
-use crate::id::{Incarnation, NodeId};
+use crate::id::{CreationId, Incarnation, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub cluster_id: u64,
+    /// `None` from a node without a table, and from a client that has met no node with one.
+    pub creation_id: Option<CreationId>,
     /// The application's name and version. `None` from a tool that works with any application.
     pub application: Option<String>,
     /// `None` from a client.
@@ -36,6 +38,12 @@ pub enum HandshakeError {
     FormatVersion(u32),
     #[error("the peer belongs to cluster {peer:016x}, not to cluster {local:016x}")]
     ClusterId { local: u64, peer: u64 },
+    #[error(
+        "the peer belongs to creation {peer} of the cluster, not to creation {local}: one of them \
+         is from before a later create or restore; empty that node's data directory, or connect \
+         that client again"
+    )]
+    Creation { local: CreationId, peer: CreationId },
     #[error("the peer runs application {peer:?}, and this program is {local:?}")]
     Application { local: String, peer: String },
     #[error(transparent)]
@@ -66,9 +74,15 @@ impl Hello {
                 peer: peer.cluster_id,
             });
         }
-        match (&self.application, &peer.application) {
-            (Some(local), Some(peer)) if local != peer => {
+        match (
+            self.application.as_ref().zip(peer.application.as_ref()),
+            self.creation_id.zip(peer.creation_id),
+        ) {
+            (Some((local, peer)), _) if local != peer => {
                 Err(HandshakeError::Application { local: local.clone(), peer: peer.clone() })
+            }
+            (_, Some((local, peer))) if local != peer => {
+                Err(HandshakeError::Creation { local, peer })
             }
             _ => Ok(check_code(self.code.as_ref(), peer.code.as_ref()).map(|()| peer)?),
         }

@@ -1,12 +1,13 @@
 //! The life of a connection: dialing, the handshake, duplicates and closing.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use super::batch::FrameBatch;
 use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
 use crate::format::handshake::{Hello, NodeHello};
-use crate::id::{ConnectionId, NodeId};
+use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
 use crate::placement::Table;
 use crate::time::Instant;
@@ -47,6 +48,20 @@ impl Links {
         self.open_connection(now, None, None)
     }
 
+    /// Until a node's first table its handshakes admit any creation, so it then closes every
+    /// connection whose peer has not named this one.
+    pub fn set_creation_id(&mut self, creation_id: CreationId) {
+        if self.hello.creation_id.replace(creation_id).is_none() {
+            let mut connections: BTreeSet<_> = self.connections.keys().copied().collect();
+            for link in self.links.values().filter_map(|link| link.established.as_ref()) {
+                if link.creation_id == Some(creation_id) {
+                    connections.remove(&link.connection);
+                }
+            }
+            connections.into_iter().for_each(|connection| self.close_connection(connection));
+        }
+    }
+
     /// Gets a frame header, and so a table version, from whichever node is at `address`.
     pub fn contact_address(&mut self, now: Instant, address: &str) {
         let mut links = self.links.iter_mut();
@@ -55,6 +70,7 @@ impl Links {
             links.find(|(_, link)| link.get_hello().is_some_and(|hello| hello.address == address))
         {
             link.unanswered_since.get_or_insert(now);
+            link.is_seed = true;
             self.due.insert(*peer);
         } else if !self.connections.values().any(is_dialing) {
             self.open_connection(now, Some(address), None);
@@ -114,6 +130,7 @@ impl Links {
         };
         let hello = self.hello.accept_peer(frame);
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
+        let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
         match hello.map(|hello| hello.node) {
             Ok(None) if !is_dialer => *state = State::Client,
             Ok(Some(hello)) if is_control => {
@@ -131,7 +148,8 @@ impl Links {
                 if member.is_some_and(|member| member.incarnation != hello.incarnation) {
                     self.events.push_back(LinkEvent::PeerExited(hello.node_id));
                 }
-                self.establish_link(now, connection, hello, is_dialer);
+                self.get_link_mut(hello.node_id).is_seed |= is_dialer && dialed_peer.is_none();
+                self.establish_link(now, connection, hello, creation_id, is_dialer);
             }
             Ok(_) => self.close_connection(connection),
             Err(error) => {
@@ -241,6 +259,7 @@ impl Links {
         now: Instant,
         connection: ConnectionId,
         hello: NodeHello,
+        creation_id: Option<CreationId>,
         is_dialer: bool,
     ) {
         let peer = hello.node_id;
@@ -267,6 +286,7 @@ impl Links {
         link.established = Some(Established {
             connection,
             hello,
+            creation_id,
             is_dialer,
             progress: Progress::default(),
             is_echo_owed: false,

@@ -26,7 +26,7 @@ use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
-use crate::id::{ConnectionId, NodeId};
+use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
@@ -69,6 +69,8 @@ pub(crate) struct Link {
     /// The last dial found the peer's process gone.
     pub has_exited: bool,
     pub table_version: u64,
+    /// The peer has answered at an address of this node's cluster file.
+    pub is_seed: bool,
     /// From the peer's last frame, with the table version that it had then.
     pub idle_percent: (u8, u64),
 }
@@ -76,6 +78,7 @@ pub(crate) struct Link {
 struct Established {
     connection: ConnectionId,
     hello: NodeHello,
+    creation_id: Option<CreationId>,
     is_dialer: bool,
     progress: Progress,
     is_echo_owed: bool,

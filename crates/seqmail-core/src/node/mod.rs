@@ -156,6 +156,7 @@ impl Node {
         };
         let hello = Hello {
             cluster_id: config.cluster_id,
+            creation_id: None,
             application: Some(application.version.clone()),
             node: Some(node),
             code: None,

@@ -7,7 +7,8 @@ use super::loan::DeferredAck;
 use crate::format::DecodeError;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
-    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, decode_frame,
+    EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, TableMessage,
+    decode_frame,
 };
 use crate::id::{Epoch, NodeId, ShardId};
 
@@ -18,6 +19,11 @@ impl Node {
         frame: &Bytes,
     ) -> Result<(), DecodeError> {
         let (header, floors, messages) = decode_frame(frame)?;
+        if self.tables.table.is_none() {
+            self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
+            self.links.handle_header(self.now, peer, &header);
+            return self.fetch_first_table(peer, &header, messages);
+        }
         let is_fenced = self.is_fenced(peer, header.join_version);
         if is_fenced {
             self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
@@ -40,6 +46,9 @@ impl Node {
         if !floors.is_empty() {
             return Err(DecodeError("a control frame has floors"));
         }
+        if self.tables.table.is_none() {
+            return self.fetch_first_table(peer, &header, messages);
+        }
         let messages = messages.map(|result| match result {
             Ok((message, _)) if !message.is_control() => {
                 Err(DecodeError("a control frame has another kind of message"))
@@ -47,6 +56,35 @@ impl Node {
             result => result,
         });
         self.handle_frame_messages(peer, &header, messages, false)
+    }
+
+    /// A node without a table has peers of any creation, so it takes nothing else from them. A node
+    /// of an earlier creation may still dial this address, but the cluster file no longer lists it.
+    fn fetch_first_table(
+        &mut self,
+        peer: NodeId,
+        header: &FrameHeader,
+        messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
+    ) -> Result<(), DecodeError> {
+        let is_seed = self.links.get_link(peer).is_some_and(|link| link.is_seed);
+        for result in messages {
+            let (message, body) = result?;
+            match message {
+                PeerMessage::Table(TableMessage::Full(table))
+                    if is_seed || table.members.contains_key(&self.config.node_id) =>
+                {
+                    self.tables.install_table(*table, &mut self.storage);
+                    self.apply_table();
+                }
+                // It only waits for a table, and ends with its connection.
+                PeerMessage::Replication { message: ReplicationMessage::Probe { .. }, .. } => {
+                    self.handle_peer_message(peer, message, body)?
+                }
+                message => self.fenced_peers.extend(depends_on_shards(&message).then_some(peer)),
+            }
+        }
+        self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
+        Ok(())
     }
 
     fn handle_frame_messages(

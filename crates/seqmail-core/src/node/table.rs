@@ -55,6 +55,7 @@ impl Node {
         self.links.join_version =
             member.filter(|_| is_joined).map_or(0, |member| member.join_version);
         self.links.get_node_hello().table_version = table.version;
+        self.links.set_creation_id(table.creation_id);
         let mut partners = find_partners(table, is_joined.then_some(node_id));
         self.links.set_partners(partners.remove(&node_id).unwrap_or_default());
         self.reporter.handle_table(self.now, table, is_joined);

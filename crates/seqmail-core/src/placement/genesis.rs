@@ -2,10 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crc_fast::CrcAlgorithm;
+
 use super::ring::Ring;
 use super::{Assignment, Member, ShardMap, Table};
+use crate::format::encode_value;
 use crate::format::handshake::NodeHello;
-use crate::id::{Epoch, Position, ShardId};
+use crate::id::{CreationId, Epoch, Position, ShardId};
 
 /// Shards `n * SHARDS_PER_NODE..(n + 1) * SHARDS_PER_NODE` start on one node.
 pub const SHARDS_PER_NODE: usize = 8;
@@ -42,13 +45,33 @@ pub fn build_genesis_table(nodes: &[NodeHello]) -> Result<Table, GenesisError> {
     }
     let shard_count = (nodes.len() * SHARDS_PER_NODE) as u16;
     let shard_map = ShardMap { shard_count, graphs: BTreeMap::new() };
-    let (controllers, assignments, run, recovery) = Default::default();
-    let table = Table { version: 1, members, controllers, assignments, shard_map, run, recovery };
+    let (controllers, assignments, run, recovery, creation_id) = Default::default();
+    let table = Table {
+        version: 1,
+        members,
+        controllers,
+        assignments,
+        shard_map,
+        run,
+        recovery,
+        creation_id,
+    };
     let ring = Ring::new(&table);
     let controllers = ring.choose_controllers(&[]);
     let assignments =
         (0..shard_count).map(|shard| build_assignment(&ring, ShardId(shard))).collect();
-    Ok(Table { controllers, assignments, ..table })
+    let mut table = Table { controllers, assignments, ..table };
+    table.assign_creation_id();
+    Ok(table)
+}
+
+impl Table {
+    /// Derives the id from a first table, which has its founders' random node ids and incarnations.
+    /// A `create` that is repeated on the same processes thus builds the same table.
+    pub(crate) fn assign_creation_id(&mut self) {
+        let digest = crc_fast::checksum(CrcAlgorithm::Crc64Nvme, &encode_value(self));
+        self.creation_id = CreationId(digest.max(1));
+    }
 }
 
 fn build_assignment(ring: &Ring, shard: ShardId) -> Assignment {

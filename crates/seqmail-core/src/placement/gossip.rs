@@ -50,12 +50,15 @@ impl TableCopy {
         self.table.as_ref().map_or(0, |table| table.version)
     }
 
-    /// Adopts `table` if it is newer.
+    /// Adopts `table` if it is a newer one of the same creation.
     pub fn install_table(&mut self, table: Table, storage: &mut Storage) {
-        let shard_count = table.assignments.len();
+        let get_identity = |table: &Table| (table.creation_id, table.assignments.len());
         if table.version > self.get_version()
             && table.validate().is_ok()
-            && self.table.as_ref().is_none_or(|current| current.assignments.len() == shard_count)
+            && self
+                .table
+                .as_ref()
+                .is_none_or(|current| get_identity(current) == get_identity(&table))
         {
             storage.append_table(&table);
             self.table = Some(table);

@@ -5,15 +5,17 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, GraphMap, Member, RunState, ShardMap, Table, TableDelta};
+use super::{Assignment, GraphMap, Member, RecoveryState, RunState, ShardMap, Table, TableDelta};
 use crate::format::{DecodeError, append_value, decode_value};
 use crate::id::{Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
 /// A zero, then the format version. Version 1 starts with a table version, which is never zero.
-const PREFIX: [u8; 2] = [0, 2];
+const PREFIX: [u8; 2] = [0, 3];
+const VERSION_2_PREFIX: [u8; 2] = [0, 2];
 
 pub(crate) trait Stored: Serialize + DeserializeOwned {
     type Version1: DeserializeOwned + Into<Self>;
+    type Version2: DeserializeOwned + Into<Self>;
 
     fn encode_stored(&self) -> Vec<u8> {
         let mut buffer = PREFIX.to_vec();
@@ -22,19 +24,35 @@ pub(crate) trait Stored: Serialize + DeserializeOwned {
     }
 
     fn decode_stored(bytes: &[u8]) -> Result<Self, DecodeError> {
-        match bytes.strip_prefix(&PREFIX) {
-            Some(bytes) => decode_value(bytes),
-            None => decode_value::<Self::Version1>(bytes).map(Into::into),
+        match bytes.split_first_chunk() {
+            Some((&PREFIX, bytes)) => decode_value(bytes),
+            Some((&VERSION_2_PREFIX, bytes)) => {
+                decode_value::<Self::Version2>(bytes).map(Into::into)
+            }
+            _ => decode_value::<Self::Version1>(bytes).map(Into::into),
         }
     }
 }
 
 impl Stored for Table {
     type Version1 = TableVersion1;
+    type Version2 = TableVersion2;
 }
 
 impl Stored for TableDelta {
     type Version1 = DeltaVersion1;
+    type Version2 = Self;
+}
+
+#[derive(Deserialize)]
+pub(crate) struct TableVersion2 {
+    version: u64,
+    members: BTreeMap<NodeId, Member>,
+    controllers: Vec<NodeId>,
+    assignments: Vec<Assignment>,
+    shard_map: ShardMap,
+    run: RunState,
+    recovery: RecoveryState,
 }
 
 #[derive(Deserialize)]
@@ -83,6 +101,21 @@ struct AssignmentVersion1 {
     load_home: Option<NodeId>,
 }
 
+impl From<TableVersion2> for Table {
+    fn from(table: TableVersion2) -> Self {
+        Self {
+            version: table.version,
+            members: table.members,
+            controllers: table.controllers,
+            assignments: table.assignments,
+            shard_map: table.shard_map,
+            run: table.run,
+            recovery: table.recovery,
+            creation_id: Default::default(),
+        }
+    }
+}
+
 impl From<TableVersion1> for Table {
     fn from(table: TableVersion1) -> Self {
         Self {
@@ -93,6 +126,7 @@ impl From<TableVersion1> for Table {
             shard_map: table.shard_map,
             run: table.run,
             recovery: Default::default(),
+            creation_id: Default::default(),
         }
     }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup};
 use crate::format::DecodeError;
-use crate::id::{ActorId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
+use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
@@ -20,6 +20,7 @@ pub struct Table {
     pub shard_map: ShardMap,
     pub run: RunState,
     pub recovery: RecoveryState,
+    pub creation_id: CreationId,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -49,7 +49,7 @@ impl Client {
     /// timeout the moves continue, and another call waits again.
     pub fn drain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("drain");
-        check_drain(&*self.fetch_newest_table(deadline)?, node_id)?;
+        check_drain(&*self.fetch_current_table(deadline)?, node_id)?;
         self.administer(Administration::SetDraining { node_id, is_draining: true }, deadline)?;
         self.poll_nodes(deadline, |table, answers| {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
@@ -87,7 +87,7 @@ impl Client {
     /// Lets a drained node take replicas again.
     pub fn undrain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("undrain");
-        if !self.fetch_newest_table(deadline)?.members.contains_key(&node_id) {
+        if !self.fetch_current_table(deadline)?.members.contains_key(&node_id) {
             return Err(ClientError::UnknownNode(node_id));
         }
         self.administer(Administration::SetDraining { node_id, is_draining: false }, deadline)

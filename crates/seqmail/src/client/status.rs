@@ -8,9 +8,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
+use seqmail_core::format::handshake::HandshakeError;
 use seqmail_core::format::{decode_value, encode_value};
 
-use super::diagnosis::{describe_missing_table, describe_shards, join_limited};
+use super::diagnosis::{
+    describe_controller, describe_missing_table, describe_shards, join_limited,
+};
 use super::driver::{Deadline, Operation, State};
 use super::{Client, ClientError};
 use crate::events::EventHistory;
@@ -146,9 +149,27 @@ impl Client {
         })
     }
 
-    /// Returns the newest table of the reachable nodes, waiting for one if none has any.
+    /// Returns the newest table of the reachable nodes, waiting until one of them has any.
     pub(super) fn fetch_newest_table(&self, deadline: Deadline) -> Result<Arc<Table>, ClientError> {
-        self.ask_nodes(|_| None, self.scale_by_nodes(NODE_TIMEOUT))?;
+        self.poll_nodes(deadline, |_, answers| {
+            let mut statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+            (!statuses.any(|status| status.table_version > 0)).then(|| {
+                describe_missing_table(&self.shared.lock().core, &self.shared.seed_addresses)
+            })
+        })?;
+        self.wait_for_table(deadline, 1)
+    }
+
+    /// Returns a table that the controller's leader and a majority of its members have confirmed as
+    /// their newest. A command that finds nothing to change reports success on this alone.
+    pub(super) fn fetch_current_table(
+        &self,
+        deadline: Deadline,
+    ) -> Result<Arc<Table>, ClientError> {
+        self.poll_nodes(deadline, |table, answers| {
+            (!table.is_some_and(|table| is_table_current(table, answers)))
+                .then(|| describe_controller(&self.shared.lock().core, &self.shared.seed_addresses))
+        })?;
         self.wait_for_table(deadline, 1)
     }
 
@@ -246,6 +267,14 @@ impl Client {
                 let _ = self.wait_for_table(Deadline::new("get_status", timeout), version);
             }
         };
+        // The client has changed its creation meanwhile, so the answers are a mix of two.
+        let creation_id = self.shared.lock().core.get_creation_id();
+        if answers.iter().any(|answer| {
+            matches!(answer.status, Err(NodeFailure::Handshake(HandshakeError::Creation { peer, .. }))
+                if Some(peer) == creation_id)
+        }) {
+            return self.ask_nodes(build_query, timeout);
+        }
         let mut node_ids = BTreeSet::new();
         answers.retain(|answer| answer.get_node_id().is_none_or(|id| node_ids.insert(id)));
         let mismatch = answers.iter().find_map(|answer| {
@@ -332,6 +361,15 @@ pub(super) fn is_controller_settled<'a>(
             && members.iter().all(|member| voters.contains(member))
     });
     settled.count() == members.len()
+}
+
+fn is_table_current(table: &Table, answers: &[Answer]) -> bool {
+    let mut statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+    let member_count = table.controllers.iter().filter(|id| table.is_up(**id)).count();
+    let members = statuses.clone().filter(|status| table.controllers.contains(&status.node_id));
+    statuses.clone().all(|status| status.table_version <= table.version)
+        && members.filter(|status| status.is_joined).count() > member_count / 2
+        && statuses.any(|status| status.is_controller_leader)
 }
 
 /// Returns the addresses at which no member is up. A replaced disk shares its successor's.

@@ -200,6 +200,7 @@ impl Script {
                 let hello = Hello {
                     is_control: false,
                     cluster_id: CLUSTER_ID,
+                    creation_id: node.table.as_ref().map(|table| table.creation_id),
                     application: Some(node.application.clone()),
                     node: Some(NodeHello { table_version, ..node.hello.clone() }),
                     code: None,

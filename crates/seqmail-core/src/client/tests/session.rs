@@ -320,6 +320,16 @@ fn regressed_accepted_count_fails_the_session() {
 }
 
 #[test]
+fn regressed_consumed_count_fails_the_session() {
+    let mut script = Script::with_cluster(Some(NAME));
+    let connection = script.open_session(0, 5);
+    script.reset(connection);
+    script.open_session(0, 4);
+    let errors = script.take_session_errors();
+    assert!(matches!(errors[..], [SessionError::InboxDiverged { reported: 4, confirmed: 5, .. }]));
+}
+
+#[test]
 fn impossible_responses_close_the_connection() {
     let mut message = Vec::new();
     Message { actor: build_actor(1), payload: &[9] }.write(&mut message);

@@ -37,6 +37,7 @@ fn rejects_missing_key_oversized_frame_and_malformed_frame() {
         encode_frame(
             &Hello {
                 cluster_id: cluster.get_cluster_id(),
+                creation_id: None,
                 application: None,
                 node,
                 code: None,

@@ -1,0 +1,182 @@
+//! Two creations of a cluster with one cluster file, and commands that must not trust a cached table.
+
+use std::fs;
+use std::time::Duration;
+
+use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
+use seqmail::{
+    Actor, ActorId, Address, App, CheckpointError, Client, ClientError, ClusterFile, Context, Node,
+    NodeOptions,
+};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+const READER: &str = "reader";
+const KEY_COUNT: u64 = 64;
+
+#[derive(Serialize, Deserialize)]
+struct Counter(u64);
+
+impl Actor for Counter {
+    const GROUP: u16 = 1;
+    type Message = u64;
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, amount: &u64) {
+        self.0 += amount;
+        if context.get_key() == 0 {
+            context.emit(READER, amount).unwrap();
+        }
+    }
+}
+
+fn start_cluster() -> TestCluster {
+    TestCluster::start(App::new("creations", 1).register::<Counter>())
+}
+
+fn add_to_counters(cluster: &TestCluster, amount: u64) {
+    let client = cluster.connect("sender");
+    let sends = (0..KEY_COUNT).map(|key| client.start_send(Address::<Counter>::new(key), &amount));
+    sends.collect::<Vec<_>>().iter().for_each(|send| send.wait().unwrap());
+}
+
+fn wait_for_totals(cluster: &TestCluster, expected: u64) {
+    let client = cluster.connect("checker");
+    for address in (0..KEY_COUNT).map(Address::<Counter>::new) {
+        wait_until("the counter has the total", || {
+            client.read(address).unwrap().filter(|counter| counter.0 == expected)
+        });
+    }
+}
+
+/// Stops the cluster at a table version above a new cluster's. Node 2's disk moves to the result.
+fn end_first_creation(cluster: &mut TestCluster) -> TempDir {
+    for index in [0, 1, 0] {
+        cluster.stop_node(index);
+        cluster.start_node(index);
+        cluster.connect("sender").wait_until_redundant().unwrap();
+    }
+    cluster.stop_all();
+    let leftover = TempDir::new().unwrap();
+    fs::rename(cluster.get_data_directory(2), leftover.path()).unwrap();
+    (0..2).for_each(|index| cluster.wipe_node(index));
+    leftover
+}
+
+/// Lists a new address in place of node 2's, with the same cluster id and key.
+fn replace_last_address(cluster: &mut TestCluster) {
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("cluster.toml");
+    cluster.file.save_new(&path).unwrap();
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace(&cluster.file.get_addresses()[2], &allocate_address())).unwrap();
+    cluster.file = ClusterFile::load(&path).unwrap();
+}
+
+/// Waits until a client of the new cluster has been rejected by the node at `file`'s last address.
+fn wait_until_rejected(file: &ClusterFile) {
+    let client = Client::connect_anonymous(file).unwrap();
+    wait_until("status names the node of the other creation", || {
+        let nodes = client.get_status().ok()?.nodes;
+        let failure = nodes[2].failure.as_ref()?.to_string();
+        (failure.contains("belongs to creation") && nodes[0].status.is_some()).then_some(())
+    });
+}
+
+#[test]
+fn leftover_node_changes_nothing_in_a_new_or_restored_cluster() {
+    for is_restored in [false, true] {
+        let mut cluster = start_cluster();
+        add_to_counters(&cluster, 7);
+        let checkpoints = TempDir::new().unwrap();
+        let checkpoint = cluster.connect("sender").write_checkpoint(checkpoints.path()).unwrap();
+        let leftover = end_first_creation(&mut cluster);
+        let options =
+            NodeOptions { data_directory: leftover.path().into(), ..cluster.build_options(2) };
+        let old_file = cluster.file.clone();
+
+        replace_last_address(&mut cluster);
+        cluster.start_all();
+        if is_restored {
+            Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+        } else {
+            Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+        }
+        add_to_counters(&cluster, 100);
+        let expected = if is_restored { 107 } else { 100 };
+
+        let old_node = Node::start(&cluster.app, &old_file, options).unwrap();
+        wait_until_rejected(&old_file);
+        wait_for_totals(&cluster, expected);
+        // The leftover node dials this address, and must not give the empty disk its table.
+        cluster.connect("sender").wait_until_redundant().unwrap();
+        cluster.stop_node(0);
+        cluster.wipe_node(0);
+        cluster.start_node(0);
+        cluster.connect("sender").wait_until_redundant().unwrap();
+        old_node.stop().unwrap();
+        cluster.stop_all();
+        cluster.start_all();
+        wait_for_totals(&cluster, expected);
+    }
+}
+
+#[test]
+fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
+    let mut cluster = start_cluster();
+    let leftover = end_first_creation(&mut cluster);
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    add_to_counters(&cluster, 100);
+    cluster.connect("sender").wait_until_redundant().unwrap();
+    cluster.stop_node(2);
+    cluster.wipe_node(2);
+    fs::rename(leftover.path(), cluster.get_data_directory(2)).unwrap();
+    cluster.start_node(2);
+    // Each client starts at a random address.
+    for _ in 0..10 {
+        wait_until_rejected(&cluster.file);
+        wait_for_totals(&cluster, 100);
+    }
+}
+
+#[test]
+fn surviving_client_is_rejected_and_leaves_the_next_outputs() {
+    let mut cluster = start_cluster();
+    let reader = cluster.connect(READER);
+    add_to_counters(&cluster, 1);
+    reader.acknowledge(reader.receive().unwrap().number).unwrap();
+    cluster.stop_all();
+    (0..3).for_each(|index| cluster.wipe_node(index));
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    [2, 3].into_iter().for_each(|amount| add_to_counters(&cluster, amount));
+
+    let error = reader.receive_timeout(TIMEOUT).unwrap_err();
+    assert!(error.to_string().contains("belongs to creation"), "{error}");
+    let successor = cluster.connect(READER);
+    assert_eq!([(); 2].map(|()| successor.receive().unwrap().decode::<u64>()), [Ok(2), Ok(3)]);
+}
+
+#[test]
+fn commands_do_not_succeed_on_a_cached_table() {
+    let mut cluster = start_cluster();
+    let client = cluster.connect("operator");
+    let node_id = *client.get_status().unwrap().table.unwrap().members.keys().next().unwrap();
+    // The last node still answers, but cannot know whether the others have changed the table.
+    (0..2).for_each(|index| cluster.stop_node(index));
+    client.set_timeout(Duration::from_millis(300));
+    let result = client.continue_run();
+    assert!(
+        matches!(result, Err(CheckpointError::Client(ClientError::Timeout { .. }))),
+        "{result:?}"
+    );
+    assert!(matches!(client.undrain(node_id), Err(ClientError::Timeout { .. })));
+
+    (0..2).for_each(|index| cluster.start_node(index));
+    client.set_timeout(TIMEOUT);
+    client.continue_run().unwrap();
+}
