@@ -39,12 +39,11 @@ vote for a step that did not name its voter is discarded. A skipped vote could h
 but that would hide an edge whose two ends disagree.
 
 A repeated vote fails the sender's turn if both are in one turn, where a fixed handler can resume the run. Otherwise
-the recipient finds it, unless it has changed its voters since; it then discards the second vote.
+the recipient finds it, from the last step that named the voter.
 
 ## Data of version 1
 
-It has no step number. Pair counts give one only for an actor that was never rewired, which they cannot prove, and a
-wrong guess would discard votes of a correct run. Such actors therefore stay unnumbered at both ends.
+It has no step number. Pair counts give one only if they all agree: see `bug-old-step-actor-takes-stale-votes.md`.
 
 ## Cost
 

@@ -9,7 +9,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::shard::NameOwner;
-use crate::turn::{StepProgress, Timer};
+use crate::turn::{StepProgress, Timer, VoteHistory};
 
 /// Pair tables and delivery tags store 46 bits.
 const MAX_SEQUENCE: u64 = (1 << 46) - 1;
@@ -55,15 +55,18 @@ pub struct ActorRecord {
     /// Present on a step actor with a recorded turn, unless version 1 has stored it.
     #[serde(skip)]
     pub step_progress: Option<StepProgress>,
+    #[serde(skip)]
+    pub vote_history: Option<Box<VoteHistory>>,
 }
 
-/// The encoding of a `Record`. Version 1 has only the first three variants.
+/// The encoding of a `Record`. Version 1 has only the first three variants, and version 2 four.
 #[derive(Serialize, Deserialize)]
 enum StoredRecord {
     Actor(ActorRecord),
     Sent(ActorId, Bytes, Vec<Delivery>),
     Parked(ActorId, Bytes, Delivery),
     StepActor(ActorRecord, StepProgress),
+    ActorWithHistory(ActorRecord, Option<StepProgress>, Box<VoteHistory>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -183,6 +186,9 @@ impl From<StoredRecord> for Record {
             StoredRecord::StepActor(actor, progress) => {
                 Self::Actor(ActorRecord { step_progress: Some(progress), ..actor })
             }
+            StoredRecord::ActorWithHistory(actor, step_progress, history) => {
+                Self::Actor(ActorRecord { step_progress, vote_history: Some(history), ..actor })
+            }
         }
     }
 }
@@ -190,10 +196,13 @@ impl From<StoredRecord> for Record {
 impl From<Record> for StoredRecord {
     fn from(record: Record) -> Self {
         match record {
-            Record::Actor(mut actor) => match actor.step_progress.take() {
-                Some(progress) => Self::StepActor(actor, progress),
-                None => Self::Actor(actor),
-            },
+            Record::Actor(mut actor) => {
+                match (actor.step_progress.take(), actor.vote_history.take()) {
+                    (progress, Some(history)) => Self::ActorWithHistory(actor, progress, history),
+                    (Some(progress), None) => Self::StepActor(actor, progress),
+                    (None, None) => Self::Actor(actor),
+                }
+            }
             Record::Sent { sender, payload, deliveries } => Self::Sent(sender, payload, deliveries),
             Record::Parked { sender, payload, delivery } => Self::Parked(sender, payload, delivery),
         }

@@ -226,11 +226,34 @@ fn encoding_is_stable() {
             .into(),
         step_period: 6,
     });
+    let get_digest = |file: &[u8]| (file.len(), u64::from_le_bytes(*file.last_chunk().unwrap()));
     let file = write_file(&[&cut.list_records()]);
-    assert_eq!(
-        (file.len(), u64::from_le_bytes(*file.last_chunk().unwrap())),
-        (365, 8974172644025861289)
-    );
+    let old_file = replace_version(file.clone(), 2);
+    assert_eq!(get_digest(&old_file), (365, 8974172644025861289));
+    assert_eq!(read_file(&old_file).unwrap(), read_file(&file).unwrap());
+
+    let mut cut = Cut::new();
+    let history = cut.recipient.vote_history.get_or_insert_default();
+    history.summary.source = Some(crate::turn::VoteSource::ActorMessages(7));
+    (history.summary.vote_end, history.summary.has_set_voters) = (8, true);
+    history.initial_votes.add_votes((1, Some(2)), 3, 4, true);
+    (history.voter_ends, history.base_counts) = ([(SENDER, 9)].into(), [(SENDER, 10)].into());
+    assert_eq!(get_digest(&write_file(&[&cut.list_records()])), (367, 13135637505972622222));
+}
+
+/// Also replaces each block's checksum, which covers the version.
+fn replace_version(mut file: Vec<u8>, version: u32) -> Vec<u8> {
+    file[8..12].copy_from_slice(&version.to_le_bytes());
+    let mut digest = crc_fast::Digest::new(crc_fast::CrcAlgorithm::Crc64Nvme);
+    let (header, mut blocks) = file.split_at_mut(12);
+    digest.update(header);
+    while !blocks.is_empty() {
+        let length = 5 + u32::from_le_bytes(*blocks[1..].first_chunk().unwrap()) as usize;
+        digest.update(&blocks[..length]);
+        blocks[length..length + 8].copy_from_slice(&digest.finalize().to_le_bytes());
+        blocks = &mut blocks[length + 8..];
+    }
+    file
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod pending;
 mod record;
 mod snapshot;
 mod state;
+mod step_adoption;
 mod steps;
 mod timers;
 mod transfer;
@@ -32,7 +33,7 @@ use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
-use crate::turn::StepProgress;
+use crate::turn::{StepProgress, VoteHistory};
 
 /// An actor's index in its shard. The same on every replica.
 pub(crate) type Slot = u32;
@@ -65,6 +66,7 @@ pub(crate) struct ActorImage {
     pub voters: Vec<u32>,
     /// `None` until a turn of a step actor is recorded.
     step_progress: Option<Box<StepProgress>>,
+    vote_history: Option<Box<VoteHistory>>,
     pub timers: TimerSet,
     /// `None` until a turn is recorded.
     pub state: Option<SavedState>,

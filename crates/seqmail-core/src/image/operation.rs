@@ -19,7 +19,8 @@ use crate::turn::Timer;
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
 const UNKNOWN_PAIR: DecodeError = DecodeError("unknown pair index");
 
-// Each tag up to `STATE`, `STEP_PROGRESS` and `TIMER_CHANGES` is followed by the actor's slot.
+// Each tag up to `STATE`, and each from `STEP_PROGRESS` but `CLOCK_OFFSETS`, is followed by the
+// actor's slot.
 /// An address, a sequence floor and the two message totals. Creates the actor in the next slot, or
 /// empties an existing actor's pair tables.
 pub(super) const RESET_ACTOR: u8 = 0;
@@ -54,6 +55,11 @@ pub(super) const STEP_PROGRESS: u8 = 15;
 pub(super) const TIMER_CHANGES: u8 = 16;
 /// The shard's `ClockOffsets`, as `postcard`.
 const CLOCK_OFFSETS: u8 = 17;
+/// A `VoteHistory`, or its `VoteSummary`, as `postcard`.
+pub(super) const VOTE_HISTORY: u8 = 18;
+pub(super) const VOTE_SUMMARY: u8 = 19;
+/// A step, which becomes each current voter's entry in `VoteHistory::voter_ends`.
+pub(super) const END_VOTERS: u8 = 20;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -214,7 +220,7 @@ impl ShardImage {
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
-                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES) => {
+                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=END_VOTERS) => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
                         if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
@@ -294,6 +300,11 @@ impl ActorImage {
             RECEIPTS => apply_increments(&mut self.inbound, &mut self.handled_total, reader)?,
             SENDS => apply_increments(&mut self.outbound, &mut self.accepted_total, reader)?,
             STEP_PROGRESS => **self.step_progress.get_or_insert_default() = reader.read_value()?,
+            VOTE_HISTORY => self.vote_history = Some(Box::new(reader.read_value()?)),
+            VOTE_SUMMARY => {
+                self.vote_history.get_or_insert_default().summary = reader.read_value()?
+            }
+            END_VOTERS => self.end_voters(reader.read_value()?),
             TIMERS => {
                 self.timers = TimerSet::default();
                 for _ in 0..reader.read_varint()? {

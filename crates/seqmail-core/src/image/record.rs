@@ -22,7 +22,6 @@ use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::id::{ActorId, Epoch, Position};
-use crate::pair::OutboundPairs;
 use crate::prefetch::prefetch_range;
 use crate::turn::{StepProgress, Timer, TimerId, TurnContext};
 
@@ -327,16 +326,21 @@ impl ShardLog {
         self.image.modify_actor(slot).voters = indexes;
     }
 
-    pub(super) fn record_step_progress(
+    pub(super) fn record_step_progress(&mut self, slot: Slot, progress: &StepProgress) {
+        let stored = self.record_value(STEP_PROGRESS, slot, progress);
+        StepProgress::clone_from(stored.step_progress.get_or_insert_default(), progress);
+    }
+
+    /// Writes an operation with one value, and returns the actor to which the caller must apply it.
+    pub(super) fn record_value(
         &mut self,
+        tag: u8,
         slot: Slot,
-        change: impl FnOnce(&mut StepProgress, &OutboundPairs),
-    ) {
+        value: &impl serde::Serialize,
+    ) -> &mut ActorImage {
         self.request_commit();
-        let actor = self.image.modify_actor(slot);
-        let progress = actor.step_progress.get_or_insert_default();
-        change(progress, &actor.outbound);
-        write_value(&mut self.operations, STEP_PROGRESS, slot, progress);
+        write_value(&mut self.operations, tag, slot, value);
+        self.image.modify_actor(slot)
     }
 
     pub(super) fn record_clock_offsets(&mut self, offsets: ClockOffsets) {

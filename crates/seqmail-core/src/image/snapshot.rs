@@ -90,6 +90,7 @@ impl ActorImage {
             timers: self.timers.list_timers(),
             state: state.map(SavedState::share_bytes),
             step_progress: self.step_progress.as_deref().cloned(),
+            vote_history: self.vote_history.clone(),
         }
     }
 }
@@ -163,8 +164,11 @@ impl ShardLog {
         if !record.voters.is_empty() {
             self.record_voters(slot, &record.voters);
         }
-        if let Some(source) = &record.step_progress {
-            self.record_step_progress(slot, |progress, _| progress.clone_from(source));
+        if let Some(progress) = &record.step_progress {
+            self.record_step_progress(slot, progress);
+        }
+        if let Some(history) = record.vote_history.as_deref() {
+            self.record_vote_history(slot, history.clone());
         }
         if !record.timers.is_empty() {
             self.record_timers(slot, record.timers.iter().map(|timer| (timer.id, Some(*timer))));

@@ -1,11 +1,26 @@
 //! A step actor's durable voters and step numbers.
 
+use std::collections::BTreeMap;
+
 use smallvec::SmallVec;
 
+use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardLog, Slot};
 use crate::prefetch::prefetch;
-use crate::turn::{StepProgress, TurnContext, VoterKind};
+use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
 
+static EMPTY_HISTORY: VoteHistory = VoteHistory {
+    summary: VoteSummary {
+        source: None,
+        vote_end: 0,
+        has_set_voters: false,
+        is_unnumbered: false,
+        is_discarding: false,
+    },
+    initial_votes: InitialVotes::new(),
+    voter_ends: BTreeMap::new(),
+    base_counts: BTreeMap::new(),
+};
 static INITIAL_PROGRESS: StepProgress = StepProgress {
     next_step: 0,
     first_step: 0,
@@ -15,8 +30,30 @@ static INITIAL_PROGRESS: StepProgress = StepProgress {
 };
 
 impl ActorImage {
-    /// Returns `None` for a step actor that format version 1 has stored: any later version records
-    /// the step numbers with the first state.
+    #[inline(always)]
+    pub fn get_vote_history(&self) -> &VoteHistory {
+        self.vote_history.as_deref().unwrap_or(&EMPTY_HISTORY)
+    }
+
+    /// Returns the step after the last one that has taken a vote of the pair.
+    pub fn get_voter_end(&self, pair_index: usize, is_voter: bool) -> u64 {
+        match self.get_step_progress() {
+            Some(progress) if is_voter && progress.next_step > progress.voters_step => {
+                progress.next_step
+            }
+            _ => {
+                let voter_ends = &self.get_vote_history().voter_ends;
+                voter_ends.get(&self.inbound.get_peer(pair_index)).copied().unwrap_or(0)
+            }
+        }
+    }
+
+    pub(super) fn end_voters(&mut self, step: u64) {
+        let voters = self.voters.iter().map(|index| (self.inbound.get_peer(*index as usize), step));
+        self.vote_history.get_or_insert_default().voter_ends.extend(voters);
+    }
+
+    /// Returns `None` for a step actor that `adopt_step_actors` has left without step numbers.
     #[inline(always)]
     pub fn get_step_progress(&self) -> Option<&StepProgress> {
         self.step_progress.as_deref().or_else(|| self.state.is_none().then_some(&INITIAL_PROGRESS))
@@ -36,6 +73,7 @@ impl ActorImage {
     pub fn prefetch_voters(&self) {
         prefetch(self.voters.as_slice());
         self.step_progress.as_deref().into_iter().for_each(prefetch);
+        self.vote_history.as_deref().into_iter().for_each(prefetch);
     }
 
     /// Returns the next step, or for an actor without step numbers the most votes of any voter.
@@ -51,32 +89,60 @@ impl ActorImage {
 }
 
 impl ShardLog {
-    /// The turn's sends must be recorded. Returns whether it has changed the voters or skipped steps.
-    pub fn record_step_changes(&mut self, slot: Slot, context: &TurnContext) -> bool {
-        let actor = &self.image.actors[slot as usize];
+    /// Returns whether the turn has changed the voters or skipped steps.
+    pub fn record_step_changes(
+        &mut self,
+        slot: Slot,
+        context: &TurnContext,
+        is_step: bool,
+    ) -> bool {
+        let (actor, numbering) = (&self.image.actors[slot as usize], &context.numbering);
         let old_voters = actor.voters.iter().map(|index| actor.inbound.get_peer(*index as usize));
         let new_voters =
             context.voters.as_ref().filter(|voters| !old_voters.eq(voters.iter().copied()));
-        new_voters.into_iter().for_each(|voters| self.record_voters(slot, voters));
-        let numbering = &context.numbering;
-        if numbering.voter_kind != VoterKind::Numbered {
-            return new_voters.is_some();
+        let is_numbered = numbering.voter_kind == VoterKind::Numbered;
+        let old_progress = actor.step_progress.as_deref().unwrap_or(&INITIAL_PROGRESS);
+        let is_rewired = new_voters.is_some()
+            || (is_numbered && old_progress.voters_step != numbering.progress.voters_step);
+        let end_step = old_progress.next_step + u64::from(is_step);
+        if is_rewired && actor.step_progress.is_some() && end_step > old_progress.voters_step {
+            self.record_value(END_VOTERS, slot, &end_step).end_voters(end_step);
         }
-        let mut has_skipped = false;
-        self.record_step_progress(slot, |progress, outbound| {
-            has_skipped = progress.first_step != numbering.progress.first_step;
-            progress.clone_from(&numbering.progress);
+        new_voters.into_iter().for_each(|voters| self.record_voters(slot, voters));
+        self.record_vote_summary(slot, |summary| {
+            summary.has_set_voters |= context.voters.is_some();
+            summary.is_unnumbered = !is_numbered;
+        });
+        if is_numbered {
+            let mut progress = numbering.progress.clone();
             if new_voters.is_some() {
                 progress.voters_step = progress.next_step;
             }
-            for &(group, own_count) in &numbering.counted_groups {
-                let recipients = context.recipients.iter().filter(|actor| actor.group == group);
-                let indexes = recipients.filter_map(|recipient| outbound.find_index(*recipient));
-                // A vote counts even if the actor has no recipient yet.
-                let vote_count = indexes.map(|index| outbound.get_count(index)).fold(1, u64::max);
-                progress.raise_lead(group, vote_count - own_count);
+            self.record_step_progress(slot, &progress);
+            let history = self.image.actors[slot as usize].get_vote_history();
+            if history.initial_votes != numbering.initial_votes {
+                let initial_votes = numbering.initial_votes.clone();
+                self.record_vote_history(slot, VoteHistory { initial_votes, ..history.clone() });
             }
-        });
-        new_voters.is_some() || has_skipped
+        }
+        is_rewired
+    }
+
+    /// Records nothing if the actor has a history and `change` has no effect.
+    #[inline]
+    pub fn record_vote_summary(&mut self, slot: Slot, change: impl FnOnce(&mut VoteSummary)) {
+        let history = self.image.actors[slot as usize].vote_history.as_deref();
+        let old_summary = history.map(|history| history.summary);
+        let mut summary = old_summary.unwrap_or_default();
+        change(&mut summary);
+        if old_summary != Some(summary) {
+            let actor = self.record_value(VOTE_SUMMARY, slot, &summary);
+            actor.vote_history.get_or_insert_default().summary = summary;
+        }
+    }
+
+    pub(super) fn record_vote_history(&mut self, slot: Slot, history: VoteHistory) {
+        let actor = self.record_value(VOTE_HISTORY, slot, &history);
+        actor.vote_history = Some(Box::new(history));
     }
 }

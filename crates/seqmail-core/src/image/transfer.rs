@@ -8,9 +8,9 @@ use std::mem;
 use bytes::{Bytes, BytesMut};
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS, TIMERS, VOTERS,
-    write_clock_offsets, write_pairs, write_put_chunk, write_reset_actor, write_retain_chunks,
-    write_tag, write_value,
+    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS, TIMERS,
+    VOTE_HISTORY, VOTERS, write_clock_offsets, write_pairs, write_put_chunk, write_reset_actor,
+    write_retain_chunks, write_tag, write_value,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
 use super::{ActorImage, Chunk, ChunkId, PendingTransfer, SavedState, ShardImage, Slot, Update};
@@ -86,6 +86,9 @@ impl TransferWriter {
             }
             if let Some(progress) = &actor.step_progress {
                 write_value(buffer, STEP_PROGRESS, slot, progress);
+            }
+            if let Some(history) = &actor.vote_history {
+                write_value(buffer, VOTE_HISTORY, slot, history);
             }
         });
         let Some(state) = &actor.state else { return };

@@ -55,6 +55,7 @@ use self::reclamation::Reclamation;
 use self::requests::Session;
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
+use self::stale_votes::VoteScan;
 use self::step_cohorts::StepCohorts;
 use self::step_rate::RateWaiters;
 use self::steps::StepState;
@@ -144,6 +145,7 @@ impl ShardHost {
         now: Instant,
         log: &mut ShardLog,
     ) -> Self {
+        log.adopt_step_actors(&application);
         let mut host = Self {
             shard,
             primary_epoch,
@@ -173,6 +175,7 @@ impl ShardHost {
         for actor in &mut log.image.actors {
             let slot = host.add_cell(actor.id);
             let cell = &mut host.cells[slot as usize];
+            cell.step.iter_mut().for_each(|step| step.scan = VoteScan::new(actor));
             actor.inbound.update_hash_index();
             actor.outbound.update_hash_index();
             (0..actor.inbound.get_length())

@@ -7,8 +7,9 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
-use crate::image::{ShardLog, Slot};
-use crate::turn::{TurnContext, Vote};
+use crate::id::CLIENT_GROUP;
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::turn::{Turn, TurnContext, Vote, VoteSource, VoteStep};
 
 #[derive(Default)]
 pub(super) struct VoteScan {
@@ -16,6 +17,10 @@ pub(super) struct VoteScan {
     pub is_due: bool,
     /// The last scan has left an irregular vote, which a later step must not take unchecked.
     has_irregular_vote: bool,
+    /// As of the last scan. New voters cause another, so until then only a stale vote needs one.
+    has_no_voters: bool,
+    /// A vote's sequence number alone does not give its step.
+    has_base_counts: bool,
 }
 
 /// What a scan has seen of one pair.
@@ -26,16 +31,28 @@ struct PairScan {
     kept_count: u32,
 }
 
-/// Whether `vote`, the last of its pair's `pending_count` messages, is regular.
-#[inline(always)]
-pub(super) fn is_regular_vote(
-    vote: Vote<'_>,
-    sequence: u64,
-    pending_count: u32,
-    next_step: u64,
-) -> bool {
-    let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
-    vote.get_step(sequence).is_none_or(|step| step == expected)
+impl VoteScan {
+    pub fn new(actor: &ActorImage) -> Self {
+        let has_base_counts = actor.get_vote_history().base_counts.values().any(|count| *count > 0);
+        Self { has_base_counts, ..Self::default() }
+    }
+
+    /// `vote` is the last of its pair's `pending_count` messages.
+    #[inline(always)]
+    pub fn check_arrival(
+        &mut self,
+        vote: Vote<'_>,
+        sequence: u64,
+        pending_count: u32,
+        next_step: u64,
+    ) {
+        let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
+        let is_regular =
+            |step| if self.has_no_voters { step >= next_step } else { step == expected };
+        self.is_due |= vote.step == VoteStep::Unknown
+            || (self.has_base_counts && vote.step.get_number().is_none())
+            || !vote.get_step(sequence, None).is_none_or(is_regular);
+    }
 }
 
 impl ShardHost {
@@ -61,30 +78,35 @@ impl ShardHost {
         };
         let mut pairs = vec![PairScan::default(); actor.inbound.get_length()];
         actor.voters.iter().for_each(|index| pairs[*index as usize].is_voter = true);
+        let base_counts = &actor.get_vote_history().base_counts;
         let (next_step, mut stale_indexes, mut has_irregular_vote) =
             (progress.next_step, Vec::new(), false);
         for (index, envelope) in (0..).zip(&cell.mailbox.envelopes) {
             let section = &self.inbox.sections[envelope.section as usize];
             let Message { actor: voter, payload } =
                 Message::read_validated(&section.bytes, envelope.offset);
+            if !state.is_voter_group(voter.group) {
+                continue;
+            }
             let vote = Vote::decode(payload)
                 .map_err(|error| format!("invalid vote from {voter}: {error}"))?;
             let pair = &mut pairs[envelope.pair_index as usize];
             let sequence = actor.inbound.get_count(envelope.pair_index as usize)
                 + u64::from(pair.stale_count + pair.kept_count + 1);
             let expected = next_step.saturating_add(pair.kept_count.into());
-            let step = vote.get_step(sequence).unwrap_or(expected);
+            let step =
+                vote.get_step(sequence, base_counts.get(&voter).copied()).unwrap_or(expected);
             if pair.kept_count == 0 && step < next_step {
-                if !vote.has_certain_step(sequence) {
+                if !vote.has_certain_step() {
                     return Err(format!(
                         "vote {sequence} of voter {voter} has no step number, so it counts for \
                          step {step}, but the next step is {next_step}. A voter that is not \
                          in set_voters for every step must pass the step of each vote"
                     ));
-                } else if pair.is_voter && step >= progress.voters_step {
+                } else if step < actor.get_voter_end(envelope.pair_index as usize, pair.is_voter) {
                     return Err(format!(
-                        "voter {voter} has sent two votes for step {step}. Send each recipient one \
-                         vote for each step"
+                        "voter {voter} has sent two votes for step {step}, or one after a vote for \
+                         a later step. Send each recipient one vote for each step, in order"
                     ));
                 }
                 pair.stale_count += 1;
@@ -100,13 +122,40 @@ impl ShardHost {
                 has_irregular_vote |= step != expected;
             }
         }
-        state.scan = VoteScan { is_due: false, has_irregular_vote };
+        let has_no_voters = actor.voters.is_empty();
+        state.scan = VoteScan { is_due: false, has_irregular_vote, has_no_voters, ..state.scan };
         if !stale_indexes.is_empty() {
             state.forget_present_votes();
             cell.mailbox.mark_handled(&stale_indexes);
             self.record_receipts(slot, limits, log);
         }
         Ok(())
+    }
+
+    /// Records what has caused the turn's votes, for the finish. Call before its receipts are recorded.
+    #[inline]
+    pub(super) fn record_vote_source(&self, slot: Slot, turn: &Turn, log: &mut ShardLog) {
+        let Some(vote_end) = turn.context.numbering.vote_end else {
+            // If its class gains steps, the history shows that its messages were no votes.
+            if !turn.context.recipients.is_empty() {
+                log.record_vote_summary(slot, |_| {});
+            }
+            return;
+        };
+        let (mailbox, actor) =
+            (&self.cells[slot as usize].mailbox, &log.image.actors[slot as usize]);
+        let groups = (mailbox.envelopes.range(..mailbox.handled_count as usize))
+            .map(|envelope| actor.inbound.get_peer(envelope.pair_index as usize).group);
+        let source = match turn.timer {
+            Some(_) => VoteSource::Timer,
+            None if turn.is_step => VoteSource::Step,
+            None if groups.clone().any(|group| group == CLIENT_GROUP) => VoteSource::ClientMessages,
+            None => VoteSource::ActorMessages(groups.max().unwrap_or(actor.id.group)),
+        };
+        log.record_vote_summary(slot, |summary| {
+            summary.source = Some(source);
+            summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
+        });
     }
 
     /// Records a step actor's voters and step numbers, after the turn's sends and receipts.
@@ -120,7 +169,7 @@ impl ShardHost {
         let cell = &mut self.cells[slot as usize];
         let Some(state) = &mut cell.step else { return };
         let old_period = log.image.actors[slot as usize].get_step_period();
-        let is_rewired = log.record_step_changes(slot, context);
+        let is_rewired = log.record_step_changes(slot, context, is_step);
         let actor = &log.image.actors[slot as usize];
         let has_other_votes = || {
             let counts = actor

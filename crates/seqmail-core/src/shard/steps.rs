@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use self::vote_search::VoteSearch;
 use super::flow::PAIR_ALLOWANCE;
 use super::mailbox::{Envelope, Mailbox};
-use super::stale_votes::{VoteScan, is_regular_vote};
+use super::stale_votes::VoteScan;
 use crate::format::message::Message;
 use crate::id::{ActorId, GroupId};
 use crate::image::ActorImage;
@@ -81,7 +81,7 @@ impl StepState {
             self.ordinary_count += 1;
         } else if let Some(next_step) = next_step {
             let Ok(vote) = Vote::decode(message.payload) else { return self.scan.is_due = true };
-            self.scan.is_due |= !is_regular_vote(vote, sequence, pending_count, next_step);
+            self.scan.check_arrival(vote, sequence, pending_count, next_step);
             self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
         }
     }
@@ -244,7 +244,7 @@ impl StepState {
         clippy::manual_contains,
         reason = "`contains` is a call that is tuned for long slices"
     )]
-    fn is_voter_group(&self, group: GroupId) -> bool {
+    pub fn is_voter_group(&self, group: GroupId) -> bool {
         self.voter_groups.iter().any(|voter_group| *voter_group == group)
     }
 }

@@ -199,8 +199,13 @@ impl ShardHost {
             turn.should_save |= failures.is_split(turn);
         }
         if self.cells[slot as usize].step.is_some() {
-            let progress = log.image.actors[slot as usize].get_step_progress();
-            turn.context.numbering.start_turn(progress, turn.is_step);
+            let actor = &log.image.actors[slot as usize];
+            let initial_votes = &actor.get_vote_history().initial_votes;
+            turn.context.numbering.start_turn(
+                actor.get_step_progress(),
+                initial_votes,
+                turn.is_step,
+            );
         }
     }
 
@@ -420,6 +425,7 @@ impl ShardHost {
             }
         }
         log.record_sends(slot, &turn.context);
+        self.record_vote_source(slot, turn, log);
         self.record_receipts(slot, limits, log);
         self.record_step_changes(slot, &turn.context, turn.is_step, log);
         if turn.is_step {

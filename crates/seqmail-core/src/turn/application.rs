@@ -81,3 +81,10 @@ pub struct Application {
     /// Must not contain `CLIENT_GROUP`.
     pub groups: BTreeMap<GroupId, Group>,
 }
+
+impl Application {
+    /// Returns no groups unless the actors of `group` are step actors.
+    pub fn get_voter_groups(&self, group: GroupId) -> &[GroupId] {
+        self.groups.get(&group).map_or(&[], |group| &group.voter_groups)
+    }
+}

@@ -13,6 +13,7 @@ mod input_buffers;
 mod typed_votes;
 mod unwinding;
 mod vote;
+mod vote_history;
 mod vote_numbering;
 
 use std::num::NonZeroU64;
@@ -30,7 +31,9 @@ pub(crate) use batch_watch::BatchWatch;
 pub use call::{Call, Input, MessageCursor, Messages};
 pub(crate) use call::{MESSAGE_PREFETCH_DISTANCE, prefetch_message};
 pub use context::{Pacing, Timer, TimerId, TurnContext};
+pub(crate) use vote::VoteStep;
 pub use vote::{MAX_STEP, MAX_VOTE_DELAY, Vote};
+pub use vote_history::{InitialVotes, VoteHistory, VoteSource, VoteSummary};
 pub(crate) use vote_numbering::VoterKind;
 pub use vote_numbering::{StepProgress, VoteLead};
 
@@ -203,8 +206,7 @@ impl Turn {
     fn save_effects(&mut self, application: &Application) -> Result<(), String> {
         let actor = self.get_actor();
         if let Some(voters) = &self.context.voters {
-            let voter_groups =
-                application.groups.get(&actor.group).map_or(&[][..], |group| &group.voter_groups);
+            let voter_groups = application.get_voter_groups(actor.group);
             if let Some(voter) = voters.iter().find(|voter| !voter_groups.contains(&voter.group)) {
                 return Err(format!("voter {voter} is not in the voter groups {voter_groups:?}"));
             }

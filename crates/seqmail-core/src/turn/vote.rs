@@ -9,19 +9,22 @@ use crate::format::codec::{Reader, Writer};
 pub const MAX_STEP: u64 = (1 << 62) - 1;
 /// The longest vote delay, in steps. An actor's first vote is stored once for each step.
 pub const MAX_VOTE_DELAY: u64 = 1024;
-/// The step and the delay follow, as varints.
+/// The step and the delay follow, as varints. A delay of 0 stands for `VoteStep::Any`.
 const DELAYED_CODE: u64 = 3;
 const FIRST_STEP_CODE: u64 = 4;
 
 /// Which of its recipient's steps a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum VoteStep {
-    /// Format version 1 has no step numbers. Any step takes such a vote.
+    /// From format version 1, which has no step numbers. It is like `Initial` for a recipient whose
+    /// step follows from its pairs' counts, and like `Any` for others.
     Unknown,
+    /// From an actor without step numbers. Any step takes such a vote.
+    Any,
     /// Message `n + 1` of its pair is for step `n`. That is wrong if the sender has left the
     /// recipient out at times, so a vote that seems stale is an error and is never discarded.
     Counted,
-    /// Like `Counted`, from a step actor before its step 0. Its pair's first is certainly for step 0.
+    /// From format version 2. Like `Counted`, but certain: a step actor sent it before its step 0.
     Initial,
     Exact(u64),
     /// Like `Exact`, with a delay of 2 or more, which flow control must allow for.
@@ -49,7 +52,7 @@ impl VoteStep {
     pub fn get_number(self) -> Option<u64> {
         match self {
             Self::Exact(step) | Self::Delayed { step, .. } => Some(step),
-            Self::Unknown | Self::Counted | Self::Initial => None,
+            Self::Unknown | Self::Any | Self::Counted | Self::Initial => None,
         }
     }
 }
@@ -61,9 +64,10 @@ impl<'a> Vote<'a> {
         let header = if payload.is_empty() { 0 } else { reader.read_varint()? };
         let step = match header >> 1 {
             code @ FIRST_STEP_CODE.. => VoteStep::Exact(code - FIRST_STEP_CODE),
-            DELAYED_CODE => {
-                VoteStep::Delayed { step: reader.read_varint()?, delay: reader.read_integer()? }
-            }
+            DELAYED_CODE => match (reader.read_varint()?, reader.read_integer()?) {
+                (_, 0) => VoteStep::Any,
+                (step, delay) => VoteStep::Delayed { step, delay },
+            },
             2 => VoteStep::Initial,
             1 => VoteStep::Counted,
             0 => VoteStep::Unknown,
@@ -79,28 +83,33 @@ impl<'a> Vote<'a> {
             VoteStep::Counted => 1,
             VoteStep::Initial => 2,
             VoteStep::Exact(step) => FIRST_STEP_CODE + step,
-            VoteStep::Delayed { .. } => DELAYED_CODE,
+            VoteStep::Delayed { .. } | VoteStep::Any => DELAYED_CODE,
         };
         buffer.write_varint(code << 1 | u64::from(self.value.is_some()));
         if let VoteStep::Delayed { step, delay } = self.step {
             buffer.write_varint(step);
             buffer.write_varint(delay.into());
+        } else if self.step == VoteStep::Any {
+            buffer.extend([0, 0]);
         }
     }
 
-    /// Returns the step of a vote that is message `sequence` of its pair, if it has one.
+    /// Returns the step of a vote that is message `sequence` of its pair, if it has one. `base_count`
+    /// is the pair's entry in `VoteHistory::base_counts`.
     #[inline(always)]
-    pub(crate) fn get_step(self, sequence: u64) -> Option<u64> {
+    pub(crate) fn get_step(self, sequence: u64, base_count: Option<u64>) -> Option<u64> {
+        let count_votes = |base_count: u64| sequence.saturating_sub(base_count.saturating_add(1));
         match self.step {
             VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(step),
-            VoteStep::Counted | VoteStep::Initial => Some(sequence.saturating_sub(1)),
-            VoteStep::Unknown => None,
+            VoteStep::Counted | VoteStep::Initial => Some(count_votes(base_count.unwrap_or(0))),
+            VoteStep::Unknown => base_count.map(count_votes),
+            VoteStep::Any => None,
         }
     }
 
     /// Whether `get_step` is right even if the pair has been rewired.
-    pub(crate) fn has_certain_step(self, sequence: u64) -> bool {
-        self.step.get_number().is_some() || (self.step, sequence) == (VoteStep::Initial, 1)
+    pub(crate) fn has_certain_step(self) -> bool {
+        !matches!(self.step, VoteStep::Counted | VoteStep::Any)
     }
 
     #[inline(always)]
@@ -116,8 +125,13 @@ mod tests {
     #[test]
     fn every_kind_of_vote_decodes_to_itself() {
         let exact_steps = [0, 60, 61, 1 << 30, MAX_STEP].map(VoteStep::Exact);
-        let other_steps =
-            [VoteStep::Unknown, VoteStep::Counted, VoteStep::Initial, VoteStep::new(MAX_STEP, 300)];
+        let other_steps = [
+            VoteStep::Unknown,
+            VoteStep::Any,
+            VoteStep::Counted,
+            VoteStep::Initial,
+            VoteStep::new(MAX_STEP, 300),
+        ];
         for step in exact_steps.into_iter().chain(other_steps) {
             for value in [None, Some(&[][..]), Some(&[0x80, 1])] {
                 let (vote, mut payload) = (Vote { step, value }, Vec::new());

@@ -3,6 +3,7 @@
 //! A step actor's votes follow its own step number, so they stay right when its recipients change,
 //! and a recipient notices one that is skipped or repeated.
 
+use std::collections::BTreeMap;
 use std::mem;
 use std::ops::Range;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::vote::{MAX_STEP, MAX_VOTE_DELAY, Vote, VoteStep};
-use super::{SendError, TurnContext};
+use super::{InitialVotes, SendError, TurnContext};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
@@ -45,9 +46,10 @@ pub(crate) struct VoteNumbering {
     /// Only for `VoterKind::Numbered`. It includes the running turn.
     pub progress: StepProgress,
     running_step: Option<u64>,
-    /// The groups whose lead follows from this turn's pair counts, each with the number of those
-    /// votes that belong to step 0 itself.
-    pub counted_groups: Vec<(GroupId, u64)>,
+    /// Only for `VoterKind::Numbered`. It includes the running turn.
+    pub initial_votes: InitialVotes,
+    /// `None` unless the turn has voted. Otherwise the step after the highest one that it has named.
+    pub vote_end: Option<u64>,
     /// The step of each vote that has a number, and its range in the turn's recipients.
     exact_votes: Vec<(u64, Range<usize>)>,
     /// A vote has been refused for lack of room.
@@ -63,19 +65,18 @@ pub(crate) enum VoterKind {
     #[default]
     Ordinary,
     Numbered,
-    /// A step actor that format version 1 has stored, without its step number.
+    /// A step actor that format version 1 has stored, and whose step number is unknown.
     Unnumbered,
 }
 
 impl StepProgress {
-    /// Sets the lead of `group` to at least `min_lead`, and returns it.
-    pub(crate) fn raise_lead(&mut self, group: GroupId, min_lead: u64) -> u64 {
-        if let Some(lead) = self.vote_leads.iter_mut().find(|lead| lead.group == group) {
-            lead.step_count = lead.step_count.max(min_lead);
-            return lead.step_count;
+    /// Sets the lead of `group`, unless it has a declared one.
+    fn infer_lead(&mut self, group: GroupId, step_count: u64) {
+        match self.vote_leads.iter_mut().find(|lead| lead.group == group) {
+            Some(lead) if lead.is_declared => {}
+            Some(lead) => lead.step_count = step_count,
+            None => self.vote_leads.push(VoteLead { group, step_count, is_declared: false }),
         }
-        self.vote_leads.push(VoteLead { group, step_count: min_lead, is_declared: false });
-        min_lead
     }
 
     /// Returns the delay that the actor has declared for `group`.
@@ -95,16 +96,27 @@ impl VoteNumbering {
         self.voter_kind = VoterKind::Ordinary;
         self.exact_votes.clear();
         (self.has_backlogged_vote, self.error) = (false, None);
+        self.vote_end = None;
     }
 
     /// Prepares a turn of a step actor, whose `progress` is `None` if it is unnumbered.
-    pub fn start_turn(&mut self, progress: Option<&StepProgress>, is_step: bool) {
+    pub fn start_turn(
+        &mut self,
+        progress: Option<&StepProgress>,
+        initial_votes: &InitialVotes,
+        is_step: bool,
+    ) {
         let Some(progress) = progress else { return self.voter_kind = VoterKind::Unnumbered };
         self.voter_kind = VoterKind::Numbered;
         self.progress.clone_from(progress);
         self.running_step = is_step.then_some(progress.next_step);
         self.progress.next_step = progress.next_step.saturating_add(is_step.into());
-        self.counted_groups.clear();
+        self.initial_votes.clone_from(initial_votes);
+        if self.running_step == Some(progress.first_step) {
+            for (group, lead) in mem::take(&mut self.initial_votes).into_leads() {
+                self.progress.infer_lead(group, lead);
+            }
+        }
     }
 
     /// Fails if the handler has misused a step number.
@@ -119,7 +131,6 @@ impl VoteNumbering {
 
     fn check_repeated_votes(&mut self, recipients: &[ActorId]) -> Result<(), String> {
         // Most turns have one vote for each group, and then need no sort of their recipients.
-        self.exact_votes.retain(|(_, range)| !range.is_empty());
         let get_key = |(step, range): &(u64, Range<usize>)| (*step, recipients[range.start].group);
         self.exact_votes.sort_unstable_by_key(get_key);
         if self.exact_votes.is_sorted_by(|left, right| get_key(left) < get_key(right)) {
@@ -152,33 +163,33 @@ impl VoteNumbering {
             && self.progress.next_step == self.progress.first_step
     }
 
+    /// The vote must not be one before the first step.
     fn choose_step(&mut self, sender_group: GroupId, group: GroupId) -> VoteStep {
         match self.voter_kind {
             VoterKind::Ordinary => return VoteStep::Counted,
-            VoterKind::Unnumbered => return VoteStep::Unknown,
+            VoterKind::Unnumbered => return VoteStep::Any,
             VoterKind::Numbered => {}
         }
-        let StepProgress { next_step, first_step, .. } = self.progress;
-        let (step, lead) = match (self.running_step, self.progress.find_lead(group)) {
-            (Some(step), Some(lead)) => (step, lead),
-            (Some(0), None) => return self.count_vote(group, 1, VoteStep::Counted),
-            (Some(step), None) if step == first_step => (step, self.progress.raise_lead(group, 0)),
-            (Some(step), None) if group == sender_group => (step, 1),
-            // Another type may step at another rate.
-            (Some(_), None) => return VoteStep::Counted,
-            // The number of steps before a timer or a message depends on timing.
-            (None, _) if next_step != first_step => return VoteStep::Counted,
-            (None, _) if first_step == 0 => return self.count_vote(group, 0, VoteStep::Initial),
-            (None, _) => (first_step - 1, self.progress.raise_lead(group, 1)),
-        };
-        VoteStep::new(step.saturating_add(lead), lead)
+        self.running_step.into_iter().for_each(|step| self.detect_layer(group, step));
+        match (self.running_step, self.progress.find_lead(group)) {
+            (Some(step), Some(lead)) => VoteStep::new(step.saturating_add(lead), lead),
+            (Some(step), None) if group == sender_group => VoteStep::Exact(step.saturating_add(1)),
+            // Another type may step at another rate, and the number of steps before a timer or a
+            // message depends on timing.
+            _ => VoteStep::Counted,
+        }
     }
 
-    fn count_vote(&mut self, group: GroupId, own_count: u64, step: VoteStep) -> VoteStep {
-        if !self.counted_groups.contains(&(group, own_count)) {
-            self.counted_groups.push((group, own_count));
+    /// Gives `group` a lead of 0 if its first vote is sent in the first step, for that `step`.
+    #[inline]
+    fn detect_layer(&mut self, group: GroupId, step: u64) {
+        if step == self.progress.first_step
+            && self.voter_kind == VoterKind::Numbered
+            && self.running_step == Some(step)
+            && self.progress.find_lead(group).is_none()
+        {
+            self.progress.infer_lead(group, 0);
         }
-        step
     }
 }
 
@@ -194,43 +205,98 @@ impl TurnContext {
         value: Option<&[u8]>,
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) {
-        let sender_group = self.get_actor().group;
-        let initial_steps = self.numbering.find_initial_steps(group).filter(|_| step.is_none());
-        let step = match (step, &initial_steps) {
-            (Some(step), _) => VoteStep::Exact(step),
-            (None, Some(steps)) => VoteStep::new(steps.start, steps.end - steps.start),
-            (None, None) => self.numbering.choose_step(sender_group, group),
-        };
-        if let Some(step) = step.get_number()
-            && step > MAX_STEP
-        {
-            let error = format!("a vote is for step {step}; the limit is {MAX_STEP}");
-            return self.numbering.error = Some(error);
-        }
         let mut distinct_keys = mem::take(&mut self.numbering.keys);
+        distinct_keys.clear();
         distinct_keys.extend(keys);
         if !are_surely_distinct(&distinct_keys) {
             distinct_keys.sort_unstable();
             distinct_keys.dedup();
         }
+        if self.numbering.is_before_first_step() {
+            self.send_initial_vote(group, &distinct_keys, step, value, &mut on_refusal);
+        } else {
+            let sender_group = self.get_actor().group;
+            step.into_iter().for_each(|step| self.numbering.detect_layer(group, step));
+            let step = step
+                .map_or_else(|| self.numbering.choose_step(sender_group, group), VoteStep::Exact);
+            self.multicast_vote(group, &distinct_keys, Vote { step, value }, on_refusal);
+        }
+        self.numbering.keys = distinct_keys;
+    }
+
+    /// Without a `step` or a declared delay, each recipient's vote follows those that it already has.
+    #[cold]
+    fn send_initial_vote(
+        &mut self,
+        group: GroupId,
+        keys: &[u64],
+        step: Option<u64>,
+        value: Option<&[u8]>,
+        on_refusal: &mut dyn FnMut(ActorId, SendError),
+    ) {
+        if let Some(steps) = self.numbering.find_initial_steps(group).filter(|_| step.is_none()) {
+            let vote = Vote { step: VoteStep::new(steps.start, steps.end - steps.start), value };
+            let indexes = self.multicast_vote(group, keys, vote, on_refusal);
+            if !indexes.is_empty() {
+                self.repeat_vote(indexes, steps, value);
+            }
+            return;
+        }
+        let VoteNumbering { progress, initial_votes, .. } = &mut self.numbering;
+        let (first_step, is_inferred) = (progress.first_step, step.is_none());
+        let get_step = |votes: &InitialVotes, key| {
+            step.unwrap_or_else(|| first_step.saturating_add(votes.get_count(group, key)))
+        };
+        if keys.is_empty() {
+            let end_step = get_step(initial_votes, None).saturating_add(1);
+            return initial_votes.add_votes((group, None), 1, end_step, is_inferred);
+        }
+        let mut keys_by_step = BTreeMap::<_, Vec<_>>::new();
+        for &key in keys {
+            keys_by_step.entry(get_step(initial_votes, Some(key))).or_default().push(key);
+        }
+        for (step, keys) in keys_by_step {
+            let vote = Vote { step: VoteStep::Exact(step), value };
+            for index in self.multicast_vote(group, &keys, vote, &mut *on_refusal) {
+                let recipient = (group, Some(self.recipients[index].key));
+                self.numbering.initial_votes.add_votes(recipient, 1, step + 1, is_inferred);
+            }
+        }
+    }
+
+    /// Returns the indexes of the accepted deliveries in the turn's recipients.
+    #[inline]
+    fn multicast_vote(
+        &mut self,
+        group: GroupId,
+        keys: &[u64],
+        vote: Vote<'_>,
+        mut on_refusal: impl FnMut(ActorId, SendError),
+    ) -> Range<usize> {
+        let step = vote.step.get_number();
+        if let Some(step) = step.filter(|step| *step > MAX_STEP) {
+            let error = format!("a vote is for step {step}; the limit is {MAX_STEP}");
+            self.numbering.error = Some(error);
+            return 0..0;
+        }
         let mut header = mem::take(&mut self.numbering.header);
         header.clear();
-        Vote { step, value }.write_header(&mut header);
+        vote.write_header(&mut header);
         let first_index = self.recipients.len();
-        let recipients = distinct_keys.drain(..).map(|key| ActorId { group, key });
-        let mut is_backlogged = false;
-        self.multicast_with_prefix(recipients, &header, value.unwrap_or_default(), |id, error| {
+        let recipients = keys.iter().map(|&key| ActorId { group, key });
+        let (value, mut is_backlogged) = (vote.value.unwrap_or_default(), false);
+        self.multicast_with_prefix(recipients, &header, value, |id, error| {
             is_backlogged |= error.is_backlog();
             on_refusal(id, error);
         });
-        self.numbering.has_backlogged_vote |= is_backlogged;
-        if let Some(step) = step.get_number() {
-            self.numbering.exact_votes.push((step, first_index..self.recipients.len()));
+        let (numbering, indexes) = (&mut self.numbering, first_index..self.recipients.len());
+        numbering.has_backlogged_vote |= is_backlogged;
+        numbering.header = header;
+        if !indexes.is_empty() {
+            numbering.vote_end = numbering.vote_end.max(Some(step.map_or(0, |step| step + 1)));
+            numbering.exact_votes.extend(step.map(|step| (step, indexes.clone())));
         }
-        (self.numbering.keys, self.numbering.header) = (distinct_keys, header);
-        if let Some(steps) = initial_steps.filter(|_| self.recipients.len() > first_index) {
-            self.repeat_vote(first_index..self.recipients.len(), steps, value);
-        }
+        indexes
     }
 
     /// Sends `value` for each of `steps` but the first, to the turn's recipients at `indexes`. They
@@ -273,7 +339,7 @@ impl TurnContext {
     pub fn set_vote_delay(&mut self, group: GroupId, delay: u64) {
         let numbering = &mut self.numbering;
         let has_lead = numbering.progress.find_lead(group).is_some()
-            || numbering.counted_groups.iter().any(|(other, _)| *other == group);
+            || numbering.initial_votes.has_inferred_step(group);
         let error = if numbering.voter_kind != VoterKind::Numbered {
             "set_vote_delay needs a step actor with step numbers".into()
         } else if !(1..=MAX_VOTE_DELAY).contains(&delay) {
@@ -308,15 +374,20 @@ impl TurnContext {
 
     /// Makes `step` the actor's next step. Later votes are numbered as before a first step.
     pub fn skip_to_step(&mut self, step: u64) {
-        let VoteNumbering { voter_kind, progress, running_step, error, .. } = &mut self.numbering;
+        let numbering = &mut self.numbering;
+        if numbering.voter_kind == VoterKind::Unnumbered {
+            numbering.start_turn(Some(&StepProgress::default()), &InitialVotes::new(), false);
+        }
+        let VoteNumbering { voter_kind, progress, running_step, error, .. } = numbering;
         let next_step = progress.next_step;
         if *voter_kind != VoterKind::Numbered {
-            *error = Some("skip_to_step needs a step actor with step numbers".into());
+            *error = Some("skip_to_step needs a step actor".into());
         } else if !(next_step..=MAX_STEP).contains(&step) {
             *error = Some(format!("skip_to_step got {step}, outside {next_step}..={MAX_STEP}"));
         } else {
             (progress.next_step, progress.first_step, progress.voters_step) = (step, step, step);
             *running_step = None;
+            numbering.initial_votes.skip_to_step(step);
         }
     }
 }

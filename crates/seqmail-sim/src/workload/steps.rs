@@ -53,6 +53,8 @@ pub(crate) struct VertexState {
     pub step: usize,
     value: u64,
     has_voted: bool,
+    /// Step 0 has preceded the first vote, so the runtime would infer a lead of 0.
+    has_explicit_steps: bool,
 }
 
 impl StepGraph {
@@ -163,7 +165,12 @@ impl Handler<'_> {
         if !is_vertex(actor) {
             return self.set_timer(VOTE_TIMER, self.workload.turn.wall, Pacing::AllRecipients);
         }
-        self.state.vertex = Some(VertexState { step: 0, value: actor.key, has_voted: false });
+        self.state.vertex = Some(VertexState {
+            step: 0,
+            value: actor.key,
+            has_voted: false,
+            has_explicit_steps: false,
+        });
         let graph = &self.workload.config.step_graph;
         if actor.group == STEP_GROUP {
             self.context.set_step_period(graph.step_period);
@@ -171,7 +178,7 @@ impl Handler<'_> {
                 self.context.set_vote_delay(STEP_GROUP, delay as u64);
             }
         }
-        // Step 0 can then precede the timer. Its two votes are counted, which rules out rewiring.
+        // Step 0 can then precede the timer, and sends two votes.
         if graph.rewiring_period.is_none() && graph.vote_delay.is_none() {
             self.set_voters(0);
         }
@@ -211,6 +218,7 @@ impl Handler<'_> {
         self.pacing = Pacing::AllRecipients;
         if !vertex.has_voted {
             self.cancel_timer(VOTE_TIMER);
+            self.state.vertex = Some(VertexState { has_explicit_steps: true, ..vertex });
             self.send_vote();
         }
         values.extend(self.take_result()?);
@@ -244,7 +252,7 @@ impl Handler<'_> {
     fn send_vote(&mut self) {
         let vertex = self.state.vertex.as_mut().expect("the vertex has started");
         vertex.has_voted = true;
-        let (step, value) = (vertex.step, vertex.value);
+        let VertexState { step, value, has_explicit_steps, .. } = *vertex;
         let (graph, actor) = (&self.workload.config.step_graph, self.context.get_actor());
         let delay = graph.get_vote_delay(actor);
         if step + delay > graph.step_count {
@@ -256,7 +264,8 @@ impl Handler<'_> {
             let has_state = |other: &ActorId| graph.get_edge_state(actor, *other, step) == state;
             graph.iter_actors().filter(has_state).collect::<Vec<_>>().repeat(copy_count)
         });
-        let has_step = actor.group == SOURCE_GROUP && graph.rewiring_period.is_some();
+        let has_step =
+            has_explicit_steps || (actor.group == SOURCE_GROUP && graph.rewiring_period.is_some());
         // The first recipient is listed twice.
         let recipients = active.iter().chain(&ignored).chain(active.first());
         let keys: Vec<_> = recipients.map(|recipient| recipient.key).collect();

@@ -1,0 +1,103 @@
+//! Gives step numbers to the step actors that an earlier format version or an earlier class has stored.
+
+use std::collections::BTreeMap;
+
+use super::{ActorImage, ShardLog, Slot};
+use crate::id::{ActorId, GroupId};
+use crate::turn::{Application, StepProgress, VoteHistory};
+
+impl ShardLog {
+    /// Call before the first turn of a primary. The result is recorded, so that it does not depend on
+    /// when a later primary starts.
+    pub fn adopt_step_actors(&mut self, application: &Application) {
+        for slot in 0..self.image.actors.len() {
+            let actor = &self.image.actors[slot];
+            let is_adopted = (actor.vote_history.as_ref()).is_some_and(|history| {
+                actor.step_progress.is_some() || history.summary.is_unnumbered
+            });
+            if is_adopted
+                || actor.state.is_none()
+                || application.get_voter_groups(actor.id.group).is_empty()
+            {
+                continue;
+            }
+            let (progress, history) = derive_steps(actor, application);
+            self.record_vote_history(slot as Slot, history);
+            if let Some(progress) = progress {
+                self.record_step_progress(slot as Slot, &progress);
+            }
+        }
+    }
+}
+
+fn derive_steps(
+    actor: &ActorImage,
+    application: &Application,
+) -> (Option<StepProgress>, VoteHistory) {
+    let is_vote = |from: GroupId, to: GroupId| application.get_voter_groups(to).contains(&from);
+    let inbound = actor.inbound.iter_pairs();
+    let inbound: BTreeMap<_, _> =
+        inbound.filter(|(sender, _)| is_vote(sender.group, actor.id.group)).collect();
+    let outbound = actor.outbound.iter_pairs();
+    let outbound: Vec<_> =
+        outbound.filter(|(recipient, _)| is_vote(actor.id.group, recipient.group)).collect();
+    let mut history = actor.vote_history.as_deref().cloned().unwrap_or_default();
+    history.summary.has_set_voters = !actor.voters.is_empty();
+    // The votes after the first `handled_count` of each pair are for `first_step` and later steps.
+    let add_initial_votes = |history: &mut VoteHistory, handled_count: u64, first_step: u64| {
+        for &(ActorId { group, key }, count) in &outbound {
+            if let Some(count @ 1..) = count.checked_sub(handled_count) {
+                let end_step = first_step + count;
+                history.initial_votes.add_votes((group, Some(key)), count, end_step, false);
+            }
+        }
+    };
+    if let Some(progress) = actor.step_progress.as_deref() {
+        history.summary.has_set_voters |= progress.next_step > progress.first_step;
+        if progress.next_step == 0 {
+            add_initial_votes(&mut history, 0, 0);
+        }
+        return (Some(progress.clone()), history);
+    }
+    let handled_count = inbound.values().copied().max().unwrap_or(0);
+    let is_regular = is_regular(actor, &inbound, &outbound, handled_count);
+    if actor.voters.is_empty() {
+        if history.summary.source.is_some() {
+            add_initial_votes(&mut history, 0, 0);
+        } else if actor.vote_history.is_none() && is_regular {
+            add_initial_votes(&mut history, handled_count, 0);
+        }
+        history.base_counts = inbound;
+        (Some(StepProgress::default()), history)
+    } else if is_regular {
+        let step = handled_count;
+        add_initial_votes(&mut history, step, step);
+        history.base_counts = inbound.into_keys().map(|sender| (sender, 0)).collect();
+        let (next_step, first_step, voters_step) = (step, step, step);
+        (Some(StepProgress { next_step, first_step, voters_step, ..Default::default() }), history)
+    } else {
+        history.summary.is_unnumbered = true;
+        (None, history)
+    }
+}
+
+/// Whether the counts are those of an actor that has run `step_count` steps without being rewired.
+fn is_regular(
+    actor: &ActorImage,
+    inbound: &BTreeMap<ActorId, u64>,
+    outbound: &[(ActorId, u64)],
+    step_count: u64,
+) -> bool {
+    let mut voter_counts =
+        actor.voters.iter().map(|index| actor.inbound.get_count(*index as usize));
+    let mut group_counts = BTreeMap::new();
+    let mut is_regular_recipient = |&(recipient, count): &(ActorId, u64)| {
+        count >= step_count && *group_counts.entry(recipient.group).or_insert(count) == count
+    };
+    let used_count = inbound.values().filter(|count| **count > 0).count();
+    step_count == 0
+        || (voter_counts.all(|count| count == step_count)
+            && inbound.values().all(|count| [0, step_count].contains(count))
+            && (actor.voters.is_empty() || used_count == actor.voters.len())
+            && outbound.iter().all(&mut is_regular_recipient))
+}

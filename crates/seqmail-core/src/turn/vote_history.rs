@@ -1,0 +1,101 @@
+//! What an actor's earlier votes and voters imply for later ones. Format version 3 has added it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::id::{ActorId, GroupId};
+
+/// Present on each actor that has sent a message or has a step handler.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteHistory {
+    pub summary: VoteSummary,
+    pub initial_votes: InitialVotes,
+    /// For each voter of an earlier set of voters, the step after the last one that named it.
+    pub voter_ends: BTreeMap<ActorId, u64>,
+    /// For each sender from before the actor had step numbers, its messages before that for step 0.
+    pub base_counts: BTreeMap<ActorId, u64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VoteSummary {
+    /// The kind of the last turn that voted.
+    pub source: Option<VoteSource>,
+    /// The step after the highest one that a vote outside a step has named.
+    pub vote_end: u64,
+    /// Without voters, such an actor has been pruned. Any other one is not set up yet.
+    pub has_set_voters: bool,
+    /// Format version 1 has stored the actor, and its pairs' counts do not agree on a step.
+    pub is_unnumbered: bool,
+    /// The actor has had no voters for so long that it keeps only its newest votes.
+    pub is_discarding: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum VoteSource {
+    Step,
+    Timer,
+    /// At least one of the turn's messages is from a client.
+    ClientMessages,
+    /// With the group of one sender. The votes can be replies to what a step has sent.
+    ActorMessages(GroupId),
+}
+
+/// A step actor's votes before its first step, by group and key. A vote without recipients has no key.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InitialVotes(BTreeMap<(GroupId, Option<u64>), RecipientVotes>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct RecipientVotes {
+    count: u64,
+    /// The step after the highest one among them.
+    end_step: u64,
+    has_inferred_step: bool,
+}
+
+impl InitialVotes {
+    pub(crate) const fn new() -> Self {
+        Self(BTreeMap::new())
+    }
+
+    pub(crate) fn get_count(&self, group: GroupId, key: Option<u64>) -> u64 {
+        self.0.get(&(group, key)).map_or(0, |votes| votes.count)
+    }
+
+    /// Adds `count` votes, of which the last is for the step before `end_step`.
+    pub(crate) fn add_votes(
+        &mut self,
+        recipient: (GroupId, Option<u64>),
+        count: u64,
+        end_step: u64,
+        is_inferred: bool,
+    ) {
+        let votes = self.0.entry(recipient).or_default();
+        votes.count += count;
+        votes.end_step = votes.end_step.max(end_step);
+        votes.has_inferred_step |= is_inferred;
+    }
+
+    pub(crate) fn has_inferred_step(&self, group: GroupId) -> bool {
+        self.0.iter().any(|((other, _), votes)| *other == group && votes.has_inferred_step)
+    }
+
+    /// Forgets the votes for steps before `step`.
+    pub(crate) fn skip_to_step(&mut self, step: u64) {
+        self.0.retain(|_, votes| {
+            votes.count = votes.count.min(votes.end_step.saturating_sub(step));
+            votes.count > 0
+        });
+    }
+
+    /// Returns each group's lead: the most votes of any one recipient. A recipient that got only
+    /// explicit steps has an edge with its own delay, and counts only if all of its group do.
+    pub(crate) fn into_leads(self) -> impl Iterator<Item = (GroupId, u64)> {
+        let mut leads = BTreeMap::<GroupId, (bool, u64)>::new();
+        for ((group, _), votes) in self.0 {
+            let lead = leads.entry(group).or_default();
+            *lead = (votes.has_inferred_step, votes.count).max(*lead);
+        }
+        leads.into_iter().map(|(group, (_, count))| (group, count))
+    }
+}

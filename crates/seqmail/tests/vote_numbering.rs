@@ -1,0 +1,306 @@
+//! A vote's step follows from the documented rules, also in actors that were stored without steps.
+
+use std::fs::File;
+
+use seqmail::testing::{TestCluster, read_faults, wait_until};
+use seqmail::{
+    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, StepActor, Votes,
+};
+use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::format::encode_value;
+use seqmail_core::turn::Vote;
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+
+use self::Action::*;
+
+/// Each vote's value is the step that it is meant for.
+#[derive(Clone, Serialize, Deserialize)]
+enum Action {
+    /// The recipients' keys, and the value.
+    Inferred(Vec<u64>, u64),
+    Explicit(Vec<u64>, u64),
+    SetVoters(Vec<u64>),
+    Skip(u64),
+    /// Appends the actions of later steps.
+    Plan(Vec<Vec<Action>>),
+    /// An ordinary message, which only an actor without steps can send.
+    Greet(u64),
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Module {
+    plan: Vec<Vec<Action>>,
+    message_count: usize,
+    /// Each step's number and votes.
+    steps: Vec<(Option<u64>, Vec<u64>)>,
+}
+
+impl Module {
+    fn run_actions(&mut self, context: &mut Context, actions: &[Action]) {
+        let list_addresses =
+            |keys: &[u64]| keys.iter().copied().map(Address::<Self>::new).collect::<Vec<_>>();
+        for action in actions {
+            match action {
+                Inferred(keys, step) => context.send_vote(list_addresses(keys), step).unwrap(),
+                Explicit(keys, step) => {
+                    context.send_vote_for_step(*step, list_addresses(keys), step).unwrap();
+                }
+                SetVoters(keys) => context.set_voters(list_addresses(keys)),
+                Skip(step) => context.skip_to_step(*step),
+                Plan(steps) => self.plan.extend_from_slice(steps),
+                Greet(key) => context.send(Address::<Self>::new(*key), &vec![]).unwrap(),
+            }
+        }
+    }
+}
+
+impl Actor for Module {
+    const GROUP: u16 = 1;
+    type Message = Vec<Action>;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, actions: &Vec<Action>) {
+        self.message_count += 1;
+        self.run_actions(context, actions);
+    }
+}
+
+impl StepActor for Module {
+    type Vote = u64;
+
+    fn handle_step(&mut self, context: &mut Context, votes: &mut Votes<'_, u64>) {
+        let actions = self.plan.get(self.steps.len()).cloned().unwrap_or_default();
+        self.steps.push((context.get_step(), votes.map(|(_, vote)| vote.unwrap()).collect()));
+        self.run_actions(context, &actions);
+    }
+}
+
+fn build_app() -> App {
+    App::new("vote-numbering", 1).register_step_actor::<Module>()
+}
+
+fn start_cluster() -> (TestCluster, Client) {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+/// Returns once the turn is recorded.
+fn run_turn(client: &Client, key: u64, actions: Vec<Action>) {
+    let address = Address::<Module>::new(key);
+    let read_count = || client.read(address).unwrap().map_or(0, |module| module.message_count);
+    let count = read_count();
+    client.send(address, &actions).unwrap();
+    wait_until("the turn is recorded", || (read_count() > count).then_some(()));
+}
+
+fn build_plan(steps: std::ops::Range<u64>, list_actions: impl Fn(u64) -> Vec<Action>) -> Action {
+    Plan(steps.map(list_actions).collect())
+}
+
+/// Waits until the actor has run the steps from `first_step`, each with its count of own votes.
+#[track_caller]
+fn check_steps(client: &Client, key: u64, first_step: u64, vote_counts: &[usize]) {
+    let module = wait_until("the steps have run", || {
+        assert_eq!(read_faults(client).next(), None);
+        let module = client.read(Address::<Module>::new(key)).unwrap()?;
+        (module.steps.len() >= vote_counts.len()).then_some(module)
+    });
+    let build_step = |(step, count): (u64, &usize)| (Some(step), vec![step; *count]);
+    assert_eq!(module.steps, (first_step..).zip(vote_counts).map(build_step).collect::<Vec<_>>());
+}
+
+#[track_caller]
+fn check_suspended(client: &Client, expected: &str) {
+    let fault = wait_until("an actor is suspended", || read_faults(client).next());
+    let ActorFault::Suspended { error, .. } = fault else { panic!("{fault:?}") };
+    assert!(error.contains(expected), "{error}");
+}
+
+fn write_checkpoint(client: &Client, directory: &TempDir) -> Checkpoint {
+    client.write_checkpoint_and_stop(directory.path()).unwrap()
+}
+
+fn restore_cluster(checkpoint: &Checkpoint) -> (TestCluster, Client) {
+    let cluster = TestCluster::restore(build_app(), checkpoint, 2);
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+/// Removes what format version 1 does not store: step numbers, in actors and in votes.
+fn convert_to_version_1(checkpoint: &Checkpoint, directory: &TempDir) -> Checkpoint {
+    let (reader, manifest) =
+        CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    let path = directory.path().join("version-1");
+    let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
+    for record in reader {
+        let mut record = record.unwrap();
+        match &mut record {
+            Record::Actor(actor) => (actor.step_progress, actor.vote_history) = (None, None),
+            Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
+                if sender.group == Module::GROUP {
+                    let value = Vote::decode(payload).unwrap().value.unwrap();
+                    *payload = [&[1], value].concat().into();
+                }
+            }
+        }
+        writer.write_records(&encode_value(&record)).unwrap();
+    }
+    writer.finish().unwrap();
+    Checkpoint::open(path).unwrap()
+}
+
+#[test]
+fn explicit_first_vote_of_a_joiner_sets_its_lead() {
+    let (_cluster, client) = start_cluster();
+    let plan = build_plan(5..8, |step| vec![Inferred(vec![0], step + 1)]);
+    run_turn(&client, 0, vec![Skip(5), Explicit(vec![0], 5), SetVoters(vec![0]), plan]);
+    check_steps(&client, 0, 5, &[1; 4]);
+}
+
+#[test]
+fn joiner_that_votes_in_several_turns_before_its_first_step_has_that_lead() {
+    let (mut cluster, client) = start_cluster();
+    run_turn(&client, 0, vec![Skip(5), Inferred(vec![0], 5), Inferred(vec![0], 6)]);
+    cluster.stop_all();
+    cluster.start_all();
+    let plan = build_plan(5..8, |step| vec![Inferred(vec![0], step + 3)]);
+    run_turn(&client, 0, vec![Inferred(vec![0], 7), SetVoters(vec![0]), plan]);
+    check_steps(&client, 0, 5, &[1; 6]);
+}
+
+#[test]
+fn recipient_that_is_new_in_step_1_gets_the_vote_of_step_0_after_an_explicit_first_vote() {
+    let (_cluster, client) = start_cluster();
+    let plan = build_plan(0..2, |step| vec![Inferred(vec![0, 1], step + 1)]);
+    run_turn(&client, 1, vec![Skip(1), SetVoters(vec![0])]);
+    run_turn(&client, 0, vec![Explicit(vec![0], 0), SetVoters(vec![0]), plan]);
+    check_steps(&client, 1, 1, &[1; 2]);
+}
+
+#[test]
+fn explicit_votes_for_one_neighbor_do_not_shift_the_votes_for_another() {
+    let (_cluster, client) = start_cluster();
+    run_turn(&client, 1, vec![SetVoters(vec![0])]);
+    let plan =
+        build_plan(0..3, |step| vec![Inferred(vec![0], step + 1), Explicit(vec![1], step + 3)]);
+    let mut actions = vec![Inferred(vec![0], 0), SetVoters(vec![0]), plan];
+    actions.extend((0..3).map(|step| Explicit(vec![1], step)));
+    run_turn(&client, 0, actions);
+    check_steps(&client, 0, 0, &[1; 4]);
+    check_steps(&client, 1, 0, &[1; 6]);
+}
+
+#[test]
+fn votes_of_a_first_step_and_second_initial_votes_can_be_ignored() {
+    let (_cluster, client) = start_cluster();
+    // Actor 1 is a layer between actors 0 and 2, and actor 3 skips the first two steps.
+    run_turn(
+        &client,
+        1,
+        vec![SetVoters(vec![0]), build_plan(0..3, |n| vec![Inferred(vec![2, 3], n)])],
+    );
+    let plan = Plan(vec![vec![SetVoters(vec![1])], vec![SetVoters(vec![0, 1])]]);
+    run_turn(&client, 2, vec![SetVoters(vec![0]), plan]);
+    run_turn(&client, 3, vec![Skip(2), SetVoters(vec![0, 1])]);
+    run_turn(&client, 0, (0..3).map(|step| Inferred(vec![1, 2, 3], step)).collect());
+    check_steps(&client, 2, 0, &[1, 1, 2]);
+    check_steps(&client, 3, 2, &[2]);
+}
+
+#[test]
+fn repeated_vote_is_reported_after_any_change_of_the_voters_and_a_restore() {
+    for voters in [vec![1, 2], vec![2], vec![]] {
+        let (_cluster, client) = start_cluster();
+        run_turn(&client, 0, vec![SetVoters(vec![1]), Plan(vec![vec![SetVoters(voters)]])]);
+        run_turn(&client, 1, vec![Explicit(vec![0], 0)]);
+        check_steps(&client, 0, 0, &[1]);
+        let directory = TempDir::new().unwrap();
+        let (_cluster, client) = restore_cluster(&write_checkpoint(&client, &directory));
+        run_turn(&client, 1, vec![Explicit(vec![0], 0)]);
+        check_suspended(&client, "voter 1/1 has sent two votes for step 0");
+    }
+}
+
+/// Actors 0 and 1 vote for both. Actor 0 ignores actor 1 in `ignored_step`.
+fn plan_pair(key: u64, steps: std::ops::Range<u64>, ignored_step: u64) -> Action {
+    build_plan(steps, |step| {
+        let is_ignored = (key, step + 1) == (0, ignored_step);
+        let voters = if is_ignored { vec![0] } else { vec![0, 1] };
+        vec![SetVoters(voters), Inferred(vec![0, 1], step + 1)]
+    })
+}
+
+fn start_pair(client: &Client, step_count: u64, ignored_step: u64) {
+    for key in 0..2 {
+        let plan = plan_pair(key, 0..step_count - 1, ignored_step);
+        run_turn(client, key, vec![SetVoters(vec![0, 1]), Inferred(vec![0, 1], 0), plan]);
+    }
+}
+
+#[test]
+fn actors_whose_type_gains_steps_start_at_step_0_whatever_they_have_sent() {
+    let cluster = TestCluster::start(App::new("vote-numbering", 1).register::<Module>());
+    let client = cluster.connect("driver");
+    run_turn(&client, 0, vec![Greet(1), Greet(1)]);
+    wait_until("the greetings are handled", || {
+        client.read(Address::<Module>::new(1)).unwrap().filter(|module| module.message_count == 2)
+    });
+    let directory = TempDir::new().unwrap();
+    let (_cluster, client) = restore_cluster(&write_checkpoint(&client, &directory));
+    start_pair(&client, 5, 2);
+    check_steps(&client, 0, 0, &[2, 2, 1, 2, 2]);
+}
+
+#[test]
+fn actors_of_version_1_that_have_not_voted_start_at_step_0() {
+    let (_cluster, client) = start_cluster();
+    (0..2).for_each(|key| run_turn(&client, key, vec![]));
+    let directory = TempDir::new().unwrap();
+    let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    start_pair(&client, 5, 2);
+    check_steps(&client, 0, 0, &[2, 2, 1, 2, 2]);
+}
+
+#[test]
+fn actors_of_version_1_continue_at_their_step_and_discard_an_ignored_vote_of_that_version() {
+    let (_cluster, client) = start_cluster();
+    let plan = Plan(vec![vec![], vec![], vec![SetVoters(vec![1])], vec![SetVoters(vec![1, 2])]]);
+    run_turn(&client, 0, vec![SetVoters(vec![1, 2]), plan]);
+    run_turn(&client, 1, (0..2).map(|step| Inferred(vec![0], step)).collect());
+    run_turn(&client, 2, (0..4).map(|step| Inferred(vec![0], step)).collect());
+    check_steps(&client, 0, 0, &[2, 2]);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    run_turn(&client, 1, (2..5).map(|step| Inferred(vec![0], step)).collect());
+    run_turn(&client, 2, vec![Inferred(vec![0], 4)]);
+    check_steps(&client, 0, 0, &[2, 2, 2, 1, 2]);
+}
+
+#[test]
+fn rewired_actor_of_version_1_continues_without_step_numbers_until_it_skips() {
+    let (_cluster, client) = start_cluster();
+    run_turn(&client, 0, vec![SetVoters(vec![1]), Plan(vec![vec![SetVoters(vec![1, 2])]])]);
+    run_turn(&client, 1, (0..2).map(|step| Inferred(vec![0], step)).collect());
+    run_turn(&client, 2, vec![Explicit(vec![0], 1)]);
+    check_steps(&client, 0, 0, &[1, 2]);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    let read_step = |index: usize| {
+        wait_until("the step has run", || {
+            client.read(Address::<Module>::new(0)).unwrap()?.steps.get(index).cloned()
+        })
+    };
+    (1..=2).for_each(|key| run_turn(&client, key, vec![Inferred(vec![0], 2)]));
+    assert_eq!(read_step(2), (None, vec![2, 2]));
+    run_turn(&client, 0, vec![Skip(3)]);
+    (1..=2).for_each(|key| run_turn(&client, key, vec![Explicit(vec![0], 3)]));
+    assert_eq!(read_step(3), (Some(3), vec![3, 3]));
+}
