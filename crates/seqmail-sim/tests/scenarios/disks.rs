@@ -359,8 +359,10 @@ fn journal_at_its_target_still_drains_full_queues() {
 #[test]
 fn pair_that_has_lost_a_message_halts_and_is_reported() {
     // The copies know nothing of the pair, or have its first message.
-    for copied_count in [0, 1] {
-        let mut config = WorldConfig::new(copied_count, 40);
+    let mut gap_counts = [0; 2];
+    for seed in 0..6 {
+        let copied_count = seed as usize % 2;
+        let mut config = WorldConfig::new(seed, 40);
         (config.timeouts.standby_interval, config.timeouts.failure) = (seconds(60), seconds(3));
         let report = run_scenario(config, |world| {
             world.create_cluster()?;
@@ -390,19 +392,28 @@ fn pair_that_has_lost_a_message_halts_and_is_reported() {
             let epoch = world.get_assignment(recipient.shard).epoch;
             world.inject(world.build_block(&others.collect::<Vec<_>>(), &replicas))?;
             replicas.into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
-            world.run_until("the shard continues", |world| {
-                world.get_assignment(recipient.shard).complete_epoch > epoch
+            // In some seeds the controller still learns that the disks are old.
+            let is_halted = |world: &World| world.get_assignment(recipient.shard).is_halted;
+            world.run_until("the shard continues or halts", |world| {
+                world.get_assignment(recipient.shard).complete_epoch > epoch || is_halted(world)
             })?;
             world.lift_all()?;
             world.send_and_wait(0, &[sender.actor, recipient.actor])?;
-            world.run_for(seconds(20))
+            world.run_for(seconds(20))?;
+            assert!(is_halted(world), "neither the shard nor the pair has halted");
+            Ok(())
         });
+        if report.result.is_ok() {
+            continue;
+        }
+        gap_counts[copied_count] += 1;
         let gap = format!("expected: {}, received: 3 }}", copied_count + 1);
         assert!(
             report.to_string().contains("SequenceGap") && report.to_string().ends_with(&gap),
             "{report}"
         );
     }
+    assert!(!gap_counts.contains(&0), "{gap_counts:?}");
 }
 
 /// Returns the controller members, and the nodes that share a shard with `node`.
