@@ -20,7 +20,7 @@ after each episode got wrong scores with no error at all. Requests were repeated
 A value is replayed only if accepted input follows it. Any other may come from after the checkpoint that was
 restored, and nothing in the cluster depends on it. Values share the digests' file and sync, so they add no sync.
 
-Values are keyed by the number of earlier messages, the arguments and the repetition, not by one sequence number.
+Values are keyed by the earlier messages, the arguments, the call site and the waits, not by one sequence number.
 With a sequence number, a hook that prints a state every five seconds would shift all later values.
 
 ## Requests and outputs

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use crc_fast::crc32_iscsi;
 use seqmail::{ActorId, Received};
-use seqmail_cli::fuzzing::{InputLog, decode_file, encode_file};
+use seqmail_cli::fuzzing::{CallKind, InputLog, decode_file, encode_file};
 use tempfile::tempdir;
 
 use crate::edit::apply_edits;
@@ -17,11 +17,17 @@ pub fn fuzz_input_digests(input: &[u8]) {
     const FILE_NAME: &str = "1.digests";
     static VALID_FILE: LazyLock<Vec<u8>> = LazyLock::new(|| {
         let directory = tempdir().unwrap();
-        let mut log =
-            InputLog::open(directory.path(), &Default::default(), &HashMap::new(), false).unwrap();
+        let mut log = InputLog::open(
+            directory.path(),
+            &Default::default(),
+            &HashMap::new(),
+            false,
+            Default::default(),
+        )
+        .unwrap();
         for (recipient, payload) in list_messages() {
-            let key = log.start_call(&payload);
-            log.record_value(key, &payload);
+            let call = log.start_call(CallKind::Read, &payload, 0).unwrap().unwrap_err();
+            log.record_result(call, Ok(&payload));
             log.record_message(recipient, &payload).unwrap();
         }
         log.sync_file().unwrap();
@@ -34,11 +40,17 @@ pub fn fuzz_input_digests(input: &[u8]) {
     for content in [edited_file, [header, input].concat(), version_1_file] {
         let directory = tempdir().unwrap();
         fs::write(directory.path().join(FILE_NAME), &content).unwrap();
-        let result = InputLog::open(directory.path(), &Default::default(), &accepted_counts, false);
+        let result = InputLog::open(
+            directory.path(),
+            &Default::default(),
+            &accepted_counts,
+            false,
+            Default::default(),
+        );
         assert!(result.is_ok() || !content.starts_with(&VALID_FILE), "intact records were refused");
         let Ok(mut log) = result else { continue };
-        let key = log.start_call(PAYLOADS[0]);
-        assert!(log.find_value(key).unwrap().is_none_or(|value| value == PAYLOADS[0]));
+        let recorded = log.start_call(CallKind::Read, PAYLOADS[0], 0).unwrap().ok();
+        assert!(recorded.is_none_or(|result| result.as_deref() == Ok(PAYLOADS[0])));
         let [unchanged_recipient, changed_recipient] = ACTORS;
         for payload in PAYLOADS {
             log.verify_message(unchanged_recipient, payload).expect("the input is the same");

@@ -212,7 +212,7 @@ def test_each_host_expands_the_data_directory(network: Network) -> None:
     addresses = {host: f"127.0.0.{2 + index}" for index, host in enumerate(HOSTS)}
     variables = addresses | {"HOME": str(Path("home").resolve())}
     wait_until_handled([network.start_host(host, "", **variables) for host in HOSTS])
-    assert [len(list(Path("home/disks", host).iterdir())) for host in HOSTS] == [1, 1, 1]
+    assert [len(list(Path("home/disks", host).glob("*/"))) for host in HOSTS] == [1, 1, 1]
     # A scheduler gives the next job another directory, and the journals are still in the first.
     network.kill_processes()
     finish_run([network.start_host(host, "", SCRATCH="other", **variables) for host in HOSTS])

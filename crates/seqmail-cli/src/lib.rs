@@ -44,7 +44,7 @@ pub use program::{Program, parse_and_run};
 #[cfg(feature = "fuzzing")]
 #[doc(hidden)]
 pub mod fuzzing {
-    pub use crate::launch::input_log::InputLog;
+    pub use crate::launch::input_log::{CallKind, InputLog};
     pub use crate::launch::output_log::{decode_file, encode_file};
 }
 

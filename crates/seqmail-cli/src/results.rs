@@ -40,9 +40,9 @@ struct SourceArguments {
     /// Read a checkpoint instead: a file, or a directory for its newest one
     #[arg(long, value_name = "PATH")]
     checkpoint: Option<PathBuf>,
-    /// Read this `launch` directory instead, with its stored outputs: its running cluster, or else its
-    /// newest checkpoint
-    #[arg(long = "run-dir", value_name = "DIRECTORY", conflicts_with = "checkpoint")]
+    /// Read this `launch` directory instead, with its stored outputs: its running cluster, its final
+    /// checkpoint, or the one of its checkpoints that --checkpoint names
+    #[arg(long = "run-dir", value_name = "DIRECTORY")]
     run_directory: Option<PathBuf>,
     /// How long to wait for the cluster without progress
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = parse_timeout)]
@@ -109,16 +109,18 @@ impl SourceArguments {
         let report_checkpoint = |checkpoint: &Checkpoint| {
             write_output(format_args!("Reading {}.\n", checkpoint.get_path().display()))
         };
-        if let Some(path) = self.checkpoint {
-            let checkpoint = Checkpoint::open(path)?;
-            return report_checkpoint(&checkpoint).map(|()| Source::Checkpoint(checkpoint));
-        } else if let Some(path) = self.run_directory {
-            if let Some(run) = LiveRun::connect(&path, self.timeout)? {
+        if let Some(path) = self.run_directory {
+            if self.checkpoint.is_none()
+                && let Some(run) = LiveRun::connect(&path, self.timeout)?
+            {
                 return write_output("Reading the running cluster.\n")
                     .map(|()| Source::LiveRun(run));
             }
-            let run = SavedRun::open(&path)?;
+            let run = SavedRun::open(&path, self.checkpoint.as_deref())?;
             return report_checkpoint(&run.checkpoint).map(|()| Source::Run(run));
+        } else if let Some(path) = self.checkpoint {
+            let checkpoint = Checkpoint::open(path)?;
+            return report_checkpoint(&checkpoint).map(|()| Source::Checkpoint(checkpoint));
         }
         let path = self.cluster.expect("clap requires one of the three");
         ClusterPath { path }.connect(self.timeout).map(Source::Cluster)

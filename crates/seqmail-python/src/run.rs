@@ -159,13 +159,16 @@ impl Run {
     }
 
     /// For the start hook: returns a copy of `function()`, which may vary, as a sensor does. If an
-    /// earlier run of the hook has sent input after this point, it returns that run's result.
+    /// earlier run of the hook has sent input after this point, it returns that run's result, or
+    /// raises a copy of its exception.
     fn record<'py>(&self, py: Python<'py>, function: Py<PyAny>) -> PyResult<Bound<'py, PyAny>> {
         let compute = |py: Python<'_>| -> PyResult<_> {
             Ok(Format::Pickle.encode(&function.bind(py).call0()?)?.read(<[u8]>::to_vec))
         };
-        let value = py.detach(|| self.run.record_bytes(|| Ok(Python::attach(compute)?)));
-        Format::Pickle.decode(py, &value.map_err(convert_error)?)
+        let result = py.detach(|| {
+            self.run.record_result(|| Python::attach(compute), dump_exception, load_exception)
+        });
+        Format::Pickle.decode(py, &result.map_err(convert_error)??)
     }
 
     /// For the start hook: waits until the input so far is accepted, and then until `condition()`
@@ -185,6 +188,26 @@ fn find_error_number(py: Python<'_>, error: &PyErr) -> Option<i32> {
     let errors = [Some(error.clone_ref(py)), error.cause(py)].into_iter().flatten();
     (errors.filter(|error| error.is_instance_of::<PyOSError>(py)))
         .find_map(|error| error.value(py).getattr("errno").ok()?.extract().ok())
+}
+
+fn dump_exception(error: &PyErr) -> Option<Vec<u8>> {
+    Python::attach(|py| {
+        let dump = import_cached!(py, "seqmail._recording", "dump_exception").ok()?;
+        dump.call1((error.value(py),)).ok()?.extract().ok()?
+    })
+}
+
+fn load_exception(bytes: &[u8]) -> PyErr {
+    Python::attach(|py| {
+        Format::Pickle.decode(py, bytes).map_or_else(|error| error, PyErr::from_value)
+    })
+}
+
+fn describe_call_site() -> String {
+    let describe = |py: Python<'_>| {
+        import_cached!(py, "seqmail._recording", "describe_call_site")?.call0()?.extract()
+    };
+    Python::attach(describe).unwrap_or_default()
 }
 
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
@@ -234,6 +257,7 @@ fn wrap_hook<T>(
     convert: fn(Bound<'_, PyAny>) -> PyResult<T>,
 ) -> impl Fn(&seqmail_cli::Run) -> anyhow::Result<T> {
     move |run| {
+        run.set_call_site_source(describe_call_site);
         Python::attach(|py| {
             let run = Run { run: run.clone(), registry: registry.clone() };
             hook.bind(py).call1((run,)).and_then(convert).or_else(|error| {

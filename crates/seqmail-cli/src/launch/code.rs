@@ -8,9 +8,11 @@ use serde::{Deserialize, Serialize};
 
 use super::Launch;
 use super::history::find_latest_launch;
+use super::origin::read_origin;
+use super::parameters::{find_changed_parameter, find_input_config};
 use super::records::{LaunchDirectory, Outcome, Plan, Record, Status};
 use super::saved_code::RunCode;
-use super::shared_file::{read_record, replace_text};
+use super::shared_file::{read_record, read_text, replace_text};
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -32,6 +34,17 @@ struct CodeRecord {
     version: CodeVersion,
 }
 
+/// The code that has run from one launch on.
+#[derive(Serialize, Deserialize)]
+pub struct CodePeriod {
+    /// Such as `launch 2`, or `launch 2 of DIRECTORY` for a run that this one continues.
+    launch_name: String,
+    pub version: CodeVersion,
+    /// Whether the launch ended with a failure and a checkpoint, as after a suspended actor or a
+    /// failed hook. The run then waits for a fix, so the next launch is the deliberate step.
+    has_application_failed: bool,
+}
+
 impl Record for CodeRecord {
     const FILE_NAME: &str = "code.json";
 }
@@ -40,9 +53,8 @@ impl CodeArguments {
     /// Ends a launch that `--upgrade-from` names and that is running or was killed. The next one
     /// continues on its disks, so no two versions ever run side by side.
     pub fn end_replaced_launch(&self, run_directory: &Path, own: &CodeVersion) -> Result<()> {
-        if let Some((launch, plan, latest)) = find_latest_code(run_directory)?
-            && latest.id != own.id
-            && self.replaces(&latest)
+        if self.replaces_latest_launch(run_directory, own)?
+            && let Some((launch, plan, _)) = find_latest_code(run_directory)?
         {
             let message = format!("a launch with code {} has replaced it", own.id);
             launch.abort(&plan, Status::Failed, message)?;
@@ -57,6 +69,12 @@ impl CodeArguments {
         Ok(is_kept && latest.id != own.id && !self.replaces(&latest))
     }
 
+    /// Whether `--upgrade-from` names the code of the latest launch, which then ends.
+    pub fn replaces_latest_launch(&self, run_directory: &Path, own: &CodeVersion) -> Result<bool> {
+        let latest = find_latest_code(run_directory)?;
+        Ok(latest.is_some_and(|(_, _, latest)| latest.id != own.id && self.replaces(&latest)))
+    }
+
     /// Returns the earlier launch's configuration instead of `config` if the run keeps its code and
     /// `[application]` has changed.
     pub fn choose_config(
@@ -65,13 +83,14 @@ impl CodeArguments {
         plan: &Plan,
         config: Config,
     ) -> Result<Config> {
-        let earlier = find_earlier_code(launch, plan)?.filter(|_| self.is_keeping_code());
-        let Some((earlier_launch, _)) = earlier else { return Ok(config) };
-        let path = earlier_launch.get_config_path();
+        let earlier = list_earlier_code(launch, plan)?.into_iter().next();
+        let Some((earlier_launch, _)) = earlier.filter(|_| self.is_keeping_code()) else {
+            return Ok(config);
+        };
+        let path = find_input_config(&launch.run_directory)?;
+        let path = path.unwrap_or_else(|| earlier_launch.get_config_path());
         let earlier_config = Config::load(&path)?;
-        // Compared as text, because NaN differs from itself.
-        let format_parameters = |config: &Config| config.get_parameter_table().to_string();
-        if format_parameters(&earlier_config) == format_parameters(&config) {
+        if find_changed_parameter(&earlier_config, &config).is_none() {
             return Ok(config);
         }
         tracing::warn!("[application] has changed, but the run keeps using {}", path.display());
@@ -121,7 +140,7 @@ impl CodeArguments {
     }
 
     /// Nobody decides on a requeue, so it must not take up an edit.
-    fn is_keeping_code(&self) -> bool {
+    pub fn is_keeping_code(&self) -> bool {
         let is_requeued = std::env::var("SLURM_RESTART_COUNT").is_ok_and(|count| count != "0");
         self.should_keep_code || is_requeued
     }
@@ -136,18 +155,21 @@ impl CodeArguments {
         plan: &Plan,
         own: &CodeVersion,
     ) -> Result<CodeVersion> {
-        let earlier = find_earlier_code(launch, plan)?.filter(|(_, version)| version.id != own.id);
-        let Some((earlier_launch, earlier)) = earlier else { return Ok(own.clone()) };
+        let earlier = list_earlier_periods(launch, plan)?.pop();
+        let Some(CodePeriod { launch_name, version: earlier, has_application_failed }) =
+            earlier.filter(|period| period.version.id != own.id)
+        else {
+            return Ok(own.clone());
+        };
         let (id, differences) = (earlier.id.clone(), own.format_differences(&earlier));
         if !self.replaces(&earlier) {
             if self.is_keeping_code() {
                 return Ok(earlier);
-            } else if !has_application_failed(&earlier_launch)? {
+            } else if !has_application_failed {
                 bail!(
-                    "this program differs in {differences} from code {id}, which launch {} ran. \
+                    "this program differs in {differences} from code {id}, which {launch_name} ran. \
                      Pass --keep-code to continue with that code, `--upgrade-from {id}` to \
-                     continue with this program, or another --run-dir to start a new run",
-                    earlier_launch.number
+                     continue with this program, or another --run-dir to start a new run"
                 );
             }
         }
@@ -174,12 +196,25 @@ pub fn check_own_code(app: &App, record_path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Whether the launch ended with a failure and a checkpoint, as after a suspended actor or a failed
-/// hook. The run then waits for a fix, so the next launch is the deliberate step.
-fn has_application_failed(launch: &LaunchDirectory) -> Result<bool> {
-    let outcome = launch.read::<Outcome>()?;
-    Ok(outcome
-        .is_some_and(|outcome| outcome.status == Status::Failed && !outcome.is_cluster_needed))
+/// Returns the code that has produced the state of `launch`, oldest first, for a run that continues it.
+pub fn read_code_history(launch: &LaunchDirectory, plan: &Plan) -> Result<Vec<CodePeriod>> {
+    let mut periods = list_earlier_periods(launch, plan)?;
+    if let Some(record) = launch.read::<CodeRecord>()?
+        && launch.is_cluster_created(plan)?
+    {
+        periods.push(build_period(launch, record.version)?);
+    }
+    for period in periods.iter_mut().filter(|period| !period.launch_name.contains(" of ")) {
+        period.launch_name += &format!(" of {}", launch.run_directory.display());
+    }
+    Ok(periods)
+}
+
+fn build_period(launch: &LaunchDirectory, version: CodeVersion) -> Result<CodePeriod> {
+    let has_application_failed = (launch.read::<Outcome>()?)
+        .is_some_and(|outcome| outcome.status == Status::Failed && !outcome.is_cluster_needed);
+    let launch_name = format!("launch {}", launch.number);
+    Ok(CodePeriod { launch_name, version, has_application_failed })
 }
 
 /// Returns the newest launch that has chosen its code.
@@ -195,12 +230,14 @@ fn find_latest_code(run_directory: &Path) -> Result<Option<(LaunchDirectory, Pla
     Ok(None)
 }
 
-/// Returns the code that produced the state from which `launch` continues.
-fn find_earlier_code(
-    launch: &LaunchDirectory,
-    plan: &Plan,
-) -> Result<Option<(LaunchDirectory, CodeVersion)>> {
-    Ok(list_earlier_code(launch, plan)?.into_iter().next())
+/// Returns the code that produced the state from which `launch` continues, oldest first.
+fn list_earlier_periods(launch: &LaunchDirectory, plan: &Plan) -> Result<Vec<CodePeriod>> {
+    let origin = read_origin(&launch.run_directory)?;
+    let mut periods = origin.and_then(|origin| origin.code_history).unwrap_or_default();
+    for (earlier, version) in list_earlier_code(launch, plan)?.into_iter().rev() {
+        periods.push(build_period(&earlier, version)?);
+    }
+    Ok(periods)
 }
 
 /// Returns the earlier launches that have run actors, newest first, back to the start of the state.
@@ -224,19 +261,26 @@ fn list_earlier_code(
     Ok(launches)
 }
 
-/// Keeps with the results which code has produced them.
+/// Keeps with the results which code has produced them, unless a hook has its own `code.txt`.
 pub fn write_code_history(launch: &LaunchDirectory, plan: &Plan, directory: &Path) -> Result<()> {
-    let mut launches = list_earlier_code(launch, plan)?;
-    launches.reverse();
-    launches.extend(launch.read::<CodeRecord>()?.map(|record| (launch.clone(), record.version)));
-    launches.dedup_by(|(_, later), (_, earlier)| later.id == earlier.id);
+    const PREFIX: &str = "From launch ";
+    let path = directory.join("code.txt");
+    let is_own = |text: String| text.lines().all(|line| line.starts_with(PREFIX));
+    if path.exists() && !read_text(&path).is_ok_and(|text| text.is_some_and(is_own)) {
+        return Ok(());
+    }
+    let mut periods = list_earlier_periods(launch, plan)?;
+    if let Some(record) = launch.read::<CodeRecord>()? {
+        periods.push(build_period(launch, record.version)?);
+    }
+    periods.dedup_by(|later, earlier| later.version.id == earlier.version.id);
     let mut text = String::new();
-    for (index, (launch, version)) in launches.iter().enumerate() {
-        text += &format!("From launch {}: code {}", launch.number, version.id);
-        if let Some((_, earlier)) = launches[..index].last() {
-            text += &format!(", changed in {}", version.format_differences(earlier));
+    for (index, CodePeriod { launch_name, version, .. }) in periods.iter().enumerate() {
+        text += &format!("From {launch_name}: code {}", version.id);
+        if let Some(earlier) = periods[..index].last() {
+            text += &format!(", changed in {}", version.format_differences(&earlier.version));
         }
         text += "\n";
     }
-    replace_text(&directory.join("code.txt"), &text)
+    replace_text(&path, &text)
 }

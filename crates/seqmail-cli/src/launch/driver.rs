@@ -7,12 +7,13 @@ pub(super) mod fence;
 pub(super) mod results_directory;
 
 mod finishing;
+mod foreign_stop;
 
 use std::any::Any;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::{fs, thread};
+use std::thread;
 
 use anyhow::{Context, Result, anyhow};
 use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
@@ -22,18 +23,19 @@ use self::results_directory::ResultsDirectory;
 use super::Launch;
 use super::code::{check_own_code, get_code_record_path, write_code_history};
 use super::events::EventCopier;
+use super::latest_checkpoint::get_checkpoint_name;
 use super::lease::Terms;
 use super::monitor::{Monitor, spawn_final_task, start_checkpoints};
-use super::origin::supply_input;
+use super::origin::{describe_hook, supply_input};
 use super::outage::{
     exit_after_outage, is_storage_error, retry_storage_errors, start_outage_reporter,
 };
 use super::output_log::OutputStore;
-use super::parameters::record_parameters;
+use super::parameters::{record_parameters, write_labels};
 use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Status, StopRequest};
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
-use super::shared_file::create_directory;
+use super::shared_file::{create_directory, link_file};
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -150,7 +152,7 @@ impl Driver {
             let path = checkpoint.get_path().display();
             let message =
                 format!("{reason}\nThe same command resumes the run from {path}, on any hosts.");
-            Ok(Some(Outcome { status, message, is_cluster_needed: false }))
+            Ok(Some(Outcome { status, message, is_cluster_needed: false, checkpoint: None }))
         });
         result.map(drop)
     }
@@ -174,7 +176,10 @@ impl Driver {
         spawn_final_task("seqmail-events", self.clone(), |driver| driver.events.copy_forever())?;
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
-        self.client.continue_run()?;
+        if self.wait_for_foreign_stop()? {
+            self.client.continue_run()?;
+            self.clear_own_stop()?;
+        }
         let timeout = config.get_launch_settings().client_timeout.0;
         if let Some(request) = directory.read()? {
             return self.stop(request);
@@ -190,8 +195,9 @@ impl Driver {
 
         let run =
             Run::connect(&self.cluster, &self.app, config.clone(), self.results.path.clone())?;
-        record_parameters(&run, program.seed)?;
-        run.open_input_log(directory)?;
+        record_parameters(directory, config, program.seed, run.has_earlier_input())?;
+        write_labels(directory, config, program.seed, &self.results.path)?;
+        run.open_input_log(directory, describe_hook(&directory.run_directory, program, config)?)?;
         self.start_storing_outputs()?;
         supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
@@ -265,6 +271,12 @@ impl Driver {
         let LaunchDirectory { run_directory, writer, .. } = &self.launch.directory;
         let target = self.launch.get_cluster_launch().get_cluster_path();
         let path = run_directory.join(CLUSTER_FILE_NAME);
+        if path.symlink_metadata().is_ok_and(|metadata| metadata.is_file()) {
+            let name = format!("replaced-{}-{CLUSTER_FILE_NAME}", self.term);
+            let kept_path = self.launch.directory.get_path().join(name);
+            link_file(&path, &kept_path)?;
+            tracing::warn!("{} has moved to {}", path.display(), kept_path.display());
+        }
         writer.replace_symlink(&path, target.strip_prefix(run_directory)?)
     }
 
@@ -287,6 +299,7 @@ impl Driver {
                     status: Status::Failed,
                     message,
                     is_cluster_needed: true,
+                    checkpoint: None,
                 }));
             } else if report.queued_count > report.queued_output_count
                 && checkpoint.measure_backlog(&self.app)?.message_count > 0
@@ -296,13 +309,18 @@ impl Driver {
             if self.launch.config.get_launch_settings().should_export {
                 let output_directory = self.launch.directory.get_output_directory();
                 let run = SavedRun { checkpoint, output_directory };
-                replace_export(&run, &self.app, &self.results.path.join("export"))?;
+                self.results.write_export(|directory| export_run(&run, &self.app, directory))?;
             }
             let message = format!(
                 "The audit passed: {counts}.\nThe results are in {}",
                 self.results.get_published_path().display()
             );
-            Ok(Some(Outcome { status: Status::Finished, message, is_cluster_needed: false }))
+            Ok(Some(Outcome {
+                status: Status::Finished,
+                message,
+                is_cluster_needed: false,
+                checkpoint: None,
+            }))
         })
     }
 
@@ -313,14 +331,27 @@ impl Driver {
     ) -> Result<bool> {
         let (_guard, directory) = (self.lock_ending(), &self.launch.directory);
         if directory.read::<Outcome>()?.is_none() {
-            let checkpoint = self
-                .write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
+            let checkpoint = (self.record_own_stop())
+                .and_then(|()| {
+                    self.write_checkpoint(|client, path| client.write_checkpoint_and_stop(path))
+                })
                 .context("cannot write a checkpoint")?;
             self.events.copy_events();
-            let Some(outcome) = build_outcome(checkpoint)? else { return Ok(false) };
-            self.take_over_results()?;
-            self.results.publish()?;
-            directory.publish(&outcome)?;
+            let prepare_outcome = || {
+                let Some(outcome) = build_outcome(checkpoint.clone())? else { return Ok(None) };
+                self.take_over_results()?;
+                self.results.publish().map(|()| Some(outcome))
+            };
+            let outcome = match prepare_outcome() {
+                Ok(Some(outcome)) => outcome,
+                // The run goes on, and each attempt would otherwise add a checkpoint.
+                result => {
+                    let removal = directory.writer.remove_entry(checkpoint.get_path());
+                    return result.and(removal).map(|()| false);
+                }
+            };
+            let checkpoint = Some(get_checkpoint_name(&checkpoint));
+            directory.publish(&Outcome { checkpoint, ..outcome })?;
             if let Err(error) = self.results.remove_copy() {
                 tracing::warn!("{error:#}");
             }
@@ -346,12 +377,7 @@ impl Driver {
     }
 }
 
-/// An earlier driver may have died during its export.
-fn replace_export(run: &SavedRun, app: &App, directory: &Path) -> Result<()> {
-    if directory.exists() {
-        fs::remove_dir_all(directory)
-            .with_context(|| format!("cannot remove {}", directory.display()))?;
-    }
+fn export_run(run: &SavedRun, app: &App, directory: &Path) -> Result<()> {
     for table in run.export_results(app, directory).context("cannot export the results")? {
         if let Some(error) = table.render_error {
             tracing::warn!("rows of {} have only `encoded_hex`: {error}", table.path.display());

@@ -6,8 +6,11 @@ use anyhow::{Context, Result, ensure};
 use seqmail::Checkpoint;
 
 use super::driver::fence::{DriverId, revoke_earlier_drivers};
+use super::latest_checkpoint::{find_latest_checkpoint, get_checkpoint_name};
+use super::origin::read_origin;
 use super::records::{
-    CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME, Status,
+    CLUSTER_FILE_NAME, LaunchDirectory, Outcome, Plan, RESULTS_DIRECTORY_NAME,
+    RUN_RECORD_DIRECTORY_NAME, Status,
 };
 use super::shared_file::{create_directory, create_private_directory, list_names, list_numbers};
 
@@ -54,6 +57,14 @@ pub fn choose_launch(request: &Request) -> Result<(LaunchDirectory, Plan)> {
             check_hosts(request, &launch, &plan)?;
             publish_plan(request, number, plan.cluster_launch)?;
         } else {
+            if !is_abandoned {
+                let advice = format!(
+                    ", or add `--abandon {}` to go on from its newest checkpoint, or from the \
+                     start if there is none",
+                    launch.number
+                );
+                find_latest_checkpoint(&launch, &plan, &advice)?;
+            }
             publish_plan(request, number, number)?;
         }
     }
@@ -63,7 +74,9 @@ pub fn find_latest_launch(run_directory: &Path) -> Result<Option<(LaunchDirector
     // The newest directory has no plan while its first machine is writing one.
     for number in list_numbers(run_directory, LaunchDirectory::PREFIX, "")?.into_iter().rev() {
         let launch = LaunchDirectory::new(run_directory, number);
-        if let Some(plan) = launch.read()? {
+        if !launch.get_path().is_file()
+            && let Some(plan) = launch.read()?
+        {
             return Ok(Some((launch, plan)));
         }
     }
@@ -84,7 +97,7 @@ fn publish_plan(request: &Request, number: u32, cluster_launch: u32) -> Result<P
     // No driver of an earlier launch may add or remove a checkpoint after the choice.
     revoke_earlier_drivers(request.run_directory, DriverId { launch: number, term: 0 })?;
     let checkpoint = Checkpoint::find_newest(launch.get_checkpoint_directory())?;
-    let checkpoint = checkpoint.and_then(|file| Some(file.get_path().file_name()?.into()));
+    let checkpoint = checkpoint.as_ref().map(get_checkpoint_name);
     create_directory(&launch.get_path())?;
     launch.publish(&Plan { hosts: request.hosts.to_vec(), cluster_launch, checkpoint })
 }
@@ -107,16 +120,29 @@ fn check_hosts(request: &Request, launch: &LaunchDirectory, plan: &Plan) -> Resu
     Ok(())
 }
 
-/// A new run must not overwrite files of the user or of a run whose launches were deleted.
-fn check_unused(run_directory: &Path) -> Result<()> {
-    let names = list_names(run_directory)?;
-    let is_started = names.iter().any(|name| name.starts_with(LaunchDirectory::PREFIX));
-    for name in [CLUSTER_FILE_NAME, RESULTS_DIRECTORY_NAME] {
-        ensure!(
-            is_started || !names.contains(name),
-            "run directory {} already contains {name}, and no launch; pass another --run-dir",
-            run_directory.display()
-        );
-    }
+/// A new run must not overwrite or adopt files of the user or of another run.
+pub fn check_unused(run_directory: &Path) -> Result<()> {
+    let launch = LaunchDirectory::new(run_directory, 1);
+    let find_entry = |directory: &Path, is_match: fn(&str) -> bool| {
+        let names = directory.is_dir().then(|| list_names(directory)).transpose()?;
+        let name = names.into_iter().flatten().find(|name| is_match(name));
+        anyhow::Ok(name.map(|name| directory.join(name)))
+    };
+    let foreign_path = (find_entry(run_directory, |name| {
+        [CLUSTER_FILE_NAME, RESULTS_DIRECTORY_NAME, RUN_RECORD_DIRECTORY_NAME].contains(&name)
+    })?)
+    .or(find_entry(&launch.get_path(), |name| name.ends_with(".toml") || name.ends_with(".json"))?);
+    let imported_path = (find_entry(&launch.get_input_directory(), |_| true)?)
+        .or(find_entry(&launch.get_output_directory(), |name| name.ends_with(".outputs"))?)
+        .or(find_entry(&launch.get_checkpoint_directory(), |name| name.ends_with(".seqmail"))?);
+    // Read last: another host publishes each record before the files that it explains.
+    let has_origin = read_origin(run_directory)?.is_some();
+    let Some(path) = foreign_path.or(imported_path.filter(|_| !has_origin)) else { return Ok(()) };
+    ensure!(
+        find_latest_launch(run_directory)?.is_some(),
+        "run directory {} already contains {}, and no launch; pass another --run-dir",
+        run_directory.display(),
+        path.strip_prefix(run_directory)?.display()
+    );
     Ok(())
 }

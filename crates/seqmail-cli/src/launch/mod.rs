@@ -11,6 +11,8 @@ mod events;
 mod history;
 mod hosts;
 pub(crate) mod input_log;
+mod journal_owner;
+mod latest_checkpoint;
 mod lease;
 mod monitor;
 mod node_log;
@@ -36,7 +38,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use seqmail::ClusterFile;
+use seqmail::{Checkpoint, ClusterFile, CodeVersion};
 
 pub(crate) use self::code::check_own_code;
 use self::code::{CodeArguments, get_code_record_path};
@@ -91,7 +93,8 @@ pub struct LaunchArguments {
 
 impl LaunchArguments {
     /// Returns the exit status.
-    pub(crate) fn run(self, program: &Program) -> Result<u8> {
+    pub(crate) fn run(mut self, program: &Program) -> Result<u8> {
+        self.run_directory = path::absolute(&self.run_directory).context("invalid --run-dir")?;
         let signals = StopSignals::install().context("cannot install signal handlers")?;
         let config = self.config.load()?;
         let (start_time, timeout) = (Instant::now(), config.get_launch_settings().start_timeout.0);
@@ -115,14 +118,11 @@ impl LaunchArguments {
         let mut hosts = self.hosts.resolve()?;
         hosts.restore_first_names(&self.run_directory, self.get_literal_directory(&config))?;
         let own_code = program.app.get_code().compute_version()?;
-        // The seed of an edited program does not matter if the run has its own copy.
-        if !self.code.keeps_other_code(&self.run_directory, &own_code)? {
-            parameters::check_seed(&self.run_directory, program.seed)?;
-        }
-        origin::import_origin(&self.run_directory, self.origin_directory.as_deref(), program.seed)?;
+        self.check_run(program, &own_code, &config)?;
+        origin::import_origin(&self.run_directory, self.origin_directory.as_deref())?;
         self.code.end_replaced_launch(&self.run_directory, &own_code)?;
         let (directory, plan) = history::choose_launch(&history::Request {
-            run_directory: &path::absolute(&self.run_directory).context("invalid --run-dir")?,
+            run_directory: &self.run_directory,
             hosts: &hosts.names,
             abandoned_launch: self.abandoned_launch,
         })?;
@@ -131,7 +131,7 @@ impl LaunchArguments {
         tracing::info!(host = hosts.own_name, "joining {}", launch.directory.get_path().display());
 
         // A launcher that was started twice fails here, and must leave the launch alone.
-        let registered = self.resume_registration(&launch, &hosts)?;
+        let registered = self.resume_registration(&launch, &hosts, signals)?;
         let code = self.code.choose_code(program, &own_code, &launch, &hosts.own_name);
         let prepared = match (code, registered) {
             (Ok(code), Some(registered)) => Ok((code, registered)),
@@ -160,9 +160,46 @@ impl LaunchArguments {
         Ok(outcome::report_outcome(&launch.directory, &outcome))
     }
 
-    fn resume_registration(&self, launch: &Launch, hosts: &Hosts) -> Result<Option<Registered>> {
-        let registration = Registration::read(&launch.get_cluster_launch(), &hosts.own_name)?;
+    /// Compares the seed and the parameters with the run's, before anything is changed.
+    fn check_run(&self, program: &Program, own_code: &CodeVersion, config: &Config) -> Result<()> {
+        let directory = &self.run_directory;
+        let latest = directory.exists().then(|| history::find_latest_launch(directory));
+        let latest = latest.transpose()?.flatten();
+        let source = match &self.origin_directory {
+            Some(source) if latest.is_none() && source.exists() => source,
+            _ => directory,
+        };
+        // The seed of an edited program does not matter if the run has its own copy.
+        if !self.code.keeps_other_code(source, own_code)? {
+            parameters::check_seed(source, program.seed)?;
+        }
+        let Some((launch, _)) = latest else { return Ok(()) };
+        let is_config_used = if self.abandoned_launch == Some(launch.number) {
+            Checkpoint::find_newest(launch.get_checkpoint_directory())?.is_some()
+        } else if let Some(outcome) = launch.read::<Outcome>()? {
+            outcome.status != Status::Finished
+        } else {
+            self.code.replaces_latest_launch(directory, own_code)?
+        };
+        if is_config_used && !self.code.is_keeping_code() {
+            parameters::check_parameters(directory, config)?;
+        }
+        Ok(())
+    }
+
+    fn resume_registration(
+        &self,
+        launch: &Launch,
+        hosts: &Hosts,
+        signals: &StopSignals,
+    ) -> Result<Option<Registered>> {
+        let cluster_launch = launch.get_cluster_launch();
+        let registration = Registration::read(&cluster_launch, &hosts.own_name)?;
         let Some(mut registration) = registration else { return Ok(None) };
+        // The run directory may have been copied or moved, with the journals in it.
+        if registration.data_directory.file_name() == cluster_launch.get_path().file_name() {
+            registration.data_directory = cluster_launch.get_path();
+        }
         if (self.get_literal_directory(&launch.config).is_some()
             || !registration.data_directory.exists())
             && let Some(path) = self.get_data_directory(launch)?
@@ -170,7 +207,7 @@ impl LaunchArguments {
             registration.data_directory = path;
         }
         self.check_file_system(launch, &registration.data_directory)?;
-        let ports = registration.reserve_ports()?;
+        let ports = launch.reserve_ports(&registration, &hosts.own_name, signals)?;
         let address =
             hosts.choose_current_address(&registration.address, self.get_interface(launch))?;
         registration.redirect_nodes(&launch.get_cluster_launch(), &address)?;
@@ -257,6 +294,35 @@ impl Launch {
 
     fn get_cluster_launch(&self) -> LaunchDirectory {
         self.directory.get_cluster_launch(&self.plan)
+    }
+
+    /// The launcher of the previous launch on the same disks may still be exiting, so the first one
+    /// of `host` in this launch waits for the ports.
+    fn reserve_ports(
+        &self,
+        registration: &Registration,
+        host: &str,
+        signals: &StopSignals,
+    ) -> Result<Vec<PortReservation>> {
+        let marker = self.directory.get_path().join(format!("{host}.joined"));
+        let (start_time, timeout) =
+            (Instant::now(), self.config.get_launch_settings().start_timeout.0);
+        if self.plan.cluster_launch == self.directory.number {
+            return registration.reserve_ports();
+        }
+        loop {
+            match registration.reserve_ports() {
+                Ok(ports) => return shared_file::publish_text(&marker, "").map(|_| ports),
+                Err(error)
+                    if marker.exists()
+                        || signals.poll_signal().is_some()
+                        || start_time.elapsed() >= timeout =>
+                {
+                    return Err(error);
+                }
+                Err(_) => thread::sleep(self.get_poll_interval()),
+            }
+        }
     }
 
     /// Grows with the hosts, so that the file server sees at most 200 polls a second.

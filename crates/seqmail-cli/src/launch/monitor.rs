@@ -7,12 +7,14 @@ use std::time::{Duration, Instant};
 use std::{process, thread};
 
 use anyhow::{Result, ensure};
-use seqmail::{ActorFault, ActorId, App, Checkpoint, Client, ClusterStatus, NodeReport};
+use seqmail::{ActorFault, ActorId, App, Client, ClusterStatus, NodeReport};
 
 use super::Launch;
 use super::driver::Driver;
 use super::history::describe_abandoning;
+use super::latest_checkpoint::get_checkpoint_name;
 use super::records::{Outcome, Status, StopRequest};
+use super::shared_file::read_text;
 use super::stalls::StallMonitor;
 use crate::status::check_serving;
 
@@ -121,14 +123,14 @@ pub fn start_checkpoints(driver: Arc<Driver>) -> Result<()> {
 /// Writes the periodic checkpoints until the last one is requested.
 fn write_checkpoints(driver: &Driver) -> Result<()> {
     let Launch { directory, config, .. } = &driver.launch;
-    let (mut checkpoint_time, mut latest) = (Instant::now(), None);
+    let mut checkpoint_time = Instant::now();
     loop {
         // The launcher reports an outage of the shared storage.
         if let Ok(Some(request)) = directory.read() {
             return driver.stop(request);
         }
         if checkpoint_time.elapsed() >= config.get_launch_settings().checkpoint_interval.0 {
-            if let Err(error) = replace_checkpoint(driver, &mut latest) {
+            if let Err(error) = replace_checkpoint(driver) {
                 tracing::warn!("a periodic checkpoint failed: {error:#}");
             }
             checkpoint_time = Instant::now();
@@ -137,7 +139,8 @@ fn write_checkpoints(driver: &Driver) -> Result<()> {
     }
 }
 
-fn replace_checkpoint(driver: &Driver, latest: &mut Option<Checkpoint>) -> Result<()> {
+/// Replaces the launch's previous periodic checkpoint, whichever driver wrote it.
+fn replace_checkpoint(driver: &Driver) -> Result<()> {
     // A cut that started during the final one would take a higher number.
     let _guard = driver.lock_ending();
     if driver.launch.directory.read::<Outcome>()?.is_some() {
@@ -145,8 +148,13 @@ fn replace_checkpoint(driver: &Driver, latest: &mut Option<Checkpoint>) -> Resul
     }
     let checkpoint = driver.write_checkpoint(|client, path| client.write_checkpoint(path))?;
     tracing::info!("wrote {}", checkpoint.get_path().display());
-    let writer = &driver.launch.directory.writer;
-    latest.replace(checkpoint).map_or(Ok(()), |older| writer.remove_entry(older.get_path()))
+    let (directory, name) = (&driver.launch.directory, get_checkpoint_name(&checkpoint));
+    let record_path = directory.get_path().join("periodic-checkpoint");
+    let older_name = read_text(&record_path)?.filter(|older_name| name != *older_name);
+    directory.writer.replace_bytes(&record_path, name.as_os_str().as_encoded_bytes())?;
+    older_name.map_or(Ok(()), |name| {
+        directory.writer.remove_entry(&directory.get_checkpoint_directory().join(name))
+    })
 }
 
 /// Exits the process when `task` returns.

@@ -11,6 +11,7 @@ use seqmail::ClusterFile;
 
 use super::Launch;
 use super::code::get_code_record_path;
+use super::journal_owner::claim_journals;
 use super::node_log::NodeLog;
 use super::rendezvous::Registration;
 use super::saved_code::RunCode;
@@ -24,6 +25,7 @@ pub struct Nodes {
     code_record_path: PathBuf,
     cluster_path: PathBuf,
     config_path: PathBuf,
+    owner_path: Option<PathBuf>,
 }
 
 impl Nodes {
@@ -33,6 +35,7 @@ impl Nodes {
         registration: &Registration,
         cluster: &ClusterFile,
     ) -> Result<Self> {
+        let owner_path = claim_journals(&launch.get_cluster_launch(), registration, cluster)?;
         let log_directory = launch.directory.get_path().join("logs");
         let entries = registration.nodes.iter().zip(registration.list_addresses());
         let nodes = entries.map(|(entry, address)| {
@@ -54,6 +57,7 @@ impl Nodes {
             code_record_path: get_code_record_path(&launch.directory),
             cluster_path: launch.get_cluster_launch().get_cluster_path(),
             config_path: launch.directory.get_config_path(),
+            owner_path,
         })
     }
 
@@ -90,6 +94,8 @@ impl Nodes {
                 _ => {}
             }
         }
+        // Without journals, a record that remains has no effect.
+        let _ = self.owner_path.as_ref().map(fs::remove_file);
     }
 
     fn poll_node(&mut self, index: usize) -> Result<()> {

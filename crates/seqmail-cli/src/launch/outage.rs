@@ -19,8 +19,6 @@ static UNREPORTED_OUTAGE: Mutex<Option<String>> = Mutex::new(None);
 
 /// Whether a file system was full or failed. Other errors, such as a wrong path, need a fix.
 pub fn is_storage_error(error: &anyhow::Error) -> bool {
-    // EIO has no kind of its own, and a message with a path keeps only the kind.
-    let io_error_kind = io::Error::from(Errno::EIO).kind();
     error.chain().any(|cause| {
         let error = match (cause.downcast_ref(), cause.downcast_ref()) {
             (Some(CheckpointError::Io(error)), _)
@@ -29,9 +27,14 @@ pub fn is_storage_error(error: &anyhow::Error) -> bool {
             | (_, Some(ClusterFileError::Write { error, .. })) => Some(error),
             _ => cause.downcast_ref(),
         };
-        error
-            .map(io::Error::kind)
-            .is_some_and(|kind| kind == io_error_kind || OUTAGE_KINDS.contains(&kind))
+        error.is_some_and(|error: &io::Error| {
+            // EIO has no kind of its own, and a wrapper keeps only the kind and the text.
+            let text = error.to_string();
+            OUTAGE_KINDS.contains(&error.kind())
+                || OUTAGE_NUMBERS
+                    .iter()
+                    .any(|&number| text.ends_with(&io::Error::from(number).to_string()))
+        })
     })
 }
 
@@ -80,5 +83,24 @@ pub fn exit_after_outage(error: &anyhow::Error) -> ! {
 
 const OUTAGE_KINDS: [ErrorKind; 3] =
     [ErrorKind::StorageFull, ErrorKind::QuotaExceeded, ErrorKind::StaleNetworkFileHandle];
+const OUTAGE_NUMBERS: [Errno; 4] = [Errno::EIO, Errno::ENOSPC, Errno::EDQUOT, Errno::ESTALE];
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_four_error_numbers_are_storage_errors() {
+        for number in (-2..130).filter(|number| *number != 0) {
+            let expected = OUTAGE_NUMBERS.contains(&Errno::from_raw(number));
+            let error = io::Error::from_raw_os_error(number);
+            // As the Parquet writer wraps it.
+            let wrapped = io::Error::other(format!("cannot write a: External: {error}"));
+            for error in [error, wrapped] {
+                assert_eq!(is_storage_error(&error.into()), expected, "{number}");
+            }
+        }
+    }
+}

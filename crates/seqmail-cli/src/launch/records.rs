@@ -51,6 +51,8 @@ pub struct Outcome {
     pub message: String,
     /// If true, the disks hold what no checkpoint has, and the next launch continues on them.
     pub is_cluster_needed: bool,
+    /// The name of the final checkpoint. Release `606d2c2` has it only in `message`.
+    pub checkpoint: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +117,7 @@ impl LaunchDirectory {
         // During an outage, a file can seem to be missing. A listing fails instead.
         let names = list_names(&self.get_cluster_launch(plan).get_path());
         let is_cluster_needed = names.map_or(true, |names| names.contains(Created::FILE_NAME));
-        self.publish(&Outcome { status, message, is_cluster_needed })
+        self.publish(&Outcome { status, message, is_cluster_needed, checkpoint: None })
     }
 
     /// Fails during an outage of the run directory, and in a driver that has been replaced.
@@ -137,6 +139,7 @@ impl Status {
 
 pub const CLUSTER_FILE_NAME: &str = "cluster.toml";
 pub const RESULTS_DIRECTORY_NAME: &str = "results";
+pub const RUN_RECORD_DIRECTORY_NAME: &str = "run-record";
 
 impl Record for Plan {
     const FILE_NAME: &str = "plan.json";

@@ -3,13 +3,12 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use seqmail::Code;
 
-use super::shared_file::create_directory;
+use super::shared_file::{create_directory, is_same_file};
 use crate::{CommandLine, Program};
 
 /// Starts processes that have the code of a launch.
@@ -28,7 +27,7 @@ const EXECUTABLE_NAME: &str = "program";
 impl RunCode {
     pub fn new(program: &Program, run_directory: &Path, id: &str, is_own: bool) -> Result<Self> {
         let (directory, original) =
-            (run_directory.join("code").join(id), program.get_command_line()?);
+            (get_code_directory(run_directory, id), program.get_command_line()?);
         let code = program.app.get_code();
         let saved = match code {
             // Otherwise a wrapper starts the program.
@@ -78,9 +77,13 @@ impl RunCode {
     }
 }
 
+pub fn get_code_directory(run_directory: &Path, id: &str) -> PathBuf {
+    run_directory.join("code").join(id)
+}
+
 fn is_running_executable(path: &Path) -> bool {
-    let identify = |path: &Path| path.metadata().map(|status| (status.dev(), status.ino())).ok();
-    identify(path).is_some_and(|file| Some(file) == identify(Code::EXECUTABLE_PATH.as_ref()))
+    let files = path.metadata().ok().zip(fs::metadata(Code::EXECUTABLE_PATH).ok());
+    files.is_some_and(|(file, running_file)| is_same_file(&file, &running_file))
 }
 
 fn write_files(code: &Code, directory: &Path) -> io::Result<()> {

@@ -6,13 +6,13 @@
 use std::collections::BTreeSet;
 use std::fs::{self, DirBuilder, File, Permissions};
 use std::io::{self, ErrorKind, Write};
-use std::os::unix::fs::{DirBuilderExt, PermissionsExt, symlink};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, PermissionsExt, symlink};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use tempfile::{NamedTempFile, TempDir};
+use tempfile::{NamedTempFile, PersistError, TempDir};
 
 /// Writes each file under a temporary name, and then links or renames it.
 #[derive(Clone, Debug, Default)]
@@ -25,12 +25,16 @@ pub struct Writer {
 impl Writer {
     /// Returns false, and changes nothing, if `path` exists.
     pub fn publish_record(&self, path: &Path, record: &impl Serialize) -> Result<bool> {
-        let file = RecordFile { format_version: FORMAT_VERSION, record };
-        self.publish_bytes(path, (serde_json::to_string_pretty(&file)? + "\n").as_bytes())
+        self.publish_bytes(path, format_record(record)?.as_bytes())
+    }
+
+    pub fn replace_record(&self, path: &Path, record: &impl Serialize) -> Result<()> {
+        self.replace_bytes(path, format_record(record)?.as_bytes())
     }
 
     pub fn publish_bytes(&self, path: &Path, bytes: &[u8]) -> Result<bool> {
-        match self.write_file(path, bytes, |file| Ok(file.persist_noclobber(path)?)) {
+        let persist = |file: NamedTempFile| accept_own_link(file.persist_noclobber(path), path);
+        match self.write_file(path, bytes, persist) {
             Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
             result => result.map(|()| true).with_context(|| describe_write(path)),
         }
@@ -52,7 +56,14 @@ impl Writer {
     /// Removes a file, a link or a directory in one step, if it exists.
     pub fn remove_entry(&self, path: &Path) -> Result<()> {
         let remove = || {
-            let directory = self.create_temporary_directory(path)?;
+            let directory = match self.create_temporary_directory(path) {
+                // A full file system has no room for it.
+                Err(_) if path.is_file() && self.staging_directory.is_some() => {
+                    let removed = self.get_staging_directory(path).join("removed");
+                    return fs::rename(path, &removed).and_then(|()| fs::remove_file(removed));
+                }
+                result => result?,
+            };
             match fs::rename(path, directory.path().join("removed")) {
                 Err(_) if !path.is_symlink() && !path.try_exists()? => Ok(()),
                 result => result,
@@ -146,6 +157,7 @@ pub fn link_file(source: &Path, target: &Path) -> Result<()> {
     let copy_file = |_| {
         let mut copy = tempfile::NamedTempFile::new_in(get_parent(target))?;
         io::copy(&mut File::open(source)?, copy.as_file_mut())?;
+        copy.as_file().set_permissions(source.metadata()?.permissions())?;
         copy.as_file().sync_all()?;
         fs::hard_link(copy.path(), target)
     };
@@ -183,8 +195,25 @@ struct RecordFile<T> {
     record: T,
 }
 
+fn format_record(record: &impl Serialize) -> Result<String> {
+    Ok(serde_json::to_string_pretty(&RecordFile { format_version: FORMAT_VERSION, record })? + "\n")
+}
+
 pub fn sync_parent(path: &Path) -> io::Result<()> {
     File::open(get_parent(path))?.sync_all()
+}
+
+pub fn is_same_file(first: &fs::Metadata, second: &fs::Metadata) -> bool {
+    (first.dev(), first.ino()) == (second.dev(), second.ino())
+}
+
+/// An NFS client repeats a `link` whose reply was lost, and then reports `EEXIST` to the winner.
+fn accept_own_link(result: Result<File, PersistError>, path: &Path) -> io::Result<File> {
+    result.or_else(|PersistError { error, file }| {
+        let is_own = error.kind() == ErrorKind::AlreadyExists
+            && is_same_file(&file.as_file().metadata()?, &path.symlink_metadata()?);
+        if is_own { Ok(file.into_file()) } else { Err(error) }
+    })
 }
 
 fn describe_write(path: &Path) -> String {
@@ -192,7 +221,7 @@ fn describe_write(path: &Path) -> String {
 }
 
 fn get_parent(path: &Path) -> &Path {
-    path.parent().unwrap_or(path)
+    path.parent().map_or(path, |parent| if parent == "" { Path::new(".") } else { parent })
 }
 
 #[cfg(test)]
@@ -215,6 +244,17 @@ mod tests {
         assert_eq!(results.iter().filter(|(is_winner, _)| *is_winner).count(), 1);
         assert!(results.iter().all(|(_, text)| text.len() == 100_000 && *text == results[0].1));
         assert_eq!(list_names(directory.path()).unwrap(), ["file".to_owned()].into());
+    }
+
+    #[test]
+    fn repeated_link_is_a_success_only_for_its_own_writer() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("file");
+        let [winner, loser] = [(); 2].map(|()| NamedTempFile::new_in(&directory).unwrap());
+        fs::hard_link(&winner, &path).unwrap();
+        accept_own_link(winner.persist_noclobber(&path), &path).unwrap();
+        let error = accept_own_link(loser.persist_noclobber(&path), &path).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::AlreadyExists);
     }
 
     #[test]

@@ -120,7 +120,8 @@ pub fn launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits() {
     let text = report["verdict"]["findings"][0]["text"].as_str().unwrap();
     assert!(text.contains("data is lost: machine 127.0.0.3 has commits"), "{text}");
     assert!(seqmail::Checkpoint::open(workspace.get_path("run/checkpoints")).is_err());
-    assert_eq!(fs::read_dir(workspace.get_path("data1")).unwrap().count(), 1);
+    let entries = fs::read_dir(workspace.get_path("data1")).unwrap().flatten();
+    assert_eq!(entries.filter(|entry| entry.path().is_dir()).count(), 1);
 }
 
 fn get_handled_count(client: &Client) -> u64 {

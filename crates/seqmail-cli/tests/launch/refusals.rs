@@ -50,13 +50,13 @@ pub fn changed_input_is_refused() {
     workspace.write_config("[application]\nrate = 1");
     workspace.create_file(CHANGED_SEED_FILE);
     workspace.start_launcher("").expect_exit(1, "seed 1 differs");
-    assert!(!workspace.get_path("run/launch-3").exists(), "nodes ran with the other seed");
+    assert!(!workspace.get_path("run/launch-2").exists(), "nodes ran with the other values");
     workspace.remove_file(CHANGED_SEED_FILE);
     workspace.create_file(NO_INPUT_FILE);
     workspace.start_launcher("").expect_exit(1, "actor 1/0 26 fewer messages");
     workspace.remove_file(NO_INPUT_FILE);
     workspace.create_file(CHANGED_INPUT_FILE);
-    workspace.start_launcher("").expect_exit(1, "the first 25 input messages to actor 1/10 differ");
+    workspace.start_launcher("").expect_exit(1, "the first 1 input messages to actor 1/0 differ");
     workspace.remove_file(CHANGED_INPUT_FILE);
     workspace.expect_complete_run(vec![workspace.start_launcher("")]);
 }

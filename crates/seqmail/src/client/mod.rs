@@ -116,11 +116,13 @@ impl Client {
     ///
     /// The read is linearizable. An accepted message shows once its turn has committed, which is
     /// later than its acceptance.
+    #[track_caller]
     pub fn read<A: Actor>(&self, address: Address<A>) -> Result<Option<A>, ClientError> {
         Ok(self.read_many(&[address])?.pop().flatten())
     }
 
     /// Reads all shards in parallel. Each read is linearizable; together they are not a snapshot.
+    #[track_caller]
     pub fn read_many<A: Actor>(
         &self,
         addresses: &[Address<A>],
@@ -138,6 +140,7 @@ impl Client {
     /// Like [`Client::read_many`], for actors of any type. [`App::render_state`] decodes a result.
     ///
     /// A read of a group that waits for its graph times out. [`Client::check_placed`] tells at once.
+    #[track_caller]
     pub fn read_saved_states(
         &self,
         actors: impl IntoIterator<Item = ActorId>,
@@ -147,11 +150,13 @@ impl Client {
 
     /// Returns how many messages `actor` has had accepted and has handled: in total, and for each
     /// pair with a client.
+    #[track_caller]
     pub fn get_pair_counts(&self, actor: impl Into<ActorId>) -> Result<PairCounts, ClientError> {
         Ok(self.get_many_pair_counts(&[actor.into()])?.pop().unwrap_or_default())
     }
 
     /// Like [`Client::get_pair_counts`], for many actors in parallel.
+    #[track_caller]
     pub fn get_many_pair_counts(&self, actors: &[ActorId]) -> Result<Vec<PairCounts>, ClientError> {
         let values = self.read_values(actors.to_vec(), ReadKind::PairCounts)?;
         let decode = |(&actor, value): (&ActorId, Option<Bytes>)| {

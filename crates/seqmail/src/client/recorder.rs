@@ -1,5 +1,6 @@
 //! Lets a program that runs again after a failure get the results of its earlier reads.
 
+use std::panic::Location;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -14,10 +15,12 @@ pub trait CallRecorder: Send + Sync {
     /// Whether a read on the current thread goes through `record_read`.
     fn is_recording(&self) -> bool;
 
-    /// Returns the result of `read`, or the one that was recorded for the same `arguments`.
+    /// Returns the result of `read`, or the one that was recorded for the same `arguments` and
+    /// `location`, which is the caller's.
     fn record_read(
         &self,
         arguments: &[u8],
+        location: &Location,
         read: &mut dyn FnMut() -> Result<Vec<u8>, ClientError>,
     ) -> Result<Vec<u8>, ClientError>;
 
@@ -31,6 +34,7 @@ impl Client {
         self.recorder = Some(recorder);
     }
 
+    #[track_caller]
     pub(super) fn read_values(
         &self,
         actors: Vec<ActorId>,
@@ -41,9 +45,11 @@ impl Client {
             return self.fetch_values(actors, kind);
         };
         let mut fetched = None;
-        let recorded = recorder.record_read(&encode_value(&(kind, &actors)), &mut || {
-            Ok(encode_value(fetched.insert(self.fetch_values(actors.clone(), kind)?)))
-        })?;
+        let recorded = recorder.record_read(
+            &encode_value(&(kind, &actors)),
+            Location::caller(),
+            &mut || Ok(encode_value(fetched.insert(self.fetch_values(actors.clone(), kind)?))),
+        )?;
         fetched
             .map_or_else(|| decode_value(&recorded), Ok)
             .map_err(|error| ClientError::Recording(format!("a recorded read is invalid: {error}")))

@@ -170,7 +170,9 @@ mod tests {
         assert_eq!(fs::read(&path).unwrap(), b"first");
 
         let (status, message) = (Status::Interrupted, String::new());
-        second.publish(&Outcome { status, message, is_cluster_needed: false }).unwrap();
+        second
+            .publish(&Outcome { status, message, is_cluster_needed: false, checkpoint: None })
+            .unwrap();
         revoke_earlier_drivers(directory, DriverId { launch: 2, term: 0 }).unwrap();
         assert!(second.writer.remove_entry(&path).is_err());
         assert!(start_driver(directory, 3).is_none());

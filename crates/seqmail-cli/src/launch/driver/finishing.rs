@@ -59,10 +59,13 @@ impl Driver {
         &self,
         change: impl FnOnce(&Client) -> Result<(), CheckpointError>,
     ) -> Result<()> {
+        // Another thread ends a launch that is asked to stop.
+        poll_until(|| self.wait_for_foreign_stop())?;
         let _guard = self.lock_ending();
         retry_storage_errors(|| self.launch.directory.check_storage())?;
         ensure!(self.launch.directory.read::<Outcome>()?.is_none(), "the launch has ended");
-        Ok(change(&self.client)?)
+        change(&self.client)?;
+        self.clear_own_stop()
     }
 }
 

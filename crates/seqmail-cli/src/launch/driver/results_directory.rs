@@ -10,11 +10,15 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 
 use super::fence::{self, DriverId};
+use crate::launch::origin::read_origin;
+use crate::launch::parameters::has_run_record;
 use crate::launch::records::{LaunchDirectory, RESULTS_DIRECTORY_NAME};
-use crate::launch::shared_file::{create_directory, sync_parent};
+use crate::launch::shared_file::{
+    create_directory, list_names, list_numbers, read_text, sync_parent,
+};
 
 pub struct ResultsDirectory {
     launch: LaunchDirectory,
@@ -43,24 +47,57 @@ impl ResultsDirectory {
             return Ok(());
         }
         let source = find_results(run_directory)?;
+        let (link, published) = (get_link_path(run_directory), self.get_published_path());
         // An earlier attempt may have failed after it set the link.
         if source != self.path {
             writer.remove_entry(&self.path)?;
             create_directory(&self.path)?;
-            copy_tree(&source, &self.path, copy_file)
-                .with_context(|| format!("cannot copy {}", source.display()))?;
+            // A directory beside the link is newer than the copy, or is the user's.
+            if source != published && !published.is_symlink() {
+                self.add_files(&published)?;
+            }
+            self.add_files(&source)?;
+            if !source.try_exists()? && !has_run_record(run_directory)? {
+                self.import_origin_files()?;
+            }
         }
-        let (link, published) = (get_link_path(run_directory), self.get_published_path());
         writer.replace_symlink(&link, self.path.file_name().expect("it has a name").as_ref())?;
         if !published.is_symlink() {
             writer.remove_entry(&published)?;
         }
         writer.replace_symlink(&published, self.path.strip_prefix(run_directory)?)?;
+        if read_text(&self.get_export_marker())?.is_some() {
+            self.remove_export()?;
+        }
         for earlier in self.id.list_earlier(run_directory)? {
             writer.remove_entry(&earlier.get_path(run_directory, SUFFIX))?;
         }
         *is_current = true;
         Ok(())
+    }
+
+    /// Has `export` fill `export/`. Entries that are in its way, and so are not a driver's, move to
+    /// `export/earlier-N/`.
+    pub fn write_export(&self, export: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+        let directory = self.path.join(EXPORT_DIRECTORY_NAME);
+        let names = EXPORT_ENTRY_NAMES.into_iter();
+        let names: Vec<_> =
+            names.filter(|name| directory.join(name).symlink_metadata().is_ok()).collect();
+        if !names.is_empty() {
+            let number = list_numbers(&directory, "earlier-", "")?.pop_last().unwrap_or(0) + 1;
+            let target = directory.join(format!("earlier-{number}"));
+            create_directory(&target)?;
+            for name in names {
+                fs::rename(directory.join(name), target.join(name))
+                    .with_context(|| format!("cannot write {}", target.display()))?;
+                tracing::warn!("results/export/{name} has moved to earlier-{number}/{name}");
+            }
+        }
+        self.launch.writer.replace_bytes(&self.get_export_marker(), b"")?;
+        export(&directory).inspect_err(|_| {
+            // Otherwise the next driver does it.
+            let _ = self.remove_export();
+        })
     }
 
     /// Makes `results` a durable directory with this driver's files. Call it after `take_over`.
@@ -72,6 +109,9 @@ impl ResultsDirectory {
         let tree = staging.path().join(RESULTS_DIRECTORY_NAME);
         (fs::create_dir(&tree).and_then(|()| copy_tree(&self.path, &tree, link_file)))
             .with_context(describe_failure)?;
+        if !published.is_symlink() {
+            copy_tree(&published, &tree, link_file).with_context(describe_failure)?;
+        }
         writer.remove_entry(&published)?;
         (fs::rename(&tree, &published).and_then(|()| sync_parent(&published)))
             .with_context(describe_failure)
@@ -83,6 +123,48 @@ impl ResultsDirectory {
         self.launch.writer.remove_entry(&link)?;
         sync_parent(&link)?;
         self.launch.writer.remove_entry(&self.path)
+    }
+
+    /// While it exists, the export's entries in the current results are a driver's.
+    fn get_export_marker(&self) -> PathBuf {
+        fence::get_directory(&self.launch.run_directory).join("exporting")
+    }
+
+    fn remove_export(&self) -> Result<()> {
+        self.remove_export_entries()?;
+        let marker = self.get_export_marker();
+        self.launch.writer.remove_entry(&marker)?;
+        Ok(sync_parent(&marker)?)
+    }
+
+    fn remove_export_entries(&self) -> Result<()> {
+        let directory = self.path.join(EXPORT_DIRECTORY_NAME);
+        for name in directory.is_dir().then(|| list_names(&directory)).transpose()?.iter().flatten()
+        {
+            if EXPORT_ENTRY_NAMES.contains(&name.as_str()) || name.starts_with(".partial-") {
+                self.launch.writer.remove_entry(&directory.join(name))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Copies the results of the run that this one continues, without its export. They are newer
+    /// than its checkpoint, so they have every output that was acknowledged by then.
+    fn import_origin_files(&self) -> Result<()> {
+        let Some(origin) = read_origin(&self.launch.run_directory)? else { return Ok(()) };
+        let directory = &origin.run_directory;
+        ensure!(directory.try_exists()?, "--from {} has been removed", directory.display());
+        let mut source = None;
+        // A new driver of a running source removes the copy that is being read.
+        while source != Some(find_results(directory)?) {
+            self.add_files(source.insert(find_results(directory)?))?;
+        }
+        self.remove_export_entries()
+    }
+
+    fn add_files(&self, source: &Path) -> Result<()> {
+        copy_tree(source, &self.path, copy_file)
+            .with_context(|| format!("cannot copy {}", source.display()))
     }
 }
 
@@ -102,12 +184,14 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
 }
 
 const SUFFIX: &str = "results";
+const EXPORT_DIRECTORY_NAME: &str = "export";
+const EXPORT_ENTRY_NAMES: [&str; 3] = ["states", "outputs", "run.json"];
 
 fn get_link_path(run_directory: &Path) -> PathBuf {
     fence::get_directory(run_directory).join(RESULTS_DIRECTORY_NAME)
 }
 
-/// Fills the directory `target`, durably. It skips what a hook removes meanwhile.
+/// Adds the entries that the directory `target` lacks, durably. It skips what a hook removes meanwhile.
 fn copy_tree(
     source: &Path,
     target: &Path,
@@ -115,7 +199,10 @@ fn copy_tree(
 ) -> io::Result<()> {
     let copy_entry = |source: &Path, target: &Path| {
         let file_type = source.symlink_metadata()?.file_type();
-        if file_type.is_dir() {
+        if let Ok(existing) = target.symlink_metadata() {
+            let is_merged = existing.is_dir() && file_type.is_dir();
+            if is_merged { copy_tree(source, target, copy) } else { Ok(()) }
+        } else if file_type.is_dir() {
             fs::create_dir(target).and_then(|()| copy_tree(source, target, copy))
         } else if file_type.is_symlink() {
             symlink(fs::read_link(source)?, target)

@@ -9,13 +9,15 @@ use crc_fast::crc32_iscsi;
 use seqmail::ActorId;
 use serde::{Deserialize, Serialize};
 
-pub const HEADER: &[u8] = b"seqmail input digests, version 2\n";
+pub const HEADER: &[u8] = b"seqmail input digests, version 3\n";
+const VERSION_2_HEADER: &[u8] = b"seqmail input digests, version 2\n";
 const VERSION_1_HEADER: &[u8] = b"seqmail input digests, version 1\n";
 
 /// Stored as its length, its checksum and its `postcard` encoding.
 #[derive(Serialize, Deserialize)]
 pub enum Entry<'a> {
     Digest(ActorId, Prefix),
+    /// Only in version 2.
     Value(ValueKey, &'a [u8]),
     /// The valid length of the previous file, whose values later input may depend on.
     Predecessor {
@@ -24,6 +26,48 @@ pub enum Entry<'a> {
     },
     /// That many messages were accepted under `verify_input = false`, which stored no digests.
     Unverified(ActorId, u64),
+    /// Each file has one from version 3 on.
+    Hook(HookVersion),
+    /// The hook has repeated all accepted input, with this many messages. From there on, this file
+    /// replaces the calls of the earlier ones. Without this entry, its own calls do not count.
+    ReplayEnd {
+        message_count: u64,
+    },
+    Call {
+        position: Position,
+        key: CallKey,
+        is_failure: bool,
+        value: &'a [u8],
+    },
+    /// A condition has held, after the waiting thread had sent each recipient that many messages.
+    Wait(Position, Vec<(ActorId, u64)>),
+}
+
+/// The digests of what decides a hook's calls.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HookVersion {
+    pub code: u64,
+    /// Of the `[application]` section that `on_start` gets.
+    pub parameters: u64,
+}
+
+/// The messages before a call, in any order across recipients.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Position {
+    pub message_count: u64,
+    /// The sum of a hash of each message's recipient and count.
+    pub set_digest: u64,
+}
+
+/// Tells apart the calls at one position, of which some, such as timed progress reports, are not
+/// made by every driver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CallKey {
+    pub argument_digest: u64,
+    /// Comparable only within one `HookVersion::code`.
+    pub site_digest: u64,
+    /// The calls of `wait_until` and `receive` since the last message.
+    pub wait_count: u64,
 }
 
 /// The first `count` messages to one recipient.
@@ -33,7 +77,7 @@ pub struct Prefix {
     pub digest: u32,
 }
 
-/// Identifies a call in a way that other calls, such as timed progress reports, do not change.
+/// Identifies a call in version 2.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ValueKey {
     /// The input messages before the call.
@@ -67,7 +111,8 @@ pub fn read_entries(path: &Path, mut visit: impl FnMut(u64, Entry)) -> Result<u6
             visit_version_1_records(&body, |entry| visit(0, entry));
             return Ok(offset);
         }
-        ensure!(header == HEADER, "expected the header \"{}\"", HEADER.escape_ascii());
+        let is_known = [HEADER, VERSION_2_HEADER].contains(&header.as_slice());
+        ensure!(is_known, "expected the header \"{}\"", HEADER.escape_ascii());
         while let Some(entry) = read_entry(&mut reader, &mut body)? {
             visit(offset, entry);
             offset += (FRAME_HEADER_BYTES + body.len()) as u64;
@@ -84,7 +129,7 @@ pub fn read_value(path: &Path, offset: u64) -> Result<Vec<u8>> {
         let mut file = File::open(path)?;
         file.seek(SeekFrom::Start(offset))?;
         match read_entry(&mut BufReader::new(file), &mut Vec::new())? {
-            Some(Entry::Value(_, value)) => Ok(value.to_vec()),
+            Some(Entry::Value(_, value) | Entry::Call { value, .. }) => Ok(value.to_vec()),
             _ => anyhow::bail!("the value at offset {offset} is damaged"),
         }
     };

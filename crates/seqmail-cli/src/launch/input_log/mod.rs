@@ -2,10 +2,13 @@
 //!
 //! Before each new send, the driver syncs the values that the hook has observed, and a digest of
 //! all of that recipient's input so far. The next driver returns those values again, and compares
-//! the digest at the accepted count with that of the messages that it skips. Each driver has its
-//! own file, because a replaced one may still be writing, and a later file overrides an earlier one.
+//! the digests with those of the messages that it skips (`replay.rs`). Each driver has its own
+//! file, because a replaced one may still be writing, and a later file overrides an earlier one.
 
+mod earlier;
 mod file;
+mod matching;
+mod replay;
 #[cfg(test)]
 mod tests;
 
@@ -13,13 +16,17 @@ use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::thread::{self, ThreadId};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use crc_fast::{CrcAlgorithm, Digest, checksum};
 use seqmail::ActorId;
 
-pub use self::file::ValueKey;
-use self::file::{Entry, HEADER, Prefix, read_entries, read_value};
+use self::earlier::EarlierFiles;
+pub use self::file::HookVersion;
+use self::file::{CallKey, Entry, HEADER, Position, Prefix, read_entries, read_value};
+use self::replay::Replay;
+use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory, list_numbers};
 
 pub struct InputLog {
@@ -30,43 +37,89 @@ pub struct InputLog {
     unsynced: Vec<u8>,
     /// What this run of the hook has sent to each recipient, skipped messages included.
     prefixes: HashMap<ActorId, Prefix>,
-    message_count: u64,
-    earlier: EarlierFiles,
-    has_unverified_input: bool,
-    /// The accepted messages that the hook has not repeated yet.
-    skip_count: u64,
-    /// Since the last message: the calls for each argument digest, and the size of their values.
-    repeat_counts: HashMap<u64, u64>,
+    position: Position,
+    /// Until the hook has repeated all accepted input.
+    replay: Option<Replay>,
+    /// Fails every later call, so that a hook cannot catch it and go on.
+    error: Option<String>,
+    /// For each thread, the count of its last message to each recipient since its last wait.
+    unawaited_counts: HashMap<ThreadId, HashMap<ActorId, u64>>,
+    /// By recipient, or under `None` in a run that release `606d2c2` has numbered across them.
+    request_counts: HashMap<Option<ActorId>, u64>,
+    has_version_2_messages: bool,
+    /// Since the last message: the waits, and the size of the calls' values.
+    wait_count: u64,
     value_bytes: usize,
     total_value_bytes: usize,
 }
 
+#[derive(Clone, Copy, Default)]
+pub struct Hook {
+    pub version: HookVersion,
+    /// Whether `on_start` has another `[application]` than in the run that this one continues.
+    pub has_changed_parameters: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CallKind {
+    Read,
+    Record,
+    /// A `run.request` within the input of release `1e97fc6`, which had only the client's.
+    Version1Request,
+}
+
+/// A call that has no recorded result, and runs.
+#[derive(Debug)]
+pub struct LiveCall(Position, CallKey);
+
+/// The encoded value, or the encoded error.
+pub type CallResult = Result<Vec<u8>, Vec<u8>>;
+
+impl CallKind {
+    fn get_name(self) -> &'static str {
+        match self {
+            Self::Read => "a read",
+            Self::Record => "run.record",
+            Self::Version1Request => "run.request",
+        }
+    }
+}
+
 impl InputLog {
     /// Fails unless it finds a digest for each of `accepted_counts`. With `may_lack_digests`, a run
-    /// that has no file of the current version needs none.
+    /// that has only files of version 1 needs none. Call it on the thread that runs the hook.
     pub fn open(
         directory: &Path,
         writer: &Writer,
         accepted_counts: &HashMap<ActorId, u64>,
         may_lack_digests: bool,
+        hook: Hook,
     ) -> Result<Self> {
         create_directory(directory)?;
         let mut earlier = EarlierFiles::read(directory, accepted_counts)?;
         let (last_number, byte_count) = earlier.lengths.pop_last().unwrap_or_default();
         let mut content = HEADER.to_vec();
         Entry::Predecessor { number: last_number, byte_count }.append_to(&mut content);
-        let missing: BTreeMap<_, _> = (accepted_counts.iter())
-            .filter(|(recipient, count)| **count > 0 && !earlier.digests.contains_key(*recipient))
+        Entry::Hook(hook.version).append_to(&mut content);
+        let missing: BTreeMap<_, _> = (earlier.recipients.iter())
+            .filter(|(_, input)| input.last_digest.is_none() && !input.is_unverified)
+            .map(|(recipient, input)| (*recipient, input.accepted_count))
+            .filter(|(_, count)| *count > 0)
             .collect();
-        for (&recipient, &count) in missing {
+        for (recipient, count) in missing {
             ensure!(
-                may_lack_digests && !earlier.has_current_version,
+                may_lack_digests && !earlier.has_predecessor_entry,
                 "{} has no digest of the {count} input messages that actor {recipient} has \
                  accepted, so a file in it is damaged or missing. Restore it",
                 directory.display()
             );
             Entry::Unverified(recipient, count).append_to(&mut content);
-            earlier.digests.insert(recipient, None);
+            earlier.add_unverified_input(recipient, count);
+        }
+        let has_version_2_messages = earlier.has_version_2_messages;
+        let replay = Replay::start(earlier, hook);
+        if replay.is_none() {
+            Entry::ReplayEnd { message_count: 0 }.append_to(&mut content);
         }
         let number = last_number + 1;
         let path = build_path(directory, number);
@@ -77,71 +130,134 @@ impl InputLog {
             synced_bytes: content.len() as u64,
             unsynced: Vec::new(),
             prefixes: HashMap::new(),
-            message_count: 0,
-            has_unverified_input: earlier.digests.values().any(Option::is_none),
-            earlier,
-            skip_count: accepted_counts.values().sum(),
-            repeat_counts: HashMap::new(),
+            position: Position::default(),
+            replay,
+            error: None,
+            unawaited_counts: HashMap::new(),
+            request_counts: HashMap::new(),
+            has_version_2_messages,
+            wait_count: 0,
             value_bytes: 0,
             total_value_bytes: 0,
         })
     }
 
+    /// Whether any driver may have sent a message.
+    pub fn has_messages(directory: &Path) -> Result<bool> {
+        let mut has_messages = false;
+        let numbers =
+            directory.exists().then(|| list_numbers(directory, "", SUFFIX)).transpose()?;
+        for number in numbers.into_iter().flatten() {
+            read_entries(&build_path(directory, number), |_, entry| {
+                has_messages |= matches!(entry, Entry::Digest(..) | Entry::Unverified(..));
+            })?;
+            if has_messages {
+                break;
+            }
+        }
+        Ok(has_messages)
+    }
+
     /// Fails if the recipient's messages up to this one differ from those that were accepted.
     pub fn verify_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
-        let prefix = self.extend_prefix(recipient, payload)?;
-        self.skip_count = self.skip_count.saturating_sub(1);
-        let accepted = self.earlier.digests.get(&recipient).copied().flatten();
-        ensure!(
-            accepted.is_none_or(|accepted| accepted.count != prefix.count || accepted == prefix),
-            "the first {} input messages to actor {recipient} differ from those that it has \
-             accepted. Restore the input files, or pass another --run-dir. The hook must seed its \
-             random numbers, take any other varying value from run.record, and send no type whose \
-             encoding varies, such as a HashMap. After --from, send changed parameters from \
-             on_continue",
-            prefix.count
-        );
-        Ok(())
+        self.add_message(recipient, payload).map(drop)
     }
 
     /// Call it, and then `sync_file`, before the message is sent.
     pub fn record_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
-        let prefix = self.extend_prefix(recipient, payload)?;
+        let prefix = self.add_message(recipient, payload)?;
         Entry::Digest(recipient, prefix).append_to(&mut self.unsynced);
         Ok(())
     }
 
-    pub fn start_call(&mut self, arguments: &[u8]) -> ValueKey {
-        let argument_digest = checksum(CrcAlgorithm::Crc64Nvme, arguments);
-        let count = self.repeat_counts.entry(argument_digest).or_default();
-        *count += 1;
-        ValueKey { message_count: self.message_count, argument_digest, repeat_count: *count - 1 }
-    }
-
-    /// Returns an earlier driver's value only if accepted input follows it. Any other may be from
+    /// Returns an earlier driver's result only if accepted input follows it. Any other may be from
     /// after the checkpoint that was restored, and nothing depends on it.
-    pub fn find_value(&self, key: ValueKey) -> Result<Option<Vec<u8>>> {
-        if self.skip_count == 0 {
-            return Ok(None);
-        }
-        let Some(&(number, offset)) = self.earlier.values.get(&key) else {
-            ensure!(
-                !self.has_unverified_input,
-                "the input hook reads a value that was not recorded, and the input that follows \
-                 it was accepted under launch.verify_input = false, so it cannot be repeated \
-                 safely. Remove the read, or pass another --run-dir"
-            );
-            return Ok(None);
+    pub fn start_call(
+        &mut self,
+        kind: CallKind,
+        arguments: &[u8],
+        site_digest: u64,
+    ) -> Result<Result<CallResult, LiveCall>> {
+        let argument_digest = compute_digest(arguments);
+        let key = CallKey { argument_digest, site_digest, wait_count: self.wait_count };
+        let Some(call) = self.check_replay(|replay| replay.find_call(key, kind))?.flatten() else {
+            return Ok(Err(LiveCall(self.position, key)));
         };
-        read_value(&build_path(&self.directory, number), offset).map(Some)
+        let path = build_path(&self.directory, call.file_number);
+        let value = retry_storage_errors(|| read_value(&path, call.offset));
+        let value = value.inspect_err(|error| self.error = Some(format!("{error:#}")))?;
+        Ok(Ok(if call.is_failure { Err(value) } else { Ok(value) }))
     }
 
-    /// The value is written with the next message, so a hook that sends no more stores nothing.
-    pub fn record_value(&mut self, key: ValueKey, value: &[u8]) {
+    /// The result is written with the next message, so a hook that sends no more stores nothing.
+    pub fn record_result(
+        &mut self,
+        LiveCall(position, key): LiveCall,
+        result: Result<&[u8], &[u8]>,
+    ) {
+        let (Ok(value) | Err(value)) = result;
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
-            Entry::Value(key, value).append_to(&mut self.unsynced);
+            let is_failure = result.is_err();
+            Entry::Call { position, key, is_failure, value }.append_to(&mut self.unsynced);
         }
+    }
+
+    /// Returns false while the call `name` must wait for other threads to repeat accepted input.
+    /// `needs_own_messages` says that it cannot end before this thread's messages are sent.
+    pub fn check_wait(&mut self, name: &str, needs_own_messages: bool) -> Result<bool> {
+        Ok(self.check_replay(|replay| replay.check_wait(name, needs_own_messages))?.unwrap_or(true))
+    }
+
+    /// Call it for each `wait_until`. Returns whether an earlier driver has completed that wait.
+    pub fn start_wait(&mut self) -> bool {
+        self.count_wait();
+        let is_skipped = self.replay.as_mut().is_some_and(Replay::skip_wait);
+        if is_skipped {
+            self.unawaited_counts.remove(&thread::current().id());
+        }
+        is_skipped
+    }
+
+    pub fn count_wait(&mut self) {
+        self.wait_count += 1;
+    }
+
+    /// Call it once the condition of a `wait_until` holds.
+    pub fn record_wait(&mut self) {
+        if let Some(counts) = self.unawaited_counts.remove(&thread::current().id()) {
+            Entry::Wait(self.position, counts.into_iter().collect()).append_to(&mut self.unsynced);
+        }
+    }
+
+    /// Returns the number for a request's reply, or `None` for a [`CallKind::Version1Request`].
+    pub fn start_request(&mut self, recipient: ActorId) -> Option<u64> {
+        let sent_count = self.prefixes.get(&recipient).map_or(0, |prefix| prefix.count);
+        if self
+            .replay
+            .as_ref()
+            .is_some_and(|replay| replay.is_version_1_request(recipient, sent_count))
+        {
+            return None;
+        }
+        let scope = Some(recipient).filter(|_| !self.has_version_2_messages);
+        let count = self.request_counts.entry(scope).or_default();
+        *count += 1;
+        Some(scope.map_or(*count - 1, |recipient| hash_message(recipient, *count)))
+    }
+
+    /// Returns the number of messages so far, while the hook is repeating accepted input.
+    pub fn get_replay_progress(&self) -> Option<u64> {
+        self.replay.as_ref().map(|_| self.position.message_count)
+    }
+
+    /// Fails the replay, which the call `name` keeps from going on.
+    pub fn fail_replay(&mut self, name: &str) -> Result<()> {
+        self.check_replay(|replay| Err::<(), _>(replay.build_order_error(name))).map(drop)
+    }
+
+    pub fn check_error(&self) -> Result<()> {
+        self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
     }
 
     pub fn get_unsynced_bytes(&self) -> usize {
@@ -161,13 +277,38 @@ impl InputLog {
         Ok(())
     }
 
+    fn check_replay<T>(
+        &mut self,
+        check: impl FnOnce(&mut Replay) -> Result<T>,
+    ) -> Result<Option<T>> {
+        self.check_error()?;
+        let result = self.replay.as_mut().map(check).transpose();
+        result.inspect_err(|error| self.error = Some(format!("{error:#}")))
+    }
+
+    fn add_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<Prefix> {
+        let prefix = self.extend_prefix(recipient, payload)?;
+        let position = Position {
+            message_count: self.position.message_count + 1,
+            set_digest: self
+                .position
+                .set_digest
+                .wrapping_add(hash_message(recipient, prefix.count)),
+        };
+        (self.position, self.wait_count) = (position, 0);
+        let counts = self.unawaited_counts.entry(thread::current().id()).or_default();
+        counts.insert(recipient, prefix.count);
+        self.check_replay(|replay| replay.add_message(recipient, prefix, position))?;
+        if self.replay.take_if(|replay| replay.is_complete()).is_some() {
+            Entry::ReplayEnd { message_count: position.message_count }
+                .append_to(&mut self.unsynced);
+        }
+        Ok(prefix)
+    }
+
     fn extend_prefix(&mut self, recipient: ActorId, payload: &[u8]) -> Result<Prefix> {
         if self.value_bytes > 0 {
             self.check_value_bytes()?;
-        }
-        self.message_count += 1;
-        if !self.repeat_counts.is_empty() {
-            self.repeat_counts = HashMap::new();
         }
         let prefix = self.prefixes.entry(recipient).or_default();
         let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
@@ -201,48 +342,15 @@ const SUFFIX: &str = ".digests";
 const MAX_VALUE_BYTES: usize = 256 << 20;
 const VALUE_OVERHEAD_BYTES: usize = 32;
 
-#[derive(Default)]
-struct EarlierFiles {
-    /// The prefix that each recipient has accepted, or `None` if it is unverified.
-    digests: HashMap<ActorId, Option<Prefix>>,
-    /// The file's number and the offset.
-    values: HashMap<ValueKey, (u32, u64)>,
-    /// The valid length for each file's number.
-    lengths: BTreeMap<u32, u64>,
-    has_current_version: bool,
+pub fn compute_digest(bytes: &[u8]) -> u64 {
+    checksum(CrcAlgorithm::Crc64Nvme, bytes)
 }
 
-impl EarlierFiles {
-    fn read(directory: &Path, accepted_counts: &HashMap<ActorId, u64>) -> Result<Self> {
-        let mut files = Self::default();
-        for number in list_numbers(directory, "", SUFFIX)? {
-            let mut predecessor = None;
-            let is_accepted = |recipient, count| accepted_counts.get(&recipient) == Some(&count);
-            let visit = |offset, entry: Entry| match entry {
-                Entry::Digest(recipient, prefix) if is_accepted(recipient, prefix.count) => {
-                    files.digests.insert(recipient, Some(prefix));
-                }
-                Entry::Unverified(recipient, count) if is_accepted(recipient, count) => {
-                    files.digests.insert(recipient, None);
-                }
-                Entry::Digest(..) | Entry::Unverified(..) => {}
-                Entry::Value(key, _) => drop(files.values.insert(key, (number, offset))),
-                Entry::Predecessor { number, byte_count } => {
-                    predecessor = Some((number, byte_count));
-                }
-            };
-            let length = read_entries(&build_path(directory, number), visit)?;
-            if let Some((number, expected)) = predecessor
-                && files.lengths.get(&number).copied().unwrap_or_default() < expected
-            {
-                let path = build_path(directory, number);
-                bail!("{} is damaged or missing: it had {expected} valid bytes", path.display());
-            }
-            files.has_current_version |= predecessor.is_some();
-            files.lengths.insert(number, length);
-        }
-        Ok(files)
-    }
+/// Stored, so it must never change. The square removes a CRC's linearity, so that sums differ.
+fn hash_message(recipient: ActorId, count: u64) -> u64 {
+    let words = [u64::from(recipient.group), recipient.key, count].map(u64::to_le_bytes);
+    let square = u128::from(compute_digest(words.as_flattened())).pow(2);
+    (square >> 64) as u64 ^ square as u64
 }
 
 fn build_path(directory: &Path, number: u32) -> PathBuf {

@@ -8,7 +8,7 @@ const RECIPIENT: ActorId = ActorId { group: u16::MAX, key: u64::MAX };
 
 fn open_log(directory: &Path, accepted_count: usize, may_lack_digests: bool) -> Result<InputLog> {
     let counts = [(RECIPIENT, accepted_count as u64)].into();
-    InputLog::open(directory, &Writer::default(), &counts, may_lack_digests)
+    InputLog::open(directory, &Writer::default(), &counts, may_lack_digests, Hook::default())
 }
 
 /// Runs a hook that sends `payloads`, of which `accepted_count` are skipped.
@@ -24,9 +24,9 @@ fn run_hook(directory: &Path, accepted_count: usize, payloads: &[&str]) -> Resul
 fn run_closed_loop(directory: &Path, accepted_count: usize, live: &[u8]) -> Result<Vec<u8>> {
     let (mut log, mut values) = (open_log(directory, accepted_count, false)?, Vec::new());
     for (index, &live_value) in live.iter().enumerate() {
-        let key = log.start_call(b"read");
-        let value = log.find_value(key)?.unwrap_or_else(|| {
-            log.record_value(key, &[live_value]);
+        let value = log.start_call(CallKind::Read, b"read", 0)?.map(Result::unwrap);
+        let value = value.unwrap_or_else(|call| {
+            log.record_result(call, Ok(&[live_value]));
             vec![live_value]
         });
         match index < accepted_count {
@@ -38,9 +38,10 @@ fn run_closed_loop(directory: &Path, accepted_count: usize, live: &[u8]) -> Resu
     log.sync_file().map(|()| values)
 }
 
+/// Damages the last entry but one.
 fn flip_middle_bit(path: &Path) {
     let mut bytes = fs::read(path).unwrap();
-    let index = (HEADER.len() + bytes.len()) / 2;
+    let index = bytes.len() - 30;
     bytes[index] ^= 1;
     fs::write(path, bytes).unwrap();
 }
@@ -50,9 +51,10 @@ fn only_accepted_messages_must_be_repeated() {
     let directory = tempdir().unwrap();
     let directory = directory.path();
     run_hook(directory, 0, &["ab", "c", "d"]).unwrap();
-    for changed in [["xb", "c"], ["c", "ab"], ["a", "bc"]] {
+    for (changed, count) in [(["xb", "c"], 1), (["c", "ab"], 1), (["a", "bc"], 1), (["ab", "x"], 2)]
+    {
         let error = run_hook(directory, 2, &changed).unwrap_err().to_string();
-        assert!(error.starts_with("the first 2 input messages"), "{error}");
+        assert!(error.starts_with(&format!("the first {count} input messages")), "{error}");
     }
     run_hook(directory, 2, &["ab", "c", "e"]).unwrap();
     run_hook(directory, 3, &["ab", "c", "e"]).unwrap();
@@ -94,8 +96,8 @@ fn value_is_replayed_only_if_accepted_input_follows_it() {
 fn values_beyond_the_limit_fail_only_the_next_message() {
     let directory = tempdir().unwrap();
     let mut log = open_log(directory.path(), 0, false).unwrap();
-    let key = log.start_call(b"read");
-    log.record_value(key, &vec![0; MAX_VALUE_BYTES]);
+    let call = log.start_call(CallKind::Read, b"read", 0).unwrap().unwrap_err();
+    log.record_result(call, Ok(&vec![0; MAX_VALUE_BYTES]));
     assert_eq!(log.get_unsynced_bytes(), 0);
     let error = log.record_message(RECIPIENT, b"").unwrap_err().to_string();
     assert!(error.contains("run.record"), "{error}");
@@ -116,8 +118,8 @@ fn run_without_digests_is_adopted_once_and_replays_no_read() {
     let directory = tempdir().unwrap();
     let directory = directory.path();
     let mut log = open_log(directory, 2, true).unwrap();
-    let key = log.start_call(b"read");
-    assert!(log.find_value(key).unwrap_err().to_string().contains("cannot be repeated"));
+    let error = log.start_call(CallKind::Read, b"read", 0).unwrap_err();
+    assert!(error.to_string().contains("cannot be repeated"));
     assert!(open_log(directory, 3, true).is_err());
     run_hook(directory, 2, &["a", "b", "c"]).unwrap();
     assert!(run_hook(directory, 3, &["a", "x", "c"]).is_err());

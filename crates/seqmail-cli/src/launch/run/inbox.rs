@@ -36,14 +36,14 @@ impl Inbox {
         *self = Self::new(self.client.clone(), self.stored_count, store);
     }
 
-    /// Moves the next message to `outputs` or `replies`, if one arrives within `timeout`.
-    pub fn poll_message(&mut self, timeout: Duration) -> Result<()> {
+    /// Moves the next message to `outputs` or `replies`, and returns whether one has arrived within `timeout`.
+    pub fn poll_message(&mut self, timeout: Duration) -> Result<bool> {
         let message = if self.stored_count > 0 {
             let message = self.stored.next().context("a file of stored messages is empty")??;
             self.stored_count -= 1;
             message
         } else {
-            let Some(message) = self.client.receive_timeout(timeout)? else { return Ok(()) };
+            let Some(message) = self.client.receive_timeout(timeout)? else { return Ok(false) };
             self.store.add_output(&self.client, message.clone())?;
             message
         };
@@ -51,6 +51,6 @@ impl Inbox {
             Some((number, reply)) => drop(self.replies.entry(number).or_insert(reply)),
             None => self.outputs.push_back(message),
         }
-        Ok(())
+        Ok(true)
     }
 }

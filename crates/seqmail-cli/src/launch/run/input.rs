@@ -7,13 +7,19 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Result, anyhow, bail};
 use seqmail::{ActorId, Client, PendingSend};
 
+use super::deferred::DeferredMessages;
 use super::recorder::Recorder;
+use crate::launch::input_log::InputLog;
 
 pub struct Input {
     client: Arc<Client>,
     recorder: Arc<Recorder>,
     /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
     pub skip_counts: HashMap<ActorId, u64>,
+    /// Sent once `skip_counts` is empty, so that a hook with other input changes nothing.
+    pub deferred: DeferredMessages,
+    /// Called once the run has input of this hook, before a new message is sent.
+    pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
     /// They wait for the sync of their digests, so that every accepted message has one.
     held_messages: Vec<(ActorId, Vec<u8>)>,
@@ -34,6 +40,8 @@ impl Input {
             client,
             recorder,
             skip_counts: accepted_counts.into_iter().filter(|(_, count)| *count > 0).collect(),
+            deferred: DeferredMessages::default(),
+            on_first_input: None,
             pending_sends: VecDeque::new(),
             held_messages: Vec::new(),
             held_bytes: 0,
@@ -51,8 +59,7 @@ impl Input {
                 if *skip_count == 0 {
                     self.skip_counts.remove(&recipient);
                 }
-                let mut log = self.recorder.lock_log();
-                log.as_mut().map_or(Ok(()), |log| log.verify_message(recipient, payload))
+                self.verify_payload(recipient, payload)
             }
         };
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
@@ -86,6 +93,7 @@ impl Input {
 
     pub fn close(&mut self) -> Result<()> {
         self.flush_sends()?;
+        self.recorder.lock_log().as_ref().map_or(Ok(()), InputLog::check_error)?;
         self.error = Some("only the input hook can send input".to_owned());
         match self.skip_counts.iter().min() {
             Some((recipient, count)) => bail!(
@@ -96,9 +104,23 @@ impl Input {
         }
     }
 
+    fn verify_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+        if let Some(log) = self.recorder.lock_log().as_mut() {
+            log.verify_message(recipient, payload)?;
+        }
+        if !self.skip_counts.is_empty() {
+            return Ok(());
+        }
+        self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
+        mem::take(&mut self.deferred).visit_messages(|recipient, payload| {
+            self.settle_sends(PendingSend::is_resolved)?;
+            self.hold_message(recipient, payload, 0)
+        })
+    }
+
     fn send_new_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
         let mut guard = self.recorder.lock_log();
-        let Some((log, notifier)) = guard.as_mut().zip(self.hold_notifier.as_ref()) else {
+        let Some(log) = guard.as_mut() else {
             drop(guard);
             self.start_send(recipient, payload);
             return Ok(());
@@ -106,11 +128,23 @@ impl Input {
         log.record_message(recipient, payload)?;
         let log_bytes = log.get_unsynced_bytes();
         drop(guard);
-        if self.held_messages.is_empty() {
+        if self.skip_counts.is_empty() {
+            self.on_first_input.take().map_or(Ok(()), |notify| notify())?;
+            return self.hold_message(recipient, payload, log_bytes);
+        } else if log_bytes >= MAX_HELD_BYTES {
+            self.recorder.sync_log()?;
+        }
+        self.deferred.push_message(recipient, payload)
+    }
+
+    fn hold_message(&mut self, recipient: ActorId, payload: &[u8], log_bytes: usize) -> Result<()> {
+        if let Some(notifier) =
+            self.hold_notifier.as_ref().filter(|_| self.held_messages.is_empty())
+        {
             notifier.send(())?;
         }
         self.held_messages.push((recipient, payload.to_vec()));
-        self.held_bytes += payload.len();
+        self.held_bytes += payload.len() + HELD_OVERHEAD_BYTES;
         if self.held_bytes + log_bytes >= MAX_HELD_BYTES {
             self.send_held_messages();
         }
@@ -136,3 +170,4 @@ impl Input {
 
 /// Messages share one sync of their digests, up to this limit.
 const MAX_HELD_BYTES: usize = 4 << 20;
+const HELD_OVERHEAD_BYTES: usize = 16;

@@ -1,10 +1,13 @@
 //! What the application's hooks get: a client, the configuration, and exactly-once input.
 
+mod deferred;
+mod failure;
 mod inbox;
 mod input;
 mod recorder;
 
 use std::borrow::Borrow;
+use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
@@ -16,11 +19,14 @@ use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Receiv
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use self::failure::{decode_failure, encode_failure};
 use self::inbox::Inbox;
 use self::input::Input;
 use self::recorder::{Recorder, check_not_skippable, run_skippable};
-use super::input_log::InputLog;
+use super::input_log::{CallKind, Hook, InputLog};
+use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
+use super::parameters::record_input_config;
 use super::records::LaunchDirectory;
 use super::shared_file::Writer;
 use crate::Config;
@@ -104,6 +110,7 @@ impl Run {
     ///
     /// The input hook runs again from its start after a failure or a checkpoint. It must send each
     /// recipient the same sequence every time, and those that were accepted before are skipped.
+    /// The order across recipients may vary only between two waits, reads, records or requests.
     /// Sends are pipelined and wait for room, so an error may concern an earlier message.
     pub fn send<A: Actor>(&self, recipient: Address<A>, message: &A::Message) -> Result<()> {
         self.send_to(recipient.into(), message)
@@ -133,21 +140,34 @@ impl Run {
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<Received> {
         check_not_skippable()?;
-        let number = self.shared.request_count.fetch_add(1, Ordering::Relaxed);
+        self.wait_for_replay("run.request", false)?;
+        let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
+            Some(Some(number)) => number,
+            Some(None) => return self.repeat_version_1_request(recipient, build_message),
+            None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
+        };
         let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
+        let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
         self.send_to(recipient, build_message(reply_to).borrow())?;
-        self.wait_for_message(|inbox| inbox.replies.remove(&number))
+        self.wait_for_replay("run.request", !is_skipped)?;
+        self.wait_for_message("run.request", |inbox| inbox.replies.remove(&number))
     }
 
     /// For the input hook: waits for the next output to [`Run::INPUT_NAME`]. A hook that runs again
     /// gets the same outputs in the same order, so its input may depend on them.
     pub fn receive(&self) -> Result<Received> {
         check_not_skippable()?;
-        self.wait_for_message(|inbox| inbox.outputs.pop_front())
+        self.wait_for_replay("run.receive", false)?;
+        self.shared.recorder.update_log(InputLog::count_wait);
+        self.wait_for_message("run.receive", |inbox| inbox.outputs.pop_front())
     }
 
     /// For the input hook: returns the result of `compute`, which may vary, as a sensor's does. If
     /// an earlier run of the hook has sent input after this point, it returns that run's result.
+    ///
+    /// An error is returned again too. It keeps its messages, and the type of its root cause if that
+    /// is an `io::Error` or a `ClientError::Timeout`.
+    #[track_caller]
     pub fn record<T: Serialize + DeserializeOwned>(
         &self,
         compute: impl FnOnce() -> Result<T>,
@@ -157,18 +177,40 @@ impl Run {
     }
 
     /// Like [`Run::record`], for a value that is already encoded.
+    #[track_caller]
     pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        self.shared.recorder.record_call(&[], compute)?
+        self.record_result(compute, |error| Some(encode_failure(error)), decode_failure)?
+    }
+
+    /// Like [`Run::record_bytes`], for any error type. An error that `encode_error` declines is not
+    /// recorded. The outer error is that of the record.
+    #[track_caller]
+    pub fn record_result<E>(
+        &self,
+        compute: impl FnOnce() -> Result<Vec<u8>, E>,
+        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
+        decode_error: impl FnOnce(&[u8]) -> E,
+    ) -> Result<Result<Vec<u8>, E>> {
+        let call = (CallKind::Record, &[][..], Location::caller());
+        self.shared.recorder.record_call(call, compute, encode_error, decode_error)
+    }
+
+    /// For an interpreter: `describe_site` tells apart the places in a hook that read or record.
+    pub fn set_call_site_source(&self, describe_site: fn() -> String) {
+        self.shared.recorder.site_source.get_or_init(|| describe_site);
     }
 
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
     /// holds. Returns at once if an earlier run of the hook has sent input after this point.
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
-        let mut input = self.lock_input();
-        input.flush_sends()?;
-        let has_passed = !input.skip_counts.is_empty();
-        drop(input);
-        if has_passed { Ok(()) } else { run_skippable(|| poll_until(condition)) }
+        self.wait_for_replay("run.wait_until", true)?;
+        self.lock_input().flush_sends()?;
+        let recorder = &self.shared.recorder;
+        if !recorder.update_log(InputLog::start_wait).unwrap_or_else(|| self.has_earlier_input()) {
+            run_skippable(|| poll_until(condition))?;
+            recorder.update_log(InputLog::record_wait);
+        }
+        Ok(())
     }
 
     /// Waits until all input is accepted. No more can be sent.
@@ -178,11 +220,17 @@ impl Run {
     }
 
     /// Has the hook's calls recorded, and the skipped messages verified. Call it before the hook.
-    pub(super) fn open_input_log(&self, launch: &LaunchDirectory) -> Result<()> {
+    pub(super) fn open_input_log(&self, launch: &LaunchDirectory, hook: Hook) -> Result<()> {
         let (mut input, config) = (self.lock_input(), self.get_config());
         let may_lack_digests = !config.get_launch_settings().should_verify_input;
         let directory = launch.get_input_directory();
-        let log = InputLog::open(&directory, &launch.writer, &input.skip_counts, may_lack_digests)?;
+        let log =
+            InputLog::open(&directory, &launch.writer, &input.skip_counts, may_lack_digests, hook)?;
+        input.deferred.directory = launch.writer.staging_directory.clone().unwrap_or_default();
+        let (own_launch, own_config) = (launch.clone(), config.clone());
+        input.on_first_input = Some(Box::new(move || {
+            retry_storage_errors(|| record_input_config(&own_launch, &own_config))
+        }));
         *self.shared.recorder.lock_log() = Some(log);
         let store = OutputStore::new(directory.join("received"), launch.writer.clone(), config)?;
         self.lock_inbox().set_store(store);
@@ -208,24 +256,71 @@ impl Run {
         Self { shared, config: Arc::new(config.clone()), previous_config }
     }
 
-    /// Meaningful before the first send.
+    /// Whether accepted input remains that the hook has not repeated.
     pub(super) fn has_earlier_input(&self) -> bool {
         !self.lock_input().skip_counts.is_empty()
     }
 
+    /// Sends the request as that release did, which repeated it in each driver, and records the reply.
+    fn repeat_version_1_request<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+    ) -> Result<Received> {
+        let request = || {
+            let reply =
+                self.get_client().start_request_to(recipient, build_message).wait_for_message()?;
+            anyhow::Ok(postcard::to_stdvec(&(reply.number, reply.sender, &reply.payload))?)
+        };
+        let arguments = format!("request to {recipient}");
+        let call = (CallKind::Version1Request, arguments.as_bytes(), Location::caller());
+        let bytes = self.shared.recorder.record_call(call, request, |_| None, decode_failure)??;
+        let (number, sender, payload): (_, _, Vec<u8>) = postcard::from_bytes(&bytes)?;
+        Ok(Received { number, sender, payload: payload.into() })
+    }
+
+    /// Waits while the call `name` follows new input, which is deferred until other threads have
+    /// repeated the accepted input.
+    fn wait_for_replay(&self, name: &str, needs_own_messages: bool) -> Result<()> {
+        let mut stall = ReplayStall::default();
+        let check = |log: &mut InputLog| log.check_wait(name, needs_own_messages);
+        while self.shared.recorder.update_log(check).transpose()? == Some(false) {
+            thread::sleep(RECEIVE_INTERVAL);
+            self.count_idle_poll(name, &mut stall)?;
+        }
+        Ok(())
+    }
+
     fn wait_for_message(
         &self,
+        name: &str,
         mut take: impl FnMut(&mut Inbox) -> Option<Received>,
     ) -> Result<Received> {
+        let mut stall = ReplayStall::default();
         loop {
             // The message may depend on input that is held, or that has been refused.
             self.lock_input().poll_sends()?;
             let mut inbox = self.lock_inbox();
-            match take(&mut inbox) {
-                Some(message) => return Ok(message),
-                None => inbox.poll_message(RECEIVE_INTERVAL)?,
+            if let Some(message) = take(&mut inbox) {
+                return Ok(message);
+            } else if !inbox.poll_message(RECEIVE_INTERVAL)? {
+                self.count_idle_poll(name, &mut stall)?;
             }
         }
+    }
+
+    /// An earlier driver has passed every point of the replay, so a hook that waits there has changed.
+    fn count_idle_poll(&self, name: &str, stall: &mut ReplayStall) -> Result<()> {
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let check = |log: &mut InputLog| {
+            let progress = log.get_replay_progress();
+            if progress != stall.progress {
+                *stall = ReplayStall { progress, idle_time: Duration::ZERO };
+            }
+            stall.idle_time += RECEIVE_INTERVAL;
+            if stall.idle_time > timeout { log.fail_replay(name) } else { Ok(()) }
+        };
+        self.shared.recorder.update_log(check).unwrap_or(Ok(()))
     }
 
     fn lock_inbox(&self) -> MutexGuard<'_, Inbox> {
@@ -252,6 +347,12 @@ const INPUT_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 /// The messages of this long share one sync of their digests.
 const MAX_HOLD_TIME: Duration = Duration::from_millis(10);
 const RECEIVE_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+struct ReplayStall {
+    progress: Option<u64>,
+    idle_time: Duration,
+}
 
 struct Shared {
     client: Arc<Client>,

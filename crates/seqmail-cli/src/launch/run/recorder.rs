@@ -1,13 +1,15 @@
 //! Decides which of the input hook's calls are recorded for the next driver.
 
 use std::cell::Cell;
+use std::panic::Location;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 
 use anyhow::{Result, ensure};
 use seqmail::{CallRecorder, ClientError};
 
-use crate::launch::input_log::InputLog;
+use super::failure::{decode_failure, encode_failure};
+use crate::launch::input_log::{CallKind, InputLog, compute_digest};
 use crate::launch::outage::retry_storage_errors;
 
 #[derive(Default)]
@@ -15,6 +17,8 @@ pub struct Recorder {
     /// `None` in a test of the hooks. It has its own lock, so that a read never waits for a send.
     log: Mutex<Option<InputLog>>,
     pub is_closed: AtomicBool,
+    /// Describes the current thread's call site, if that is not in Rust.
+    pub site_source: OnceLock<fn() -> String>,
 }
 
 impl Recorder {
@@ -26,25 +30,39 @@ impl Recorder {
         retry_storage_errors(|| self.lock_log().as_mut().map_or(Ok(()), InputLog::sync_file))
     }
 
-    /// The outer error is that of the log.
+    /// Applies `update` to the log, if the current thread's calls are recorded.
+    pub fn update_log<T>(&self, update: impl FnOnce(&mut InputLog) -> T) -> Option<T> {
+        self.lock_log().as_mut().filter(|_| self.is_recording()).map(update)
+    }
+
+    /// The outer error is that of the log. A failure that `encode_error` declines is not recorded.
     pub fn record_call<E>(
         &self,
-        arguments: &[u8],
+        (kind, arguments, location): (CallKind, &[u8], &Location),
         compute: impl FnOnce() -> Result<Vec<u8>, E>,
+        encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
+        decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
-        let mut guard = self.lock_log();
-        let Some(log) = guard.as_mut().filter(|_| self.is_recording()) else {
-            drop(guard);
+        if self.update_log(|_| ()).is_none() {
             return Ok(run_skippable(compute));
-        };
-        let key = log.start_call(arguments);
-        if let Some(value) = retry_storage_errors(|| log.find_value(key))? {
-            return Ok(Ok(value));
         }
-        drop(guard);
-        Ok(run_skippable(compute).inspect(|value| {
-            self.lock_log().iter_mut().for_each(|log| log.record_value(key, value));
-        }))
+        let site = match self.site_source.get() {
+            Some(describe_site) => describe_site(),
+            None => location.to_string(),
+        };
+        let site_digest = compute_digest(site.as_bytes());
+        let call = self.update_log(|log| log.start_call(kind, arguments, site_digest));
+        let call = match call.transpose()? {
+            Some(Ok(result)) => return Ok(result.map_err(|bytes| decode_error(&bytes))),
+            Some(Err(call)) => call,
+            None => return Ok(run_skippable(compute)),
+        };
+        let result = run_skippable(compute);
+        let failure = result.as_ref().err().and_then(encode_error);
+        if let Some(encoded) = result.as_deref().ok().map(Ok).or(failure.as_deref().map(Err)) {
+            self.update_log(|log| log.record_result(call, encoded));
+        }
+        Ok(result)
     }
 }
 
@@ -56,9 +74,19 @@ impl CallRecorder for Recorder {
     fn record_read(
         &self,
         arguments: &[u8],
+        location: &Location,
         read: &mut dyn FnMut() -> Result<Vec<u8>, ClientError>,
     ) -> Result<Vec<u8>, ClientError> {
-        (self.record_call(arguments, read))
+        // Only a timeout can be repeated.
+        let encode_error = |error: &ClientError| {
+            matches!(error, ClientError::Timeout { .. })
+                .then(|| encode_failure(&error.clone().into()))
+        };
+        let decode_error = |bytes: &[u8]| {
+            (decode_failure(bytes).downcast())
+                .unwrap_or_else(|error| ClientError::Recording(error.to_string()))
+        };
+        (self.record_call((CallKind::Read, arguments, location), read, encode_error, decode_error))
             .unwrap_or_else(|error| Err(ClientError::Recording(format!("{error:#}"))))
     }
 

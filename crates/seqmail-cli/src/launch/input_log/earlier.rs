@@ -1,0 +1,230 @@
+//! What the earlier drivers' files say about the accepted input.
+
+use std::collections::{BTreeMap, HashMap};
+use std::mem;
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use crc_fast::crc32_iscsi;
+use seqmail::ActorId;
+
+use super::file::{CallKey, Entry, HookVersion, Position, Prefix, read_entries};
+use super::{SUFFIX, build_path};
+use crate::launch::shared_file::list_numbers;
+
+/// Above this many accepted messages, only every few are compared, and each recipient's last.
+const MAX_DIGEST_COUNT: u64 = 1 << 26;
+
+#[derive(Default)]
+pub struct EarlierFiles {
+    pub recipients: HashMap<ActorId, EarlierInput>,
+    /// By the number of messages before them.
+    pub calls: BTreeMap<u64, EarlierCalls>,
+    /// The hook that has supplied the input from each message count on. Versions 1 and 2 have none.
+    pub hooks: BTreeMap<u64, HookVersion>,
+    /// The valid length for each file's number.
+    pub lengths: BTreeMap<u32, u64>,
+    /// Whether any file has version 2 or later.
+    pub has_predecessor_entry: bool,
+    pub has_version_2_messages: bool,
+    digest_interval: u64,
+}
+
+/// Of one recipient.
+#[derive(Default)]
+pub struct EarlierInput {
+    pub accepted_count: u64,
+    /// The digest at `accepted_count`, if a file has it.
+    pub last_digest: Option<u32>,
+    /// All accepted messages were sent under `verify_input = false`.
+    pub is_unverified: bool,
+    /// The accepted messages from release `1e97fc6`, in which requests were not input.
+    pub version_1_count: u64,
+    /// Up to here, a wait has followed the messages, or their file does not record waits.
+    pub awaited_count: u64,
+    /// Above `accepted_count`, the messages that waited for room while later ones were accepted.
+    pub overtaken_count: u64,
+    /// One for each `digest_interval` messages. 0 is unknown.
+    digests: Vec<u32>,
+}
+
+#[derive(Default)]
+pub struct EarlierCalls {
+    pub calls: Vec<EarlierCall>,
+    /// The `set_digest` of each wait.
+    pub waits: Vec<u64>,
+}
+
+#[derive(Clone, Copy)]
+pub struct EarlierCall {
+    pub key: CallKey,
+    pub source: CallSource,
+    pub is_failure: bool,
+    pub checksum: u32,
+    pub file_number: u32,
+    pub offset: u64,
+}
+
+#[derive(Clone, Copy)]
+pub enum CallSource {
+    /// Its key has only the arguments.
+    Version2 {
+        repeat_count: u64,
+    },
+    Current {
+        set_digest: u64,
+        code: u64,
+    },
+}
+
+/// The state within one file.
+#[derive(Default)]
+struct FileScan {
+    number: u32,
+    predecessor: Option<(u32, u64)>,
+    hook: Option<HookVersion>,
+    /// The calls before `Entry::ReplayEnd`, or `None` after it.
+    provisional_calls: Option<BTreeMap<u64, EarlierCalls>>,
+    /// These count once an accepted message follows them.
+    unaccepted_counts: HashMap<ActorId, u64>,
+    awaited_counts: Vec<(ActorId, u64)>,
+}
+
+impl EarlierFiles {
+    pub fn read(directory: &Path, accepted_counts: &HashMap<ActorId, u64>) -> Result<Self> {
+        let build_input = |accepted_count| EarlierInput { accepted_count, ..Default::default() };
+        let mut files = Self {
+            recipients: accepted_counts
+                .iter()
+                .map(|(id, count)| (*id, build_input(*count)))
+                .collect(),
+            digest_interval: accepted_counts.values().sum::<u64>() / MAX_DIGEST_COUNT + 1,
+            ..Self::default()
+        };
+        for number in list_numbers(directory, "", SUFFIX)? {
+            let mut scan =
+                FileScan { number, provisional_calls: Some(BTreeMap::new()), ..Default::default() };
+            let visit = |offset, entry: Entry| files.add_entry(&mut scan, offset, entry);
+            let length = read_entries(&build_path(directory, number), visit)?;
+            if let Some((number, expected)) = scan.predecessor
+                && files.lengths.get(&number).copied().unwrap_or_default() < expected
+            {
+                let path = build_path(directory, number);
+                bail!("{} is damaged or missing: it had {expected} valid bytes", path.display());
+            }
+            files.has_predecessor_entry |= scan.predecessor.is_some();
+            files.lengths.insert(number, length);
+        }
+        Ok(files)
+    }
+
+    /// Returns the digest of the first `count` accepted messages, if it is known.
+    pub fn get_digest(&self, input: &EarlierInput, count: u64) -> Option<u32> {
+        if count == input.accepted_count {
+            return input.last_digest;
+        }
+        let digest = input.digests.get(self.get_digest_index(count)?)?;
+        Some(*digest).filter(|digest| *digest != 0)
+    }
+
+    pub fn add_unverified_input(&mut self, recipient: ActorId, count: u64) {
+        let input = self.recipients.entry(recipient).or_default();
+        if count <= input.accepted_count {
+            (input.version_1_count, input.awaited_count, input.digests) =
+                (count, count, Vec::new());
+        }
+        if count == input.accepted_count {
+            (input.is_unverified, input.last_digest) = (true, None);
+        }
+    }
+
+    fn get_digest_index(&self, count: u64) -> Option<usize> {
+        count
+            .is_multiple_of(self.digest_interval)
+            .then_some((count / self.digest_interval) as usize)
+    }
+
+    fn add_entry(&mut self, scan: &mut FileScan, offset: u64, entry: Entry) {
+        let file_number = scan.number;
+        let build_call = |key, source, is_failure, value| EarlierCall {
+            key,
+            source,
+            is_failure,
+            checksum: crc32_iscsi(value),
+            file_number,
+            offset,
+        };
+        match entry {
+            Entry::Digest(recipient, prefix) => self.add_digest(scan, recipient, prefix),
+            Entry::Unverified(recipient, count) => self.add_unverified_input(recipient, count),
+            Entry::Predecessor { number, byte_count } => {
+                scan.predecessor = Some((number, byte_count))
+            }
+            Entry::Hook(hook) => scan.hook = Some(hook),
+            Entry::Value(key, value) => {
+                let source = CallSource::Version2 { repeat_count: key.repeat_count };
+                let call_key =
+                    CallKey { argument_digest: key.argument_digest, site_digest: 0, wait_count: 0 };
+                let calls = &mut self.calls.entry(key.message_count).or_default().calls;
+                calls.push(build_call(call_key, source, false, value));
+            }
+            Entry::ReplayEnd { message_count } => {
+                self.calls.split_off(&message_count);
+                self.hooks.split_off(&message_count);
+                self.hooks.insert(message_count, scan.hook.unwrap_or_default());
+                for (count, added) in scan.provisional_calls.take().unwrap_or_default() {
+                    let calls = self.calls.entry(count).or_default();
+                    calls.calls.extend(added.calls);
+                    calls.waits.extend(added.waits);
+                }
+            }
+            Entry::Call { position, key, is_failure, value } => {
+                let code = scan.hook.unwrap_or_default().code;
+                let source = CallSource::Current { set_digest: position.set_digest, code };
+                let call = build_call(key, source, is_failure, value);
+                self.get_calls(scan, position).calls.push(call);
+            }
+            Entry::Wait(position, counts) => {
+                scan.awaited_counts.extend(counts);
+                self.get_calls(scan, position).waits.push(position.set_digest);
+            }
+        }
+    }
+
+    fn get_calls<'a>(
+        &'a mut self,
+        scan: &'a mut FileScan,
+        position: Position,
+    ) -> &'a mut EarlierCalls {
+        let calls = scan.provisional_calls.as_mut().unwrap_or(&mut self.calls);
+        calls.entry(position.message_count).or_default()
+    }
+
+    fn add_digest(&mut self, scan: &mut FileScan, recipient: ActorId, prefix: Prefix) {
+        let (Prefix { count, digest }, index) = (prefix, self.get_digest_index(prefix.count));
+        self.has_version_2_messages |= scan.predecessor.is_some() && scan.hook.is_none();
+        let input = self.recipients.get_mut(&recipient);
+        let Some(input) = input.filter(|input| (1..=input.accepted_count).contains(&count)) else {
+            scan.unaccepted_counts.insert(recipient, count);
+            return;
+        };
+        if count == input.accepted_count {
+            (input.is_unverified, input.last_digest) = (false, Some(digest));
+        } else if let Some(index) = index {
+            input.digests.resize(input.digests.len().max(index + 1), 0);
+            input.digests[index] = digest;
+        }
+        input.version_1_count =
+            if scan.predecessor.is_none() { count } else { input.version_1_count.min(count - 1) };
+        input.awaited_count =
+            if scan.hook.is_none() { count } else { input.awaited_count.min(count - 1) };
+        if !scan.unaccepted_counts.is_empty() {
+            for (recipient, count) in mem::take(&mut scan.unaccepted_counts) {
+                self.recipients.entry(recipient).or_default().overtaken_count = count;
+            }
+        }
+        for (recipient, count) in scan.awaited_counts.drain(..) {
+            self.recipients.entry(recipient).or_default().awaited_count = count;
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Checks a hook against the earlier drivers' files, until it has repeated all accepted input.
+//!
+//! Nothing new is sent meanwhile, so an error here leaves the run as it was. The order across
+//! recipients is free, except around a call that observes the cluster or returns a recorded value.
+
+use std::collections::HashMap;
+use std::thread::{self, ThreadId};
+
+use anyhow::{Result, anyhow, bail, ensure};
+use seqmail::ActorId;
+
+use super::earlier::{EarlierCall, EarlierFiles};
+use super::file::{CallKey, HookVersion, Position, Prefix};
+use super::matching::CallMatcher;
+use super::{CallKind, Hook};
+
+pub struct Replay {
+    earlier: EarlierFiles,
+    hook: Hook,
+    /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
+    remaining_counts: HashMap<ActorId, u64>,
+    remaining_version_1_count: u64,
+    has_unverified_input: bool,
+    position: Position,
+    matcher: CallMatcher,
+    main_thread: ThreadId,
+    /// Of each thread that has sent a message.
+    threads: HashMap<ThreadId, ThreadState>,
+    /// The first message that no earlier driver has sent before its last accepted one.
+    inserted_message: Option<(ActorId, u64)>,
+    /// An earlier driver has made a call after other messages than this one had sent by then.
+    has_other_order: bool,
+    /// A call had no recorded value, and ran.
+    has_live_call: bool,
+}
+
+#[derive(Default)]
+struct ThreadState {
+    has_deferred_message: bool,
+    has_inserted_message: bool,
+    /// Since its last wait, it has repeated a message after which no earlier wait has ended.
+    has_unawaited_message: bool,
+}
+
+impl Replay {
+    /// Returns `None` if no input has been accepted.
+    pub fn start(earlier: EarlierFiles, hook: Hook) -> Option<Self> {
+        let inputs = || earlier.recipients.iter().filter(|(_, input)| input.accepted_count > 0);
+        let mut replay = Self {
+            remaining_counts: inputs().map(|(id, input)| (*id, input.accepted_count)).collect(),
+            remaining_version_1_count: inputs().map(|(_, input)| input.version_1_count).sum(),
+            has_unverified_input: inputs().any(|(_, input)| input.is_unverified),
+            earlier,
+            hook,
+            position: Position::default(),
+            matcher: CallMatcher::default(),
+            main_thread: thread::current().id(),
+            threads: HashMap::new(),
+            inserted_message: None,
+            has_other_order: false,
+            has_live_call: false,
+        };
+        replay.load_calls();
+        (!replay.is_complete()).then_some(replay)
+    }
+
+    pub fn is_complete(&self) -> bool {
+        self.remaining_counts.is_empty()
+    }
+
+    /// `prefix` and `position` include the message.
+    pub fn add_message(
+        &mut self,
+        recipient: ActorId,
+        prefix: Prefix,
+        position: Position,
+    ) -> Result<()> {
+        let thread = self.threads.entry(thread::current().id()).or_default();
+        let (input, count) = (self.earlier.recipients.get(&recipient), prefix.count);
+        if let Some(input) = input.filter(|input| count <= input.accepted_count) {
+            ensure!(
+                self.earlier.get_digest(input, count).is_none_or(|digest| digest == prefix.digest),
+                "the first {count} input messages to actor {recipient} differ from those that it \
+                 has accepted. Restore the input files, or pass another --run-dir. The hook must \
+                 seed its random numbers, take any other varying value from run.record, and send no \
+                 type whose encoding varies, such as a HashMap. After --from, send changed \
+                 parameters from on_continue"
+            );
+            thread.has_unawaited_message |= count > input.awaited_count;
+            self.remaining_version_1_count -= u64::from(count <= input.version_1_count);
+            match input.accepted_count - count {
+                0 => self.remaining_counts.remove(&recipient),
+                remaining_count => self.remaining_counts.insert(recipient, remaining_count),
+            };
+        } else {
+            thread.has_deferred_message = true;
+            if input.is_none_or(|input| count > input.overtaken_count) {
+                thread.has_inserted_message = true;
+                self.inserted_message.get_or_insert((recipient, count));
+            }
+        }
+        ensure!(
+            !self.matcher.is_ambiguous(),
+            "before message {count} to actor {recipient}, the input hook makes fewer reads or calls \
+             of run.record than an earlier driver, so their recorded values cannot be assigned. \
+             Restore those calls, or pass another --run-dir"
+        );
+        self.position = position;
+        if !self.is_complete() {
+            self.load_calls();
+        }
+        self.check_order()
+    }
+
+    /// Returns `None` if the call has no recorded value, and may run.
+    pub fn find_call(&mut self, key: CallKey, kind: CallKind) -> Result<Option<EarlierCall>> {
+        let thread = thread::current().id();
+        // Such as a thread that reports progress.
+        let is_observer = kind == CallKind::Read
+            && thread != self.main_thread
+            && !self.threads.contains_key(&thread);
+        if !is_observer && self.inserted_message.is_some() {
+            return Err(self.build_order_error(kind.get_name()));
+        }
+        let call = self.matcher.take_match(key, kind == CallKind::Read);
+        if call.is_some() || is_observer || kind == CallKind::Version1Request {
+            return Ok(call);
+        }
+        ensure!(
+            !self.has_unverified_input,
+            "the input hook reads a value that was not recorded, and the input that follows it was \
+             accepted under launch.verify_input = false, so it cannot be repeated safely. Remove \
+             the read, or pass another --run-dir"
+        );
+        // An unchanged hook makes such a call only by the clock, as for a progress report.
+        ensure!(
+            !self.has_hook_changed(),
+            "{} after {} input messages has no recorded value: the code or [application] has \
+             changed, and the earlier hook has not made this call. Make it only after the accepted \
+             input, as in on_continue, or pass another --run-dir. If it only reports progress, move \
+             it into the function of run.wait_until",
+            kind.get_name(),
+            self.position.message_count
+        );
+        self.has_live_call = true;
+        self.check_order().map(|()| None)
+    }
+
+    /// Returns whether a call that waits for the cluster may go on before the replay is complete.
+    /// Fails if it may not, and no other thread can complete the replay.
+    pub fn check_wait(&self, name: &str, needs_own_messages: bool) -> Result<bool> {
+        let id = thread::current().id();
+        let is_blocked = (id == self.main_thread && self.inserted_message.is_some())
+            || self.threads.get(&id).is_some_and(|thread| {
+                thread.has_inserted_message || (needs_own_messages && thread.has_deferred_message)
+            });
+        if is_blocked && self.threads.keys().all(|id| *id == self.main_thread) {
+            return Err(self.build_order_error(name));
+        }
+        Ok(!is_blocked)
+    }
+
+    /// Returns whether an earlier driver has completed the wait that this thread has reached.
+    pub fn skip_wait(&mut self) -> bool {
+        let id = thread::current().id();
+        let is_unawaited = (self.threads.get_mut(&id))
+            .is_some_and(|thread| std::mem::take(&mut thread.has_unawaited_message));
+        !is_unawaited || (id == self.main_thread && !self.has_other_order)
+    }
+
+    /// Whether a request at this point was not input in the release that has run it.
+    pub fn is_version_1_request(&self, recipient: ActorId, sent_count: u64) -> bool {
+        let input = self.earlier.recipients.get(&recipient);
+        let is_version_2_input = self.earlier.has_version_2_messages
+            && input.is_some_and(|input| {
+                (input.version_1_count..input.accepted_count).contains(&sent_count)
+            });
+        self.remaining_version_1_count > 0 && !is_version_2_input
+    }
+
+    pub fn build_order_error(&self, call_name: &str) -> anyhow::Error {
+        let inserted = self.inserted_message.map(|(recipient, count)| {
+            format!(" and after the new message {count} to actor {recipient}")
+        });
+        anyhow!(
+            "the input hook has reached {call_name} {}{}. {ORDER_ADVICE}",
+            self.describe_remaining_input(),
+            inserted.unwrap_or_default()
+        )
+    }
+
+    fn describe_remaining_input(&self) -> String {
+        let Some((recipient, count)) = self.remaining_counts.iter().min() else {
+            return String::new();
+        };
+        let number = self.earlier.recipients[recipient].accepted_count - count + 1;
+        format!("before it has repeated the accepted message {number} to actor {recipient},")
+    }
+
+    fn check_order(&self) -> Result<()> {
+        if self.has_live_call && (self.has_other_order || self.inserted_message.is_some()) {
+            bail!(
+                "within its first {} messages, the input hook has made a read or called run.record \
+                 after other messages than an earlier driver, so it has no recorded value. \
+                 {ORDER_ADVICE}",
+                self.position.message_count
+            );
+        }
+        Ok(())
+    }
+
+    fn has_hook_changed(&self) -> bool {
+        let earlier: Option<(_, &HookVersion)> =
+            self.earlier.hooks.range(..=self.position.message_count).next_back();
+        earlier.map_or(self.hook.has_changed_parameters, |(_, hook)| *hook != self.hook.version)
+    }
+
+    fn load_calls(&mut self) {
+        let Position { message_count, set_digest } = self.position;
+        let calls = self.earlier.calls.remove(&message_count).unwrap_or_default();
+        let (matcher, has_other_order) =
+            CallMatcher::new(calls, set_digest, self.hook.version.code);
+        self.matcher = matcher;
+        self.has_other_order |= has_other_order;
+    }
+}
+
+const ORDER_ADVICE: &str = "Between two calls that wait, read, record or make a request, it must \
+    send the same messages each time. Nothing new has been sent: restore the input files and the \
+    order of the recipients, or pass another --run-dir. After --from, send the further input from \
+    on_continue";

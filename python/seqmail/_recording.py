@@ -1,0 +1,60 @@
+"""What the next driver needs to repeat a recorded call of the input hook."""
+
+import contextlib
+import pickle
+import sys
+from types import FrameType
+from typing import Any
+
+
+def describe_call_site() -> str:
+    """Returns the stack from the hook to the caller, without anything that varies between hosts."""
+    calls = []
+    frame: FrameType | None = sys._getframe(1)
+    while frame and not str(frame.f_globals.get("__name__")).startswith(_OUTER_MODULES):
+        calls.append(f"{frame.f_code.co_qualname}:{frame.f_lineno - frame.f_code.co_firstlineno}")
+        frame = frame.f_back
+    return " ".join(calls)
+
+
+def dump_exception(error: BaseException) -> bytes | None:
+    """Returns a pickle that loads as the closest possible copy, or `None` for an exit."""
+    if not isinstance(error, Exception):
+        return None
+    attributes = {name: value for name, value in vars(error).items() if _is_loadable(value)}
+    arguments = error.args if _is_loadable(error.args) else (str(error),)
+    classes = [base for base in type(error).__mro__ if issubclass(base, Exception)]
+    copies = [_ExceptionCopy(base, arguments, attributes) for base in classes]
+    # A constructor with parameters of its own fails on `args`, or changes them.
+    with contextlib.suppress(Exception):
+        if str(pickle.loads(pickle.dumps(error, 5))) == str(error):
+            return pickle.dumps(error, 5)
+    return pickle.dumps(next(copy for copy in copies if _is_loadable(copy)), 5)
+
+
+def build_exception(
+    error_type: type[Exception], arguments: tuple[Any, ...], attributes: dict[str, Any]
+) -> Exception:
+    """Stored pickles refer to this function by name."""
+    error = error_type.__new__(error_type, *arguments)
+    error.args = arguments
+    vars(error).update(attributes)
+    return error
+
+
+_OUTER_MODULES = ("seqmail.", "threading", "concurrent.futures.")
+
+
+class _ExceptionCopy:
+    def __init__(self, *arguments: Any) -> None:
+        self.arguments = arguments
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return build_exception, self.arguments
+
+
+def _is_loadable(value: Any) -> bool:
+    with contextlib.suppress(Exception):
+        pickle.loads(pickle.dumps(value, 5))
+        return True
+    return False
