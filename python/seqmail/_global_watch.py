@@ -14,7 +14,6 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._errors import StateError
 from seqmail._global_scan import Global, Path, scan
 from seqmail._global_values import Description, is_generator, is_instance_of_library, view_memory
 from seqmail._native import (
@@ -24,7 +23,7 @@ from seqmail._native import (
     watch_every_turn,
 )
 from seqmail._object_graph import DEFINITION_TYPES, format_item_label, is_constant
-from seqmail._user_code import is_user_module
+from seqmail._user_code import is_user_spec
 
 # A cost of 1 is that of comparing one reference, about 3 nanoseconds.
 _TURN_GROUP_COST = 600
@@ -140,8 +139,8 @@ class _Group:
 _groups = [_turn_group := _Group()]
 # No native detector covers these.
 _polled_watches: list[_ContentWatch] = []
-_unreported_paths: list[Path] = []
-_running_imports: list[str] = []
+# For each import that runs, whether its module is the user's
+_running_imports: list[bool] = []
 _import_ended = threading.Condition(scan.lock)
 
 
@@ -153,52 +152,37 @@ def watch_globals() -> None:
 def watch_value(found: Global) -> None:
     with scan.lock:
         scan.add_globals([found])
-        _report_changes()
+        _report_changes([])
 
 
 def check_turn_group() -> None:
     with scan.lock:
         if not _is_importing_user_module():
-            _unreported_paths.extend(_turn_group.find_changes())
-            _report_changes()
+            _report_changes(_turn_group.find_changes())
 
 
 def check_all_groups() -> None:
     with scan.lock:
         _import_ended.wait_for(lambda: not _is_importing_user_module())
-        _unreported_paths.extend(_find_all_changes())
-        _report_changes()
+        _report_changes(_find_all_changes())
 
 
-def check_all_globals() -> None:
-    """Runs before a checkpoint. It keeps failing until a turn has reported the change."""
-    with scan.lock:
-        _import_ended.wait_for(lambda: not _is_importing_user_module())
-        _unreported_paths.extend(_find_all_changes())
-        paths = _unreported_paths.copy()
-        _report_changes()
-        if paths:
-            raise StateError(_describe_change(paths[0], "a handler"))
-
-
-def accept_changes_of_import(name: str, import_module: Callable[[], Any]) -> Any:
+def accept_changes_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
     """Every process runs a module's code, so what that changes, such as a registry, is no error."""
+    is_user_import = is_user_spec(spec)
     with scan.lock:
-        if is_user_module(name) and not _is_importing_user_module():
-            _unreported_paths.extend(_find_all_changes())
-        elif not _running_imports:
-            _unreported_paths.extend(_turn_group.find_changes())
-        _running_imports.append(name)
-        _report_changes()
+        if is_user_import and not _is_importing_user_module():
+            _report_changes(_find_all_changes())
+        _running_imports.append(is_user_import)
     try:
         return import_module()
     finally:
         with scan.lock:
-            _running_imports.remove(name)
-            if is_user_module(name) and not _is_importing_user_module():
+            _running_imports.remove(is_user_import)
+            if is_user_import and not _is_importing_user_module():
                 scan.add_new_modules()
                 _find_all_changes()
-                _report_changes()
+                _report_changes([])
                 _import_ended.notify_all()
 
 
@@ -211,17 +195,14 @@ def _find_changes(watches: Sequence[_ContainerWatch | _ContentWatch]) -> list[Pa
     return [path for watch in list(watches) if (path := watch.find_change())]
 
 
-def _report_changes() -> None:
-    """Fails the unchecked turns, and only then lets later ones pass with the accepted content."""
-    cause = "this turn, or by a concurrent one on its node"
-    if _unreported_paths and fail_unchecked_turns(_describe_change(_unreported_paths[0], cause)):
-        _unreported_paths.clear()
-    detector = None if _unreported_paths else _turn_group.detector
-    watch_every_turn(detector, len(_groups) == 1 and not _polled_watches)
+def _report_changes(paths: list[Path]) -> None:
+    if paths:
+        fail_unchecked_turns(_describe_change(paths[0]))
+    watch_every_turn(_turn_group.detector, len(_groups) == 1 and not _polled_watches)
 
 
 def _is_importing_user_module() -> bool:
-    return any(map(is_user_module, _running_imports))
+    return any(_running_imports)
 
 
 def _add_watches(owner: Global, description: Description) -> None:
@@ -263,7 +244,7 @@ def _is_equivalent(before: Any, after: Any) -> bool:
     )
 
 
-def _describe_change(path: Path, cause: str) -> str:
+def _describe_change(path: Path) -> str:
     def is_attribute(label: str) -> bool:
         return label[1:].isidentifier() and not label.startswith(".__")
 
@@ -275,7 +256,8 @@ def _describe_change(path: Path, cause: str) -> str:
     if is_generator(value):
         remedy = "Draw from context.random, or from a generator in an attribute of the actor"
     return (
-        f"the global {''.join(path)} was changed by {cause}. "
+        f"the global {''.join(path)} was changed by this turn, or by another one on its node, "
+        "which commits no turn until it restarts. "
         f"Globals and class attributes are not saved, so a failover would reset it. {remedy}. If "
         f"no result depends on it, call seqmail.declare_cache({variable!r}) beside its definition"
     )

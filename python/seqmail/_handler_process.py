@@ -53,7 +53,7 @@ def _wrap_loading(load_unlocked: Callable[[Any], Any]) -> Callable[[Any], Any]:
         if os.getpid() != node_process_id:
             return load()
         # Only the first actor of a process runs a module's code, so that must not use its streams.
-        return call_with_streams(None, lambda: accept_changes_of_import(spec.name, load))
+        return call_with_streams(None, lambda: accept_changes_of_import(spec, load))
 
     return load_module
 

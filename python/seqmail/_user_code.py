@@ -3,6 +3,7 @@
 import functools
 import sys
 import sysconfig
+from importlib.machinery import ModuleSpec
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -24,6 +25,17 @@ def is_user_module(name: object) -> bool:
         if isinstance(path := namespace.get("__file__"), str):
             return not is_library_root(get_root(candidate, path, "__path__" in namespace))
     return False
+
+
+def is_user_spec(spec: ModuleSpec) -> bool:
+    """Like `is_user_module`, for a module that is about to be imported."""
+    package = spec.name.partition(".")[0]
+    package_path = (get_namespace(sys.modules.get(package)) or {}).get("__file__")
+    if package == "seqmail" or package in application_packages or package_path:
+        return is_user_module(package)
+    is_package = spec.submodule_search_locations is not None
+    path = spec.origin if spec.has_location else None
+    return path is not None and not is_library_root(get_root(spec.name, path, is_package))
 
 
 def is_user_class(value_type: type) -> bool:

@@ -1,6 +1,7 @@
 """A handler that changes a global is stopped, and ordinary uses of globals are not."""
 
 import collections
+import contextlib
 import dataclasses
 import enum
 import functools
@@ -26,6 +27,7 @@ import scipy.sparse
 import scipy.stats
 
 import seqmail
+from node_support import Node, iterate_unused_nodes
 from seqmail import Address, Context, ReplyTo
 from seqmail.testing import LocalCluster
 
@@ -208,19 +210,35 @@ ORDINARY_USES = [
 class Interpreter:
     def __init__(self, key: int) -> None:
         self.last_statement = ""
-        if key == 1000:
+        if key >= 10_000:
             OPTIONS.key = key
 
     def handle_request(self, context: Context, reply_to: ReplyTo, statement: str) -> None:
-        exec(statement, globals(), {"context": context})
+        exec(statement, globals(), {"context": context, "self": self})
         self.last_statement = statement
         context.reply(reply_to, True)
 
 
+@app.actor(2)
+class Contributor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({}, reductions=[TOTAL])
+
+    def handle_step(self, context: Context, votes: seqmail.Batch) -> None:
+        if context.step == 0:
+            context.contribute(TOTAL, 1)
+
+
+TOTAL = app.add_reduction(3, Contributor, combine=lambda *values: sum(values) + next(IDS))
+
+
 @pytest.fixture(scope="module")
-def cluster() -> Iterator[LocalCluster]:
-    with LocalCluster(app) as cluster:
-        yield cluster
+def unused_nodes() -> Iterator[Iterator[Node]]:
+    with contextlib.closing(iterate_unused_nodes(app)) as nodes:
+        yield nodes
 
 
 def get_error(cluster: LocalCluster, key: int, statement: str) -> str:
@@ -233,34 +251,73 @@ def get_error(cluster: LocalCluster, key: int, statement: str) -> str:
     return error.splitlines()[-1]
 
 
-@pytest.mark.parametrize(("key", "statement"), list(enumerate(CHANGES)))
+def get_first_error(nodes: Iterator[Node], statement: str, min_key: int = 0) -> str:
+    """Runs `statement` on a node whose globals are unchanged."""
+    node = next(nodes)
+    return get_error(node.cluster, node.find_key(Interpreter, min_key), statement)
+
+
+@pytest.mark.parametrize("statement", CHANGES)
 def test_changed_global_suspends_the_actor_and_is_named(
-    cluster: LocalCluster, key: int, statement: str
+    unused_nodes: Iterator[Node], statement: str
 ) -> None:
-    error = get_error(cluster, key, statement)
+    error = get_first_error(unused_nodes, statement)
     assert f"the global test_globals.{CHANGES[statement]} was changed" in error
     assert "attribute of the actor" in error
     assert re.search(r"seqmail\.declare_cache\('test_globals\.[\w.]+'\)", error)
 
 
-def test_change_of_a_large_global_is_named() -> None:
-    with LocalCluster(app) as cluster:
-        for key, (statement, name) in enumerate(LARGE_CHANGES.items()):
-            assert f"test_globals.{name} was changed" in get_error(cluster, key, statement)
+@pytest.mark.parametrize("statement", LARGE_CHANGES)
+def test_change_of_a_large_global_is_named(unused_nodes: Iterator[Node], statement: str) -> None:
+    error = get_first_error(unused_nodes, statement)
+    assert f"test_globals.{LARGE_CHANGES[statement]} was changed" in error
 
 
-def test_global_that_init_changes_is_reported(cluster: LocalCluster) -> None:
-    assert "test_globals.OPTIONS.key was changed" in get_error(cluster, 1000, "pass")
+def test_global_that_init_changes_is_reported(unused_nodes: Iterator[Node]) -> None:
+    assert "test_globals.OPTIONS.key was changed" in get_first_error(unused_nodes, "pass", 10_000)
 
 
-def test_global_of_a_module_that_a_handler_imports_is_watched(cluster: LocalCluster) -> None:
+def test_global_of_a_module_that_a_handler_imports_is_watched(unused_nodes: Iterator[Node]) -> None:
     statement = "import_plugin().CALLS.append(1)"
-    assert "lazy_plugin.CALLS was changed" in get_error(cluster, 1001, statement)
+    assert "lazy_plugin.CALLS was changed" in get_first_error(unused_nodes, statement)
 
 
-def test_cached_method_that_draws_random_numbers_is_refused(cluster: LocalCluster) -> None:
-    error = get_error(cluster, 1002, "SHAPE.get_noise(context.random)")
+def test_cached_method_that_draws_random_numbers_is_refused(unused_nodes: Iterator[Node]) -> None:
+    error = get_first_error(unused_nodes, "SHAPE.get_noise(context.random)")
     assert "cached function test_globals.Shape.get_noise draws random numbers" in error
+
+
+def test_no_turn_commits_with_a_changed_global_until_its_node_restarts(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        node, client = Node(cluster, 0), cluster.connect("reader")
+        key = node.find_key(Interpreter)
+        reader = Address(Interpreter, node.find_key(Interpreter, key + 1))
+        marker = tmp_path / "marker"
+        get_error(cluster, key, f"WEIGHTS[0] += not Path('{marker}').exists()")
+        statement = "self.total = WEIGHTS.sum()"
+        client.start_request(reader, statement)
+        error = cluster.wait_until(lambda: client.get_failures().get(reader), allow_failures=True)
+        assert "WEIGHTS was changed" in error
+        assert client.read(reader) is None
+        client.write_checkpoint(tmp_path)
+
+        marker.touch()
+        cluster.restart_all()
+        client.resume(reader)
+        assert cluster.wait_until(lambda: client.read(reader), allow_failures=True).total == 0
+
+
+def test_combine_that_changes_a_global_is_stopped() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        for key in range(2):
+            client.send(Address(Contributor, key), None)
+        client.start_reduction(TOTAL, range(2), delay=1)
+
+        def list_errors() -> list[str]:
+            return [text for address, text in client.get_failures().items() if address.group == 3]
+
+        assert "IDS was changed" in cluster.wait_until(list_errors, allow_failures=True)[0]
 
 
 def test_ordinary_uses_of_globals_and_declared_caches_pass() -> None:

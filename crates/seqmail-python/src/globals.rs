@@ -4,7 +4,7 @@
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
 use pyo3::prelude::*;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use seqmail::{ActorId, TurnCheck};
 
 use crate::budget::Budget;
@@ -21,8 +21,10 @@ struct Watch {
     is_complete: bool,
     /// The actors whose turn has started, and has not been followed by a check of every global.
     unchecked_actors: FxHashSet<ActorId>,
-    /// A repeated turn may find the global already changed, so the actor fails as it did before.
-    errors: FxHashMap<ActorId, String>,
+    /// Set by the first change. No rollback undoes that, so every later turn fails too.
+    error: Option<String>,
+    /// Whether a turn has failed with `error`.
+    is_reported: bool,
 }
 
 /// Covers the globals that are too many or too slow for a check after every turn.
@@ -35,14 +37,11 @@ impl TurnCheck for GlobalCheck {
     }
 
     fn check_turns(&self, actors: &[ActorId]) -> Vec<Result<(), String>> {
-        let result = attach_worker(|py| {
-            let check = import_cached!(py, "seqmail._global_watch", "check_all_groups");
-            check.and_then(|check| check.call0()).map(drop).map_err(|error| error.to_string())
-        });
+        let result = attach_worker(check_all_groups);
         let mut watch = lock_watch();
         let get_result = |actor| {
             watch.unchecked_actors.remove(actor);
-            watch.errors.get(actor).map_or(result.clone(), |error| Err(error.clone()))
+            watch.report_error().map_or(result.clone(), Err)
         };
         actors.iter().map(get_result).collect()
     }
@@ -53,7 +52,7 @@ impl TurnCheck for GlobalCheck {
 pub fn begin_turn(actor: ActorId) -> PyResult<()> {
     install_fault_handler();
     let mut watch = lock_watch();
-    watch.get_result(actor)?;
+    watch.get_result()?;
     watch.unchecked_actors.insert(actor);
     Ok(())
 }
@@ -72,11 +71,30 @@ pub fn check_globals(py: Python<'_>, actor: ActorId) -> PyResult<()> {
     lock_watch().complete_turn(py, actor).map(drop)
 }
 
+/// For code that commits without a `GlobalCheck`, as a reduction's `combine` does.
+pub fn check_globals_now(py: Python<'_>) -> Result<(), String> {
+    let is_unchanged = {
+        let watch = lock_watch();
+        watch.is_complete && watch.is_unchanged(py)
+    };
+    if !is_unchanged {
+        install_fault_handler();
+        check_all_groups(py)?;
+    }
+    lock_watch().report_error().map_or(Ok(()), Err)
+}
+
+/// Runs before a checkpoint. No turn has committed with a changed global, so a change fails it only
+/// until a turn has reported that.
 pub fn check_all_globals() -> Result<(), String> {
-    Python::attach(|py| {
-        let check = import_cached!(py, "seqmail._global_watch", "check_all_globals");
-        check.and_then(|check| check.call0()).map(drop).map_err(|error| error.to_string())
-    })
+    Python::attach(check_all_groups)?;
+    let watch = lock_watch();
+    watch.error.clone().filter(|_| !watch.is_reported).map_or(Ok(()), Err)
+}
+
+fn check_all_groups(py: Python<'_>) -> Result<(), String> {
+    let check = import_cached!(py, "seqmail._global_watch", "check_all_groups");
+    check.and_then(|check| check.call0()).map(drop).map_err(|error| error.to_string())
 }
 
 /// `is_complete` tells whether `detector` covers every global.
@@ -90,26 +108,21 @@ pub fn watch_every_turn(detector: Option<Py<ChangeDetector>>, is_complete: bool)
     };
 }
 
-/// Fails every turn that may have made a change. Returns whether there is one.
+/// Fails every turn that has not passed its check, and every later one of this process.
 #[pyfunction]
-pub fn fail_unchecked_turns(message: &str) -> bool {
-    let Watch { unchecked_actors, errors, .. } = &mut *lock_watch();
-    for actor in &*unchecked_actors {
-        errors.entry(*actor).or_insert_with(|| message.to_owned());
-    }
-    !unchecked_actors.is_empty()
+pub fn fail_unchecked_turns(message: String) {
+    lock_watch().error.get_or_insert(message);
 }
 
 impl Watch {
     /// Returns whether `detector` shows no change.
     #[inline]
     fn complete_turn(&mut self, py: Python<'_>, actor: ActorId) -> PyResult<bool> {
-        if let Err(error) = self.get_result(actor) {
+        if let Err(error) = self.get_result() {
             self.unchecked_actors.remove(&actor);
             return Err(error);
         }
-        let is_unchanged =
-            self.detector.as_ref().is_some_and(|detector| !detector.get().has_changed(py));
+        let is_unchanged = self.is_unchanged(py);
         if is_unchanged && self.is_complete {
             self.unchecked_actors.remove(&actor);
         }
@@ -117,8 +130,19 @@ impl Watch {
     }
 
     #[inline]
-    fn get_result(&self, actor: ActorId) -> PyResult<()> {
-        self.errors.get(&actor).map_or(Ok(()), |error| Err(StateError::new_err(error.clone())))
+    fn is_unchanged(&self, py: Python<'_>) -> bool {
+        self.detector.as_ref().is_some_and(|detector| !detector.get().has_changed(py))
+    }
+
+    #[inline]
+    fn get_result(&mut self) -> PyResult<()> {
+        self.report_error().map_or(Ok(()), |error| Err(StateError::new_err(error)))
+    }
+
+    #[inline]
+    fn report_error(&mut self) -> Option<String> {
+        self.is_reported |= self.error.is_some();
+        self.error.clone()
     }
 }
 

@@ -11,6 +11,7 @@ use crate::address::extract_keys;
 use crate::application::Registry;
 use crate::errors::convert_error;
 use crate::format::Format;
+use crate::globals::check_globals_now;
 use crate::interpreter::attach_worker;
 
 pub struct ReductionType {
@@ -70,8 +71,9 @@ impl Registry {
             let registry = self.clone();
             let combine = move |values: &[&[u8]]| {
                 attach_worker(|py| {
-                    (registry.reductions[index].combine_values(py, values))
-                        .map_err(|error| format!("cannot combine a step's values: {error}"))
+                    let result = registry.reductions[index].combine_values(py, values);
+                    check_globals_now(py)?;
+                    result.map_err(|error| format!("cannot combine a step's values: {error}"))
                 })
             };
             app = (app.register_dynamic_reduction(name.clone(), *groups, Arc::new(combine)))
