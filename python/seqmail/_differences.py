@@ -1,8 +1,10 @@
 """Finds where two loaded copies of a value differ."""
 
 import functools
+import itertools
+import pickle
 import reprlib
-from collections import deque
+from collections import ChainMap, deque
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,46 +16,59 @@ from seqmail._object_graph import (
     DEFINITION_TYPES,
     format_item_label,
     get_attributes,
-    is_constant,
 )
 from seqmail._reducers import reduce_special_object
 from seqmail._streams import read_generator_state
 
 # A PyTorch scheduler sets it only to warn about the order of calls.
 _IGNORED_NAMES = ("_opt_called",)
+_CYCLE_ITEM_COUNT = 1000
 
 # A path, and the value there without and with a reload
 Pair = tuple[str, Any, Any]
+# It holds the objects, so that a temporary one's id is not reused.
+Visited = ChainMap[tuple[int, int], Pair]
 
 
 def find_difference(path: str, expected: Any, actual: Any) -> str | None:
-    """Describes the least deep one."""
-    pending: deque[Pair] = deque([(path, expected, actual)])
-    # It holds the objects, so that a temporary one's id is not reused.
-    visited: dict[tuple[int, int], Pair] = {}
+    """Describes the least deep one. It may consume their iterators."""
+    return _compare_pair((path, expected, actual), ChainMap())
+
+
+def _compare_pair(root: Pair, visited: Visited) -> str | None:
+    pending = deque([root])
     while pending:
         path, expected, actual = pair = pending.popleft()
         if expected is actual or visited.setdefault((id(expected), id(actual)), pair) is not pair:
             continue
-        if type(expected) is not type(actual) or not _are_leaves_equal(expected, actual):
+        if type(expected) is not type(actual) or not _are_leaves_equal(expected, actual, visited):
             values = map(reprlib.repr, (expected, actual))
             return "{} is {} without a reload, and {} with one".format(path, *values)
         pending += _pair_children(path, expected, actual)
     return None
 
 
-def _are_leaves_equal(expected: Any, actual: Any) -> bool:
+def _are_leaves_equal(expected: Any, actual: Any, visited: Visited) -> bool:
     if isinstance(expected, np.generic):
         return bool(expected == actual or expected.tobytes() == actual.tobytes())
     if type(expected) in ATOM_TYPES or isinstance(expected, bytearray):
         return bool(expected == actual or repr(expected) == repr(actual))
-    if isinstance(expected, set | frozenset) and all(map(is_constant, expected)):
-        return bool(expected == actual)
+    if isinstance(expected, set | frozenset):
+        return _have_equal_elements(list(expected - actual), list(actual - expected), visited)
     return not isinstance(expected, DEFINITION_TYPES) or expected == actual or _is_method(expected)
 
 
-def _has_own_equality(value_type: Any) -> bool:
-    return value_type.__eq__ is not object.__eq__
+def _have_equal_elements(expected: list[Any], actual: list[Any], visited: Visited) -> bool:
+    """An element that is hashed by its address does not equal its copy, and has any index."""
+    for element in expected:
+        for index, candidate in enumerate(actual):
+            if _compare_pair(("", element, candidate), trial := visited.new_child()) is None:
+                visited.update(trial.maps[0])
+                del actual[index]
+                break
+        else:
+            return False
+    return not actual
 
 
 def _is_method(value: Any) -> bool:
@@ -76,16 +91,21 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
         yield path, expected.tolist(), actual.tolist()
         yield f"{path}.grad", expected.grad, actual.grad
     elif is_instance_of_library(expected, "pandas", "DataFrame", "Series"):
-        yield path, expected.to_dict(), actual.to_dict()
+        yield path, _list_table_content(expected), _list_table_content(actual)
         return
+    # These two can encode one value in several ways.
+    elif is_instance_of_library(expected, "scipy.spatial", "cKDTree"):
+        yield f"{path}.data", expected.data, actual.data
+    elif isinstance(expected, itertools.cycle):
+        items = [list(itertools.islice(cycle, _CYCLE_ITEM_COUNT)) for cycle in (expected, actual)]
+        yield f"list({path})", items[0], items[1]
     elif is_generator(expected):
         yield (
             f"the position of {path}",
             read_generator_state(expected),
             read_generator_state(actual),
         )
-    # Another object of an extension, such as a k-d tree, can encode one value in several ways.
-    elif not attributes[0] and _has_own_equality(type(expected)):
+    elif not attributes[0]:
         yield path, _reduce_value(expected), _reduce_value(actual)
     for name in attributes[0] | attributes[1]:
         is_lazy = type(getattr(type(expected), name, None)) is functools.cached_property
@@ -93,6 +113,17 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
             continue
         first, second = (values.get(name, "<unset>") for values in attributes)
         yield f"{path}.{name}", first, second
+
+
+def _list_table_content(table: Any) -> dict[str, Any]:
+    """Labels may repeat."""
+    frame = table.to_frame() if table.ndim == 1 else table
+    return {
+        "index": frame.index.to_numpy(),
+        "columns": frame.columns.to_numpy(),
+        "dtypes": list(map(str, frame.dtypes)),
+        "values": [column.to_numpy() for _, column in frame.items()],
+    }
 
 
 def _pair_items(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
@@ -125,5 +156,5 @@ def _reduce_value(value: Any) -> Any:
     try:
         reduced = reduce_special_object(value)
         return value.__reduce_ex__(4) if reduced is NotImplemented else reduced
-    except TypeError:
+    except (TypeError, ValueError, RuntimeError, pickle.PicklingError):
         return None

@@ -1,19 +1,32 @@
 """Saves a reference to a global instance, which a copy would not be identical to.
 
-Saved states name `restore_global`, so it keeps its name and signature.
+Saved states name the `restore_` functions, so those keep their names and signatures.
 """
 
 import functools
+import io
 import pickle
+from types import FunctionType
 from typing import Any
 
 from seqmail._errors import StateError
 from seqmail._global_scan import Path, resolve_path, scan
+from seqmail._streams import reduce_global_generator
 
 
 def reduce_global(value: Any) -> Any:
-    path = scan.find_path(value)
-    return (restore_global, (path, _pickle_global(path))) if path else NotImplemented
+    if not (path := scan.find_path(value)):
+        return NotImplemented
+    pickled = _pickle_global(path)
+    # No watch covers all of an opaque one, so each save compares it.
+    if not scan.is_opaque(value) or (pickled and _have_equal_values(pickled, _pickle_value(value))):
+        return restore_global, (path, pickled)
+    if pickled is None or scan.holds_cache(value):
+        return NotImplemented
+    raise StateError(
+        f"it is the global {''.join(path)}, which a handler has changed. Give the actor its own "
+        "instance. If no result depends on the change, name the global in seqmail.declare_cache"
+    )
 
 
 def restore_global(path: Path, pickled: bytes | None) -> Any:
@@ -25,11 +38,37 @@ def restore_global(path: Path, pickled: bytes | None) -> Any:
     return pickle.loads(pickled)
 
 
+def reduce_function(function: Any) -> Any:
+    """A lambda or a nested function has no name, unless a global holds it."""
+    path = "<" in function.__qualname__ and scan.find_path(function)
+    return (restore_function, (path,)) if path else NotImplemented
+
+
+def restore_function(path: Path) -> Any:
+    return resolve_path(path)
+
+
+class _GlobalPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        is_function = type(value) is FunctionType
+        return reduce_function(value) if is_function else reduce_global_generator(value)
+
+
+def _pickle_value(value: Any) -> bytes | None:
+    output = io.BytesIO()
+    try:
+        _GlobalPickler(output, 5).dump(value)
+    except Exception:
+        return None
+    return output.getvalue()
+
+
 @functools.cache
 def _pickle_global(path: Path) -> bytes | None:
-    """Once is enough, because no handler may change it. One that holds a lambda has only a name."""
+    """Once is enough, because no handler may change it."""
+    pickled = _pickle_value(resolve_path(path))
     try:
-        pickle.loads(pickled := pickle.dumps(resolve_path(path), 5))
+        pickle.loads(pickled or b"")
     except Exception:
         return None
     return pickled
@@ -37,14 +76,18 @@ def _pickle_global(path: Path) -> bytes | None:
 
 @functools.cache
 def _is_unchanged(path: Path, pickled: bytes | None) -> bool:
-    # It imports the reducers, which import this module.
-    from seqmail._differences import find_difference
-
     try:
         resolve_path(path)
     except (ImportError, LookupError):
         return False
-    own_pickled = _pickle_global(path)
-    if pickled is None or own_pickled is None or pickled == own_pickled:
-        return True
-    return find_difference("", pickle.loads(pickled), pickle.loads(own_pickled)) is None
+    return pickled is None or _have_equal_values(pickled, _pickle_global(path))
+
+
+def _have_equal_values(first: bytes, second: bytes | None) -> bool:
+    # It imports the reducers, which import this module.
+    from seqmail._differences import find_difference
+
+    return first == second or (
+        second is not None
+        and find_difference("", pickle.loads(first), pickle.loads(second)) is None
+    )

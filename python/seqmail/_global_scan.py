@@ -55,20 +55,27 @@ class GlobalScan:
         # Those that lead to an opaque object, which an actor could change unnoticed.
         self._opaque_ids: set[int] = set()
         self._cache_ids: set[int] = set()
+        self._cache_holder_ids: set[int] = set()
         # The `id` of a namespace, and a name in it
         self._cache_variables: set[tuple[int, str]] = set()
         self._module_names: set[str] = set()
         self._module_count = 0
 
     def find_path(self, value: Any) -> Path | None:
-        """Returns `None` unless `value` is a global that is the same in every process."""
+        """Returns `None` unless `value` is a global that has the same path in every process."""
         # A node adds each module when its import has ended.
         if self.on_found is None and len(sys.modules) != self._module_count:
             self.add_new_modules()
         found = self._globals.get(id(value))
-        if found is None or id(value) in self._opaque_ids or UNORDERED_LABEL in found.path:
+        if found is None or id(value) in self._cache_ids or UNORDERED_LABEL in found.path:
             return None
         return found.path
+
+    def is_opaque(self, value: Any) -> bool:
+        return id(value) in self._opaque_ids
+
+    def holds_cache(self, value: Any) -> bool:
+        return id(value) in self._cache_holder_ids
 
     def find_value(self, path: Path) -> Any:
         return next((found.value for found in self._globals.values() if found.path == path), None)
@@ -100,7 +107,7 @@ class GlobalScan:
             if self.on_found:
                 self.on_found(parent, description)
             if description.is_opaque:
-                self._mark_opaque(id(parent.value))
+                self._mark_holders(id(parent.value), self._opaque_ids)
             # An instance is a constant even if its class has a logger or a cache.
             is_definition = issubclass(type(parent.value), (type, ModuleType, FunctionType))
             for label, value in _iterate_children(description, self.is_watched):
@@ -111,7 +118,9 @@ class GlobalScan:
                 if not (is_definition or issubclass(type(value), ModuleType)):
                     self._parents[id(value)].append(id(parent.value))
                     if id(value) in self._opaque_ids or id(value) not in self._globals:
-                        self._mark_opaque(id(parent.value))
+                        self._mark_holders(id(parent.value), self._opaque_ids)
+                    if id(value) in self._cache_holder_ids:
+                        self._mark_holders(id(parent.value), self._cache_holder_ids)
 
     def is_watched(self, namespace: dict[str, Any], name: Any) -> bool:
         if not isinstance(name, str) or (id(namespace), name) in self._cache_variables:
@@ -133,11 +142,11 @@ class GlobalScan:
         self._globals[value_id] = found
         return True
 
-    def _mark_opaque(self, value_id: int) -> None:
+    def _mark_holders(self, value_id: int, marked_ids: set[int]) -> None:
         pending = [value_id]
         while pending:
-            if (value_id := pending.pop()) not in self._opaque_ids:
-                self._opaque_ids.add(value_id)
+            if (value_id := pending.pop()) not in marked_ids:
+                marked_ids.add(value_id)
                 pending += self._parents.get(value_id, ())
 
     def _resolve_cache_names(self) -> None:
@@ -154,7 +163,8 @@ class GlobalScan:
                     self._cache_ids.add(id(value))
                     # It keeps the `id` unique.
                     self._globals.setdefault(id(value), Global((cache_name,), value))
-                    self._mark_opaque(id(value))
+                    self._mark_holders(id(value), self._opaque_ids)
+                    self._mark_holders(id(value), self._cache_holder_ids)
 
 
 scan: GlobalScan = GlobalScan(max_object_count=100_000)

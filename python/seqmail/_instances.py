@@ -13,7 +13,7 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_references import reduce_global
+from seqmail._global_references import reduce_function, reduce_global
 from seqmail._object_graph import (
     DEFINITION_TYPES,
     get_attributes,
@@ -21,20 +21,29 @@ from seqmail._object_graph import (
     is_constant,
     list_slot_names,
 )
+from seqmail._subclasses import (
+    Reducer,
+    has_shared_attributes,
+    has_user_pickling,
+    reduce_with_added_attributes,
+)
 from seqmail._user_code import is_user_class
-
-Reducer = Callable[[Any], Any]
 
 
 def choose_instance_reducer(value_type: type, reduce_content: Reducer | None) -> Reducer | None:
     """`reduce_content` is the reducer of a type that needs its own."""
+    if value_type is FunctionType:
+        return reduce_function
     if issubclass(value_type, (*DEFINITION_TYPES, enum.Enum)):
         return None
-    if reduce_content is None and _has_default_pickling(value_type):
+    if reduce_content is None and has_default_pickling(value_type):
         if isinstance(value_type.__hash__, FunctionType):
             reduce_content = _reduce_hashable
         elif value_type.__dictoffset__ and not list_slot_names(value_type):
             reduce_content = _reduce_shared_attributes
+    elif reduce_content is None and not has_user_pickling(value_type):
+        has_attributes = value_type.__dictoffset__ or is_user_class(value_type)
+        reduce_content = reduce_with_added_attributes if has_attributes else None
     if is_user_class(value_type):
         return _chain_reducers(reduce_global, reduce_content)
     return _chain_reducers(_create_sentinel_reducer(value_type), reduce_content)
@@ -48,7 +57,7 @@ def _chain_reducers(first: Reducer | None, second: Reducer | None) -> Reducer | 
 
 def _create_sentinel_reducer(value_type: type) -> Reducer | None:
     """For a library's instances without attributes, such as `dataclasses.MISSING`."""
-    if not _has_default_pickling(value_type) or value_type.__bases__ != (object,):
+    if not has_default_pickling(value_type) or value_type.__bases__ != (object,):
         return None
     module_name = value_type.__module__
     reductions = {
@@ -64,7 +73,7 @@ def _create_sentinel_reducer(value_type: type) -> Reducer | None:
     return reduce_sentinel if reductions else None
 
 
-def _has_default_pickling(value_type: type) -> bool:
+def has_default_pickling(value_type: type) -> bool:
     names = "__reduce__", "__reduce_ex__", "__getstate__", "__setstate__"
     return value_type not in copyreg.dispatch_table and all(
         getattr(value_type, name, None) is getattr(object, name, None) for name in names
@@ -95,13 +104,9 @@ def restore_hashable(
     return value
 
 
-def _count_dictionary_references(value: Any) -> int:
-    return sys.getrefcount(value.__dict__)
-
-
 def _reduce_shared_attributes(value: Any) -> Any:
     """`pickle` copies the attributes into a new `__dict__`, as in `self.__dict__ = self`."""
-    if sys.getrefcount(value.__dict__) == _UNSHARED_REFERENCE_COUNT:
+    if not has_shared_attributes(value):
         return NotImplemented
     create, arguments, _, *items = value.__reduce_ex__(5)
     return create, arguments, value.__dict__, *items, share_attributes
@@ -109,6 +114,3 @@ def _reduce_shared_attributes(value: Any) -> Any:
 
 def share_attributes(value: Any, attributes: dict[str, Any]) -> None:
     object.__setattr__(value, "__dict__", attributes)
-
-
-_UNSHARED_REFERENCE_COUNT = _count_dictionary_references(lambda: None)

@@ -7,6 +7,8 @@ from collections.abc import Callable, Iterator
 from types import BuiltinFunctionType, FunctionType, ModuleType, NoneType
 from typing import Any
 
+import numpy as np
+
 from seqmail._native import Address
 
 ATOM_TYPES = frozenset({NoneType, bool, int, float, complex, str, bytes, range, Address})
@@ -69,9 +71,18 @@ def iterate_items(value: Any) -> Iterator[Child]:
                 yield UNORDERED_LABEL if base_type in (set, frozenset) else f"[{index}]", item
 
 
+def iterate_elements(value: Any) -> Iterator[Child]:
+    """Like `iterate_items`, for an array of objects."""
+    if issubclass(type(value), np.ndarray) and (array := np.asarray(value)).dtype == object:
+        yield from (
+            (f".flat{label}", item) for label, item in iterate_items(array.ravel().tolist())
+        )
+
+
 def iterate_children(value: Any) -> Iterator[Child]:
     if not issubclass(type(value), DEFINITION_TYPES):
         yield from iterate_items(value)
+        yield from iterate_elements(value)
         for name, item in get_attributes(value).items():
             if type(item) not in ATOM_TYPES:
                 yield f".{name}", item

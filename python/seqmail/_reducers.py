@@ -4,6 +4,7 @@ Saved states name the `restore_` and `fill_` functions, so those keep their name
 """
 
 import functools
+import io
 import operator
 import sys
 from collections import OrderedDict
@@ -14,11 +15,28 @@ from numpy.typing import NDArray
 
 from seqmail._errors import StateError
 from seqmail._global_values import is_generator, is_instance_of_library
-from seqmail._instances import Reducer, choose_instance_reducer
+from seqmail._instances import choose_instance_reducer
+from seqmail._loading import current_load
 from seqmail._native import create_view
-from seqmail._sets import reduce_set_subclass
+from seqmail._object_graph import CONTAINER_TYPES, get_attributes
 from seqmail._streams import is_stream_proxy, reduce_global_generator
+from seqmail._subclasses import (
+    Reducer,
+    choose_subclass_reducer,
+    fill_added_attributes,
+    has_user_pickling,
+    inherits_methods,
+    reduce_with_added_attributes,
+)
+from seqmail._table_state import (
+    reduce_block,
+    reduce_references,
+    reduce_series_manager,
+    reduce_table,
+)
+from seqmail._user_code import is_user_class
 
+_ARRAY_PICKLING_NAMES = "__reduce__", "__reduce_ex__", "__setstate__"
 _TENSOR_HOOK_NAMES = "_backward_hooks", "_post_accumulate_grad_hooks"
 
 _reducers: dict[type, Reducer | None] = {}
@@ -34,6 +52,16 @@ def reduce_special_object(value: Any) -> Any:
     return reducer(value) if reducer else NotImplemented
 
 
+def is_saved_exactly(value: Any) -> bool:
+    """Whether it is a container or an array whose content and attributes no library rebuilds."""
+    value_type = type(value)
+    if issubclass(value_type, np.ndarray):
+        return _has_array_pickling(value_type)
+    return value_type in (*CONTAINER_TYPES, OrderedDict) or bool(
+        choose_subclass_reducer(value_type)
+    )
+
+
 def list_tensor_hooks(value: Any) -> dict[str, Any]:
     """Returns each of a tensor's dictionaries of hooks by its attribute name."""
     names = _TENSOR_HOOK_NAMES if is_instance_of_library(value, "torch", "Tensor") else ()
@@ -45,19 +73,46 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return _reduce_object_array if type(value) is np.ndarray else _reduce_subclass
     if isinstance(value, np.void):
         return _reduce_record
-    if isinstance(value, (set, frozenset)):
-        return reduce_set_subclass
+    if reducer := choose_subclass_reducer(type(value)):
+        return reducer
+    if type(value) is io.BytesIO:
+        return _reduce_stream
     if type(value) is OrderedDict:
         return _reduce_ordered_dict
-    if is_generator(value) or is_stream_proxy(value):
+    if is_stream_proxy(value):
         return reduce_global_generator
+    if is_generator(value):
+        return _reduce_generator
     if is_instance_of_library(value, "torch", "Tensor"):
         return functools.partial(_reduce_tensor, sys.modules["torch"])
     if is_instance_of_library(value, "torch.optim", "Optimizer"):
         return _reduce_optimizer
-    if is_instance_of_library(value, "pandas", "DataFrame", "Series"):
-        return functools.partial(_reduce_table, sys.modules["pandas"])
+    if is_instance_of_library(value, "pandas", "DataFrame", "Series", "Index"):
+        return reduce_table
+    if is_instance_of_library(value, "pandas._libs.internals", "BlockValuesRefs"):
+        return reduce_references
+    if is_instance_of_library(value, "pandas._libs.internals", "Block"):
+        return reduce_block
+    if is_instance_of_library(value, "pandas.core.internals.managers", "SingleBlockManager"):
+        return reduce_series_manager
     return None
+
+
+def _reduce_generator(generator: Any) -> Any:
+    reduced = reduce_global_generator(generator)
+    if reduced is NotImplemented and not has_user_pickling(type(generator)):
+        return reduce_with_added_attributes(generator)
+    return reduced
+
+
+def _reduce_stream(stream: io.BytesIO) -> Any:
+    try:
+        stream.write(b"")
+    except BufferError:
+        raise StateError(
+            "a view from getbuffer() shares memory with it, and would not after a load"
+        ) from None
+    return NotImplemented
 
 
 def _reduce_ordered_dict(mapping: OrderedDict[Any, Any]) -> Any:
@@ -116,21 +171,38 @@ def restore_view(
     return create_view(owner, owner.dtype if dtype is None else dtype, offset, axes, is_writeable)
 
 
+def _has_array_pickling(array_type: type) -> bool:
+    bases = np.ndarray, np.ma.MaskedArray
+    return any(
+        issubclass(array_type, base) and inherits_methods(array_type, base, *_ARRAY_PICKLING_NAMES)
+        for base in bases
+    )
+
+
 def _reduce_subclass(array: NDArray[Any]) -> Any:
     array_type = type(array)
-    has_own_pickling = any(
-        getattr(array_type, name) is not getattr(np.ndarray, name)
-        for name in ("__reduce__", "__reduce_ex__", "__setstate__")
-    )
-    if has_own_pickling and array_type is not np.ma.MaskedArray:
+    if not _has_array_pickling(array_type):
         return NotImplemented
-    attributes = getattr(array, "__dict__", {})
     if array.dtype.hasobject and array.flags.owndata:
         # A plain view of it would lead back to this array as its owner.
         plain_array = np.array(array, subok=False)
+        plain_array.flags.writeable = array.flags.writeable
     else:
         plain_array = np.ndarray.view(array, np.ndarray)
-    return restore_subclass, (array_type, plain_array), attributes, None, None, fill_attributes
+    restore = restore_owning_subclass if array.flags.owndata else restore_subclass
+    attributes = get_attributes(array)
+    return restore, (array_type, plain_array), attributes, None, None, fill_added_attributes
+
+
+def restore_owning_subclass(array_type: Any, plain_array: NDArray[Any]) -> Any:
+    """It can be resized again, unless the state has views of it, which also prevented that."""
+    # The two references are those of `plain_array` and of the call.
+    if plain_array.dtype.hasobject or sys.getrefcount(plain_array.base) > 2:
+        return restore_subclass(array_type, plain_array)
+    array = plain_array.view(array_type)
+    owner = np.ndarray.copy(array, "K")
+    owner.flags.writeable = array.flags.writeable
+    return owner
 
 
 def restore_subclass(array_type: type, plain_array: NDArray[Any]) -> Any:
@@ -140,16 +212,6 @@ def restore_subclass(array_type: type, plain_array: NDArray[Any]) -> Any:
 def fill_attributes(target: Any, attributes: dict[str, Any]) -> None:
     if attributes:
         target.__dict__.update(attributes)
-
-
-def _reduce_table(pandas: Any, table: Any) -> Any:
-    # Under copy-on-write, tables share memory until one is written. A loaded table has lost the
-    # references that tell it so, and its writes would change the others.
-    if not any(block.refs.has_reference() for block in table._mgr.blocks):
-        return NotImplemented
-    if pandas.__version__.startswith("2.") and pandas.options.mode.copy_on_write is not True:
-        return NotImplemented
-    return table.copy().__reduce_ex__(5)
 
 
 def _reduce_tensor(torch: Any, tensor: Any) -> Any:
@@ -164,15 +226,37 @@ def _reduce_tensor(torch: Any, tensor: Any) -> Any:
         if tensor._backward_hooks is not None or tensor._post_accumulate_grad_hooks is not None
         else {}
     )
+    if _is_plain_tensor_subclass(torch, type(tensor)):
+        with torch._C.DisableTorchFunctionSubclass():
+            arguments = (
+                type(tensor),
+                tensor.detach().as_subclass(torch.Tensor),
+                tensor.requires_grad,
+            )
+            content = tensor.grad, get_attributes(tensor) | hooks
+        return restore_tensor_subclass, arguments, content, None, None, fill_tensor
     if type(tensor) is not torch.Tensor:
         if tensor.grad is None and not hooks:
             return NotImplemented
         function, arguments = tensor.__reduce_ex__(5)
         return function, arguments, (tensor.grad, hooks), None, None, fill_tensor
     if tensor.requires_grad or tensor.grad is not None or tensor.__dict__ or hooks:
-        arguments, attributes = (tensor.detach(), tensor.requires_grad), tensor.__dict__ | hooks
-        return restore_leaf, arguments, (tensor.grad, attributes), None, None, fill_tensor
+        leaf, attributes = (tensor.detach(), tensor.requires_grad), tensor.__dict__ | hooks
+        return restore_leaf, leaf, (tensor.grad, attributes), None, None, fill_tensor
     return _reduce_tensor_memory(torch, tensor)
+
+
+def _is_plain_tensor_subclass(torch: Any, tensor_type: type) -> bool:
+    """PyTorch's own pickling copies the memory of one, and makes a `Parameter` of its subclass."""
+    return (
+        is_user_class(tensor_type)
+        and not has_user_pickling(tensor_type)
+        and inherits_methods(tensor_type, torch.Tensor, "__torch_dispatch__")
+    )
+
+
+def restore_tensor_subclass(tensor_type: type, data: Any, requires_grad: bool) -> Any:
+    return type(data)._make_subclass(tensor_type, data, requires_grad)
 
 
 def _reduce_optimizer(optimizer: Any) -> Any:
@@ -218,4 +302,16 @@ def fill_tensor(tensor: Any, content: tuple[Any, dict[str, Any]]) -> None:
 def restore_tensor(array: NDArray[Any]) -> Any:
     import torch
 
-    return torch.from_numpy(array)
+    tensor, base, load = torch.from_numpy(array), array.base, current_load.get()
+    if load is None or not (isinstance(base, np.ndarray) and base.flags.forc and array.size):
+        return tensor
+    offset, remainder = divmod(array.ctypes.data - base.ctypes.data, array.itemsize)
+    if remainder or not base.flags.writeable:
+        return tensor
+    # Views share one storage again, which `deepcopy` and `share_memory_` rely on.
+    if id(base) not in load.storages:
+        memory = torch.from_numpy(base.ravel("K").view(np.uint8))
+        load.storages[id(base)] = base, memory.untyped_storage()
+    return tensor.new_empty(0).set_(
+        load.storages[id(base)][1], offset, tensor.shape, tensor.stride()
+    )

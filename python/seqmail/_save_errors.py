@@ -2,15 +2,17 @@
 
 import io
 import pickle
+from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from seqmail._errors import StateError
+from seqmail._load_check import LoadDifferenceError
 from seqmail._native import Address
 from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, walk_objects
 from seqmail._reducers import list_tensor_hooks, reduce_special_object
-from seqmail._user_code import is_user_data
+from seqmail._set_order import is_user_holder
 
 _MAX_PATH_LENGTH = 200
 # Smaller integers are not addresses.
@@ -39,6 +41,8 @@ def explain_pickling_error(actor: object, state: object, error: BaseException) -
 
 def explain_loading_error(actor: object, error: BaseException) -> StateError:
     """Names the deepest object that does not load by itself."""
+    if isinstance(error, LoadDifferenceError):
+        return StateError(str(error))
     tried_types: set[type] = {type(actor), *CONTAINER_TYPES}
     subject = "the state"
     for path, value in reversed(list(walk_objects(actor, "self"))):
@@ -58,10 +62,10 @@ def check_id_keys(actor: object, loaded_actor: object) -> None:
     """Fails if the loaded actor still has the `id` of one of the original's objects as a key."""
     keys = {
         key: path
-        for path, value in walk_objects(loaded_actor, "self", is_user_data)
+        for path, value in walk_objects(loaded_actor, "self", is_user_holder)
         if isinstance(value, dict | set | frozenset)
-        for key in value
-        if type(key) is int and key >= _MIN_ADDRESS and key % 8 == 0
+        for whole_key in value
+        for key in _iterate_addresses(whole_key)
     }
     for path, value in walk_objects(actor, "self") if keys else ():
         if id(value) in keys:
@@ -69,6 +73,14 @@ def check_id_keys(actor: object, loaded_actor: object) -> None:
                 f"{keys[id(value)]} has the key id({path}), which a failover changes. Use the "
                 "object itself, its index or a name as the key"
             )
+
+
+def _iterate_addresses(key: Any) -> Iterator[int]:
+    if isinstance(key, tuple | frozenset):
+        for part in key:
+            yield from _iterate_addresses(part)
+    elif type(key) is int and key >= _MIN_ADDRESS and key % 8 == 0:
+        yield key
 
 
 class _TracingPickler(pickle.Pickler):

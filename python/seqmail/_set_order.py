@@ -6,6 +6,8 @@ from numbers import Number
 from types import NoneType
 from typing import Any
 
+import numpy as np
+
 from seqmail._errors import StateError
 from seqmail._object_graph import ATOM_TYPES, walk_objects
 from seqmail._user_code import is_user_class, is_user_data
@@ -16,14 +18,23 @@ _VALUE_TYPES = ATOM_TYPES - {NoneType}
 _library_sets: weakref.WeakValueDictionary[int, Any] = weakref.WeakValueDictionary()
 
 
-def check_set_orders(actor: object, sets: list[Any]) -> None:
+def check_set_orders(actor: object, sets: list[Any]) -> list[int]:
+    """Returns a number for each class of elements, because only a load shows what some hash."""
+    element_types: set[type] = set()
     for elements in sets:
+        element_types.update(map(type, elements))
         if id(elements) in _library_sets or not (found := _find_address_hash(elements)):
             continue
-        for path, value in walk_objects(actor, "self", is_user_data):
+        for path, value in walk_objects(actor, "self", is_user_holder):
             if value is elements:
-                raise StateError(_describe_set(path, found[0]))
+                raise StateError(describe_address_hash(path, found[0]))
         _library_sets[id(elements)] = elements
+    # No class has an odd address.
+    return [id(element_type) + 1 for element_type in element_types - ATOM_TYPES]
+
+
+def is_user_holder(value: Any) -> bool:
+    return is_user_data(value) or isinstance(value, np.ndarray)
 
 
 def _find_address_hash(values: Any) -> tuple[Any] | None:
@@ -60,7 +71,7 @@ def _list_hashed_parts(value: Any) -> Any:
         return ()
 
 
-def _describe_set(path: str, value: Any) -> str:
+def describe_address_hash(path: str, value: Any) -> str:
     remedy = "Use a list or the keys of a dict, which keep their order"
     if is_user_class(type(value)):
         remedy += f", or give {type(value).__qualname__} a __hash__ of an index or a name"

@@ -5,7 +5,8 @@ Saved states name the `restore_` and `fill_` functions, so those keep their name
 
 from typing import Any
 
-from seqmail._native import apply_set_layout, encode_set_layout
+from seqmail._hashed_containers import fill_set_table
+from seqmail._native import encode_set_layout
 
 
 class SetReference:
@@ -24,21 +25,12 @@ class SetReference:
         return set, (), content, None, None, fill_set
 
 
-def reduce_set_subclass(value: set[Any] | frozenset[Any]) -> Any:
-    set_type = type(value)
-    base_type = set if isinstance(value, set) else frozenset
-    names = "__reduce__", "__reduce_ex__", "__iter__"
-    if any(getattr(set_type, name) is not getattr(base_type, name) for name in names):
-        return NotImplemented
-    return restore_set, (set_type, tuple(value), encode_set_layout(value)), value.__getstate__()
-
-
 def restore_set(set_type: type, elements: tuple[Any, ...], layout: bytes) -> Any:
-    target = set_type(list(elements))
-    apply_set_layout(target, elements, layout)
+    base: Any = set if issubclass(set_type, set) else frozenset
+    target = base.__new__(set_type)
+    fill_set_table(target, elements, layout)
     return target
 
 
 def fill_set(target: set[Any], content: tuple[tuple[Any, ...], bytes]) -> None:
-    target.update(content[0])
-    apply_set_layout(target, *content)
+    fill_set_table(target, *content)

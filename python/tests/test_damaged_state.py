@@ -19,7 +19,7 @@ app = seqmail.App("damaged-state")
 
 ACTOR_COUNT = 1000
 # From the version, a step count of 0 and the count of 4 records, up to the pickle's first opcode.
-STATE_PATTERN = re.compile(rb"\x00{9}\x04.*?(?=\x80\x05)", re.DOTALL)
+STATE_PATTERN = re.compile(rb"\x02\x00{8}\x04.*?(?=\x80\x05)", re.DOTALL)
 
 
 @app.actor(1)

@@ -216,11 +216,11 @@ def test_global_that_another_process_defines_differently_keeps_its_saved_value(n
     assert (restore_global(path, pickle.dumps(Mode("fast"), 4)) is FAST) == (name == "FAST")
 
 
-def test_global_that_could_change_unnoticed_is_saved_with_its_content() -> None:
+def test_global_that_no_watch_covers_keeps_its_identity_and_may_not_change() -> None:
+    assert reload_value(WRAPPER) is WRAPPER
     WRAPPER.text.write("changed")
-    loaded = reload_value(WRAPPER)
-    assert loaded is not WRAPPER
-    assert loaded.text.getvalue() == "changed"
+    with pytest.raises(seqmail.StateError, match=r"global .*WRAPPER, which a handler has changed"):
+        reload_value(WRAPPER)
 
 
 def test_attributes_that_are_also_a_dictionary_stay_one_object() -> None:
@@ -254,6 +254,9 @@ def test_id_as_a_key_is_refused() -> None:
 class ShapeError(Exception):
     def __init__(self, expected: int, actual: int) -> None:
         super().__init__(f"{actual} is not {expected}")
+
+    def __reduce__(self) -> Any:
+        return ShapeError, self.args
 
 
 def test_later_save_that_would_not_load_is_refused_also_when_it_is_repeated() -> None:

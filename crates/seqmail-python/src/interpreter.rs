@@ -6,6 +6,8 @@ use pyo3::exceptions::PyValueError;
 use pyo3::ffi;
 use pyo3::prelude::*;
 
+use crate::turn_lock::run_exclusively;
+
 /// Returns the attribute `$name` of the module `$module`, which is imported once.
 macro_rules! import_cached {
     ($py:expr, $module:literal, $name:literal) => {{
@@ -17,10 +19,11 @@ pub(crate) use import_cached;
 
 /// Like `Python::attach`, for a worker thread of the node, which keeps its Python thread state.
 /// Creating one for each turn costs microseconds, and would reset `threading.local` values.
+/// It also takes the turn lock.
 #[inline]
 pub fn attach_worker<R>(run: impl FnOnce(Python<'_>) -> R) -> R {
-    thread_local!(static RETAINED: RetainedThreadState = RetainedThreadState::new());
-    Python::attach(|py| RETAINED.with(|_| run(py)))
+    thread_local!(static RETAINED: RetainedThreadState = Python::attach(|_| RetainedThreadState::new()));
+    RETAINED.with(|_| run_exclusively(|| Python::attach(run)))
 }
 
 /// Runs a blocking client call without the lock. An exception from a signal handler, such as

@@ -15,12 +15,14 @@ mod globals;
 mod interpreter;
 mod local_cluster;
 mod message;
+mod pause_hook;
 mod pending;
 mod reduction;
 mod run;
 mod state;
 mod streams;
 mod topology;
+mod turn_lock;
 mod write_protection;
 
 #[pyo3::pymodule(gil_used = true)]
@@ -51,12 +53,15 @@ mod _native {
     use crate::run::{Run, expand_path};
     #[pymodule_export]
     use crate::state::{
-        StateRecorder, apply_set_layout, decode_state, encode_set_layout, encode_state,
+        StateRecorder, apply_set_layout, clear_tuple_hashes, decode_state, encode_set_layout,
+        encode_state, get_array_extent,
     };
     #[pymodule_export]
     use crate::streams::{StreamMethod, call_with_streams, clear_streams, get_streams};
     #[pymodule_export]
     use crate::topology::{Graph, find_edge_columns, read_edge_list};
+    #[pymodule_export]
+    use crate::turn_lock::pause_turn;
 
     #[pymodule_export]
     const MAX_GRAPH_KEY: u64 = seqmail::Topology::MAX_KEY;

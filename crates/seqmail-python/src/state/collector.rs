@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::ops::Range;
 
-use numpy::{PyArrayDescr, PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
+use numpy::{PyArrayDescrMethods, PyUntypedArray, PyUntypedArrayMethods};
 use pyo3::buffer::PyUntypedBuffer;
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyFloat, PyFrozenSet, PyList, PySet};
@@ -11,6 +11,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use seqmail_core::config::MAX_STATE_BYTES;
 use smallvec::SmallVec;
 
+use super::bases::{convert_bases, describe_bases};
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
 use super::write_tracker::WriteTracker;
@@ -130,12 +131,13 @@ impl Collector {
         py: Python<'_>,
         snapshot: &mut Snapshot,
     ) -> PyResult<Contents> {
-        // These two can run Python code, which may move an array's memory, so they come first.
-        snapshot.dtypes = self.pickle_dtypes(py)?;
+        // It can run Python code, which may move an array's memory, so it comes first.
         let exported_extents = self.find_exported_extents(py);
         self.plan.rebuild(self.objects.iter().map(|object| get_extent(object.bind(py))));
         self.check_plan(&exported_extents)?;
         self.write_records(py, snapshot);
+        let mut dtypes = self.list_dtypes(py);
+        let bases = describe_bases(py, &self.objects, &self.plan);
         match_segments(&self.plan.extents, &mut snapshot.segments);
         for (segment, extent) in snapshot.segments.iter_mut().zip(&self.plan.extents) {
             #[allow(unsafe_code)]
@@ -145,6 +147,13 @@ impl Collector {
             WriteTracker::update_copy(&mut segment.write_tracker, &mut segment.bytes, memory);
             segment.misalignment = (extent.start % ALIGNMENT_BYTES) as u8;
         }
+        if !bases.is_empty() {
+            dtypes.push(convert_bases(py, bases)?);
+        }
+        snapshot.dtypes = match dtypes.is_empty() {
+            true => Vec::new(),
+            false => Format::Pickle.encode(PyList::new(py, dtypes)?.as_any())?.read(<[u8]>::to_vec),
+        };
         snapshot.pickle.assign(&self.pickle);
         self.pickle.clear();
         self.objects.clear();
@@ -186,18 +195,12 @@ impl Collector {
         Ok(Some(id.bind(object.py()).clone()))
     }
 
-    /// Returns a pickled list with the dtype of each array that has no type code.
-    fn pickle_dtypes(&self, py: Python<'_>) -> PyResult<Vec<u8>> {
+    /// Returns the dtype of each array that has no type code.
+    fn list_dtypes<'py>(&self, py: Python<'py>) -> Vec<Bound<'py, PyAny>> {
         let arrays =
             self.objects.iter().filter_map(|object| array::cast_plain_array(object.bind(py)));
-        let dtypes: Vec<Bound<'_, PyArrayDescr>> = arrays
-            .map(Array::dtype)
-            .filter(|dtype| array::get_type_code(dtype).is_none())
-            .collect();
-        if dtypes.is_empty() {
-            return Ok(Vec::new());
-        }
-        Ok(Format::Pickle.encode(PyList::new(py, dtypes)?.as_any())?.read(<[u8]>::to_vec))
+        let dtypes = arrays.map(Array::dtype).filter(|dtype| array::get_type_code(dtype).is_none());
+        dtypes.map(Bound::into_any).collect()
     }
 
     fn find_exported_extents(&self, py: Python<'_>) -> Vec<(String, Range<usize>)> {

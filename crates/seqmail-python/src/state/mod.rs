@@ -3,6 +3,7 @@
 //! Each save compares the arrays, or the written pages of a large one, with a copy, and records
 //! the ranges that differ. `seqmail/_state.py` is the other half.
 
+mod bases;
 mod collector;
 mod generators;
 mod page_table;
@@ -21,7 +22,8 @@ use seqmail::{ActorId, SaveFormat, StateSaver};
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::patch::apply_patches;
 
-pub use self::set_layout::{apply_set_layout, encode_set_layout};
+pub use self::bases::get_array_extent;
+pub use self::set_layout::{apply_set_layout, clear_tuple_hashes, encode_set_layout};
 
 use self::collector::Contents;
 use self::generators::GeneratorLayout;
@@ -61,7 +63,7 @@ impl ActorState {
 
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
         let (snapshot, saver) = Snapshot::load_saved(saved_state)?;
-        let (object, generator, streams) = snapshot.restore(actor_type.class.bind(py))?;
+        let (object, generator, streams) = snapshot.restore(actor_type.class.bind(py), None)?;
         Ok(Self { generator, streams, snapshot, saver, is_new: false, ..Self::new(object) })
     }
 
@@ -85,13 +87,19 @@ impl ActorState {
 
     /// Brings the snapshot up to date. After an error, `self` must not be used again.
     pub fn capture(&mut self, py: Python<'_>, actor_type: &ActorType) -> PyResult<()> {
-        let Contents { types, sets } = self.update_snapshot(py)?;
+        let (state, Contents { mut types, sets }) = self.update_snapshot(py)?;
         if !sets.is_empty() {
-            import_cached!(py, "seqmail._set_order", "check_set_orders")?
-                .call1((&self.object, sets))?;
+            let check = import_cached!(py, "seqmail._set_order", "check_set_orders")?;
+            types.extend(check.call1((&self.object, sets))?.extract::<Vec<usize>>()?);
         }
         let is_first_save = std::mem::take(&mut self.is_new);
-        verify_snapshot(self.object.bind(py), actor_type, &self.snapshot, &types, is_first_save)
+        verify_snapshot(
+            [self.object.bind(py), &state],
+            actor_type,
+            &self.snapshot,
+            &types,
+            is_first_save,
+        )
     }
 
     /// It does not need the interpreter.
@@ -110,8 +118,9 @@ impl ActorState {
         Ok(output.len())
     }
 
+    /// Also returns the result of the object's `__getstate__`.
     #[inline]
-    fn update_snapshot(&mut self, py: Python<'_>) -> PyResult<Contents> {
+    fn update_snapshot<'py>(&mut self, py: Python<'py>) -> PyResult<(Bound<'py, PyAny>, Contents)> {
         let object = self.object.bind(py);
         let state = object.call_method0(intern!(py, "__getstate__"))?;
         let [generator, streams] = [&self.generator, &self.streams]
@@ -125,7 +134,7 @@ impl ActorState {
             GeneratorLayout::save_generators(py, layout, [generator, streams], &mut content)?;
             self.snapshot.set_generators(content);
         }
-        Ok(contents)
+        Ok((state, contents))
     }
 
     fn new(object: Py<PyAny>) -> Self {
@@ -194,7 +203,7 @@ pub fn decode_state(
     actor_class: &Bound<'_, PyType>,
     saved_state: &[u8],
 ) -> PyResult<RestoredActor> {
-    Snapshot::load_saved(saved_state)?.0.restore(actor_class)
+    Snapshot::load_saved(saved_state)?.0.restore(actor_class, None)
 }
 
 fn diff_states(old: &[u8], new: &[u8]) -> Vec<u8> {

@@ -34,8 +34,8 @@ pub fn encode_set_layout<'py>(set: &Bound<'py, PyAny>) -> PyResult<Bound<'py, Py
     Ok(PyBytes::new(set.py(), &layout))
 }
 
-/// Moves the `elements` of `set` to the slots of `layout`. The set stays as it is if a lookup would
-/// then miss one of them, because its hash has changed, as one that is an address does.
+/// Replaces the content of `set` with `elements`, in the slots of `layout`. They get other slots if
+/// a lookup would miss one of them, because its hash has changed, as one that is an address does.
 #[pyfunction]
 pub fn apply_set_layout(
     set: &Bound<'_, PyAny>,
@@ -43,21 +43,38 @@ pub fn apply_set_layout(
     layout: &[u8],
 ) -> PyResult<()> {
     let fields = get_fields(set)?;
-    let arranged = build_set(elements, layout)?;
+    let mut arranged = build_set(elements, layout)?;
     for element in elements {
         if !arranged.contains(element)? {
-            return Ok(());
+            arranged = PySet::new(set.py(), elements)?;
+            break;
         }
     }
     // SAFETY: both are live sets, and no Python code runs during the exchange.
     unsafe {
-        if (*fields).used as usize == arranged.len() {
-            swap_tables(fields, get_fields(&arranged)?);
+        swap_tables(fields, get_fields(&arranged)?);
+        (*fields).hash = UNKNOWN_HASH;
+    }
+    Ok(())
+}
+
+/// From Python 3.14 a tuple keeps its hash, in the one field between its length and its items.
+#[pyfunction]
+pub fn clear_tuple_hashes(py: Python<'_>, tuples: Vec<Bound<'_, PyTuple>>) -> PyResult<()> {
+    let byte_count: usize = py.get_type::<PyTuple>().getattr("__basicsize__")?.extract()?;
+    if byte_count == size_of::<ffi::PyVarObject>() + size_of::<ffi::Py_hash_t>() {
+        for tuple in tuples {
+            // SAFETY: the tuple is alive and has that field, and the thread is attached.
+            unsafe {
+                let header = tuple.as_ptr().cast::<ffi::PyVarObject>();
+                header.add(1).cast::<ffi::Py_hash_t>().write(UNKNOWN_HASH);
+            }
         }
     }
     Ok(())
 }
 
+const UNKNOWN_HASH: isize = -1;
 const EMPTY: u8 = 0;
 const OCCUPIED: u8 = 1;
 const REMOVED: u8 = 2;
@@ -132,11 +149,12 @@ fn build_set<'py>(elements: &Bound<'py, PyTuple>, layout: &[u8]) -> PyResult<Bou
 }
 
 /// # Safety
-/// `left` and `right` are distinct live sets with the same number of elements.
+/// `left` and `right` are distinct live sets.
 unsafe fn swap_tables(left: *mut SetFields, right: *mut SetFields) {
     // SAFETY: by the contract. A table that was inline is inline in the other set afterwards.
     unsafe {
         mem::swap(&mut (*left).fill, &mut (*right).fill);
+        mem::swap(&mut (*left).used, &mut (*right).used);
         mem::swap(&mut (*left).mask, &mut (*right).mask);
         mem::swap(&mut (*left).table, &mut (*right).table);
         mem::swap(&mut (*left).finger, &mut (*right).finger);

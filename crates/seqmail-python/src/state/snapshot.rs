@@ -25,7 +25,7 @@ pub struct Snapshot {
     pub step_count: [u8; 8],
     /// Indexed by the persistent ids in `pickle`.
     pub records: Vec<Record>,
-    /// A pickled list, or nothing.
+    /// A pickled list, or nothing. From version 2 it can end with the result of `describe_bases`.
     #[serde(with = "serde_bytes")]
     pub dtypes: Vec<u8>,
     pub segments: Vec<Segment>,
@@ -38,10 +38,13 @@ pub struct Snapshot {
 
 #[derive(Default, Serialize, Deserialize)]
 enum Version {
-    #[default]
     First,
     /// The last segment has the actor's random generators.
     WithGenerators,
+    /// These two add the bases of views, and further functions that the pickle may name.
+    #[default]
+    WithBases,
+    WithBasesAndGenerators,
 }
 
 /// The encoded `Version` of a snapshot whose other fields may have any layout.
@@ -102,8 +105,8 @@ impl Snapshot {
     pub fn load_saved(bytes: &[u8]) -> PyResult<(Self, StateSaver)> {
         load_state(bytes).map_err(|error| {
             let reason = match load_state(bytes) {
-                Ok((VersionByte(Some(version @ 2..)), _)) => format!(
-                    "it has Python format version {version}, but this program reads versions 0 and 1"
+                Ok((VersionByte(Some(version @ 4..)), _)) => format!(
+                    "it has Python format version {version}, but this program reads versions 0 to 3"
                 ),
                 _ => error.to_string(),
             };
@@ -132,19 +135,26 @@ impl Snapshot {
     pub fn take_generators(&mut self) -> TrackedBuffer {
         self.pickled_generator.clear();
         match std::mem::take(&mut self.version) {
-            Version::First => TrackedBuffer::new(),
-            Version::WithGenerators => self.segments.pop().unwrap_or_default().bytes,
+            Version::First | Version::WithBases => TrackedBuffer::new(),
+            Version::WithGenerators | Version::WithBasesAndGenerators => {
+                self.segments.pop().unwrap_or_default().bytes
+            }
         }
     }
 
     #[inline]
     pub fn set_generators(&mut self, bytes: TrackedBuffer) {
         self.segments.push(Segment { bytes, ..Segment::default() });
-        self.version = Version::WithGenerators;
+        self.version = Version::WithBasesAndGenerators;
     }
 
-    /// NumPy checks each layout against its segment.
-    pub fn restore(&self, class: &Bound<'_, PyType>) -> PyResult<RestoredActor> {
+    /// NumPy checks each layout against its segment. The copy must equal `original`, which is the
+    /// saved actor and the result of its `__getstate__`.
+    pub fn restore(
+        &self,
+        class: &Bound<'_, PyType>,
+        original: Option<[&Bound<'_, PyAny>; 2]>,
+    ) -> PyResult<RestoredActor> {
         let py = class.py();
         let convert_layout = |layout: &Layout| -> PyResult<_> {
             let Layout { offset, dtype, is_writeable, is_owner, .. } = *layout;
@@ -165,7 +175,8 @@ impl Snapshot {
             segments.collect::<Vec<_>>(),
             PyBytes::new(py, &self.dtypes),
             PyBytes::new(py, &self.pickled_generator),
-            matches!(self.version, Version::WithGenerators),
+            matches!(self.version, Version::WithGenerators | Version::WithBasesAndGenerators),
+            original.map(|[actor, state]| (actor.as_unbound(), state.as_unbound())),
         );
         import_cached!(py, "seqmail._state", "restore_actor")?.call1(arguments)?.extract()
     }

@@ -1,4 +1,5 @@
-//! Chooses the saves that are loaded again before they commit. A load takes several times as long.
+//! Chooses the saves that are loaded again and compared before they commit. That takes several
+//! times as long.
 
 use std::sync::{LazyLock, Mutex, MutexGuard, PoisonError};
 
@@ -11,11 +12,12 @@ use crate::budget::Budget;
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
 
+/// `state` is the result of the `__getstate__` of `actor`.
 /// `types` has the address of each class in the state that `pickle` handles. A class that has not
 /// been loaded in this process yet is the likeliest cause of a failure.
 #[inline]
 pub fn verify_snapshot(
-    actor: &Bound<'_, PyAny>,
+    [actor, state]: [&Bound<'_, PyAny>; 2],
     actor_type: &ActorType,
     snapshot: &Snapshot,
     types: &[usize],
@@ -23,7 +25,7 @@ pub fn verify_snapshot(
 ) -> PyResult<()> {
     static BUDGET: Budget = Budget::new(1000);
     let verify = || {
-        load_and_inspect(actor, actor_type, snapshot).inspect_err(|_| {
+        load_and_inspect([actor, state], actor_type, snapshot).inspect_err(|_| {
             lock_history().failed_classes.insert(actor_type.class.as_ptr().addr());
         })?;
         lock_history().loaded_types.extend(types);
@@ -55,12 +57,12 @@ fn lock_history() -> MutexGuard<'static, History> {
 }
 
 fn load_and_inspect(
-    actor: &Bound<'_, PyAny>,
+    [actor, state]: [&Bound<'_, PyAny>; 2],
     actor_type: &ActorType,
     snapshot: &Snapshot,
 ) -> PyResult<()> {
     let py = actor.py();
-    let loaded = snapshot.restore(actor_type.class.bind(py));
+    let loaded = snapshot.restore(actor_type.class.bind(py), Some([actor, state]));
     let (copy, _, _) = loaded.map_err(|cause| {
         import_cached!(py, "seqmail._save_errors", "explain_loading_error")
             .and_then(|explain| explain.call1((actor, cause.clone_ref(py).into_value(py))))
