@@ -1,6 +1,6 @@
 # Evidence that a restarted replica is current
 
-It replaces the design in `stale-disks.md`.
+It replaces the design in `stale-disks.md`. Option A proved unsafe, and commits now follow option B (`bug-old-disk-undoes-long-outage.md`).
 
 ## Problem
 

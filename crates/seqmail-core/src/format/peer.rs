@@ -81,7 +81,7 @@ impl PeerMessage {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum EvidenceMessage {
-    /// Asks the shard's witness to sync a position that has committed.
+    /// Asks the shard's witness to sync a position that both replicas have synced.
     StoreFloor {
         shard: ShardId,
         position: Position,

@@ -9,9 +9,6 @@ use crate::placement::{LostRecords, Table};
 ///
 /// After a fork on complete evidence, nothing depends on such a last record, which is then dropped
 /// like any uncommitted one. After a declared fork, a client may have seen it.
-///
-/// One disk fault can also leave a commit beyond a fork on complete evidence. It is kept and reported,
-/// but nobody has seen it, so it does not count as a lost commit.
 pub fn find_lost_records(
     node_id: NodeId,
     table: &Table,
@@ -19,11 +16,10 @@ pub fn find_lost_records(
     copies: impl Iterator<Item = (ShardId, Position)>,
 ) -> Vec<LostRecords> {
     let positions = copies.map(|entry| (entry, false)).chain(floors.map(|entry| (entry, true)));
-    let lost = positions.filter_map(|((shard, end), is_floor)| {
+    let lost = positions.filter_map(|((shard, end), is_committed)| {
         let fork = table.get_assignment(shard)?.find_excluding_fork(end)?;
-        let is_committed = is_floor && !fork.has_complete_evidence();
         let records = LostRecords { shard, end, is_committed };
-        (is_floor || fork.declared_peer == Some(node_id)).then_some((shard, records))
+        (is_committed || fork.declared_peer == Some(node_id)).then_some((shard, records))
     });
     lost.collect::<BTreeMap<_, _>>().into_values().collect()
 }

@@ -199,9 +199,6 @@ impl Node {
         });
         host.set_window_budget(self.window_budget);
         host.release_committed(now, log, &table.shard_map, &mut self.outbox, &mut self.links);
-        let index = local.replica.poll_witnessed_index(host.get_response_index());
-        host.release_responses(index, now, &mut self.links);
-        self.execute_effects(shard);
     }
 
     fn send_report(&mut self) {

@@ -62,26 +62,21 @@ impl Node {
     }
 
     pub(super) fn answer_committed_imports(&mut self) {
-        let mut polled_shards = Vec::new();
         self.imports.retain(|&shard, import| {
             let replica = self.shards.get_mut(shard).map(|local| &mut local.replica);
             let replica =
                 replica.filter(|replica| replica.get_primary_epoch() == Some(import.primary_epoch));
-            let awaited_index = import.uncommitted.front().map(|(index, ..)| *index);
-            let witnessed_index =
-                replica.map(|replica| replica.poll_witnessed_index(awaited_index));
+            let commit_index = replica.map(|replica| replica.copy.log.commit_index);
             while let Some(&(index, connection, request_id)) = import.uncommitted.front() {
-                let response = match witnessed_index {
-                    Some(witnessed_index) if index > witnessed_index => break,
+                let response = match commit_index {
+                    Some(commit_index) if index > commit_index => break,
                     Some(_) => Response::Imported { request_id },
                     None => Response::NotPrimary { request_id },
                 };
                 self.links.send_to_client(connection, encode_value(&response));
                 import.uncommitted.pop_front();
             }
-            polled_shards.extend(witnessed_index.map(|_| shard));
-            witnessed_index.is_some()
+            commit_index.is_some()
         });
-        polled_shards.into_iter().for_each(|shard| self.execute_effects(shard));
     }
 }

@@ -48,16 +48,8 @@ pub struct Divergence {
 pub struct LostRecords {
     pub shard: ShardId,
     pub end: Position,
-    /// If false, they may never have committed, or the fork had evidence that nothing depends on them.
+    /// If false, they may also be records that never committed.
     pub is_committed: bool,
-}
-
-impl Fork {
-    /// Whether the evidence showed that no client and no other shard has seen a later record. The
-    /// fork of a new generation, at the end of an epoch, has none.
-    pub fn has_complete_evidence(&self) -> bool {
-        self.declared_peer.is_none() && self.position.index != u64::MAX
-    }
 }
 
 impl Divergence {

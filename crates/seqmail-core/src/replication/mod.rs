@@ -154,15 +154,6 @@ impl Replica {
         }
     }
 
-    /// Returns the index of the last record that clients may see, and asks the witness for record
-    /// `awaited_index` once that has committed.
-    pub fn poll_witnessed_index(&mut self, awaited_index: Option<u64>) -> u64 {
-        match &mut self.role {
-            Role::Primary(primary) => primary.poll_witnessed_index(&mut self.copy, awaited_index),
-            _ => 0,
-        }
-    }
-
     pub fn handle_floor_stored(&mut self, peer: NodeId, position: Position) {
         if let Role::Primary(primary) = &mut self.role {
             primary.handle_floor_stored(peer, position, &self.copy);

@@ -1,5 +1,5 @@
 //! The commit rule: a record is committed once it is durable on the primary and on the backup, in
-//! an epoch whose pair the controller has recorded as complete.
+//! an epoch whose pair the controller has recorded as complete, and the witness has its position.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -24,6 +24,8 @@ const SEAL_WAIT_DIVISOR: u32 = 8;
 pub(super) struct Primary {
     /// The first record of the current epoch.
     epoch_start: Position,
+    /// The last position that both replicas have synced, in an epoch whose pair is recorded.
+    replicated: Position,
     /// The default until this primary's first commit.
     committed: Position,
     witnessing: Witnessing,
@@ -125,34 +127,23 @@ impl Primary {
         self.witnessing.handle_link_reset(peer);
     }
 
-    pub fn poll_witnessed_index(
-        &mut self,
-        copy: &mut LocalCopy,
-        awaited_index: Option<u64>,
-    ) -> u64 {
-        let assignment = copy.get_assignment();
-        let witnessed_index = self.witnessing.get_index(assignment, self.committed);
-        let committed = self.committed;
-        let pending =
-            awaited_index.filter(|index| (witnessed_index + 1..=committed.index).contains(index));
-        if let Some(index) = pending
-            && let Some(witness) = self.witnessing.poll_request(assignment, index, committed)
-        {
-            copy.effects.push_back(Effect::StoreFloor { witness, position: committed });
-        }
-        witnessed_index
-    }
-
     pub fn handle_floor_stored(&mut self, peer: NodeId, position: Position, copy: &LocalCopy) {
-        let position = position.min(self.committed);
+        let position = position.min(self.replicated);
         self.witnessing.handle_floor_stored(peer, position, copy.get_assignment());
     }
 
     pub fn advance(&mut self, now: Instant, copy: &mut LocalCopy) {
         if let Some(position) = self.get_replicated_position(copy)
             && copy.get_assignment().is_active()
-            && position > self.committed
         {
+            self.replicated = self.replicated.max(position);
+        }
+        let position = self.witnessing.advance(copy.get_assignment(), self.replicated);
+        if let Some(witness) = self.witnessing.poll_request(copy.get_assignment(), self.replicated)
+        {
+            copy.effects.push_back(Effect::StoreFloor { witness, position: self.replicated });
+        }
+        if position > self.committed {
             copy.effects.push_back(Effect::Committed(position));
             self.committed = position;
             copy.log.commit_index = self.committed.index;

@@ -1,7 +1,5 @@
-//! Which commits a primary may show to clients.
-//!
-//! Another shard journals the floors on which it depends, but a client journals nothing. So a
-//! response waits until the shard's *witness*, a node on a third machine, has synced its floor.
+//! The last condition of a commit: the shard's *witness*, a node on a third machine, has synced its
+//! position. If one replica then returns with an old disk while the other is away, the witness shows it.
 
 use crate::format::peer::ShardReport;
 use crate::id::{NodeId, Position};
@@ -16,34 +14,27 @@ pub(super) struct Witnessing {
 }
 
 impl Witnessing {
-    /// Returns the index of the last record that clients may see.
-    pub fn get_index(&mut self, assignment: &Assignment, committed: Position) -> u64 {
+    /// Returns the commit position, given the last position that both replicas have synced.
+    pub fn advance(&mut self, assignment: &Assignment, replicated: Position) -> Position {
         // With two machines there is no witness, and no replica continues alone.
         let is_exempt = assignment.witness.is_none() && assignment.witness_change_version.is_none();
-        let covered = if is_exempt { committed } else { assignment.floor.min(committed) };
+        let covered = if is_exempt { replicated } else { assignment.floor.min(replicated) };
         self.witnessed = self.witnessed.max(covered);
-        self.witnessed.index
+        self.witnessed
     }
 
-    /// Returns the witness to ask for `committed`, unless it was asked for record `awaited_index`.
+    /// Returns the witness to ask for `replicated`, unless that is covered or has been requested.
     pub fn poll_request(
         &mut self,
         assignment: &Assignment,
-        awaited_index: u64,
-        committed: Position,
+        replicated: Position,
     ) -> Option<NodeId> {
-        let witness = get_current_witness(assignment)?;
-        let is_requested = |(node_id, position): (NodeId, Position)| {
-            node_id == witness && position.index >= awaited_index
-        };
-        if self.request.is_some_and(is_requested) {
-            return None;
-        }
-        self.request = Some((witness, committed));
-        Some(witness)
+        let witness = get_current_witness(assignment).filter(|_| replicated > self.witnessed)?;
+        let request = (witness, replicated);
+        (self.request.replace(request) != Some(request)).then_some(witness)
     }
 
-    /// `position` is at most the commit position.
+    /// `position` is at most the replicated position.
     pub fn handle_floor_stored(
         &mut self,
         peer: NodeId,

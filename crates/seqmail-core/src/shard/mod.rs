@@ -215,18 +215,8 @@ impl ShardHost {
         }
         self.inbox.send_acks(now, self.shard, links);
         self.flow.send_messages(links);
-    }
-
-    /// Returns the record that the next response waits for.
-    pub fn get_response_index(&self) -> Option<u64> {
-        self.responses.front().map(|(index, ..)| *index)
-    }
-
-    /// `witnessed_index` is at most the commit index.
-    pub fn release_responses(&mut self, witnessed_index: u64, now: Instant, links: &mut Links) {
-        let released_index = witnessed_index.min(self.get_releasable_index(now));
         while let Some((index, connection, response)) = self.responses.front()
-            && *index <= released_index
+            && *index <= commit_index
         {
             links.send_to_client(*connection, encode_value(response));
             self.responses.pop_front();

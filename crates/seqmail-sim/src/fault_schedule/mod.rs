@@ -120,9 +120,6 @@ pub(crate) fn inject_random_faults(world: &mut World) -> Result<bool, Violation>
     let kind_probability = [0.15, 0.4, 0.4, 1.0][rng.usize(..4)];
     let enabled = KIND_WEIGHTS.iter().filter(|_| rng.draw_bool(kind_probability));
     let kinds: Vec<_> = enabled.flat_map(|(kind, weight)| vec![*kind; *weight]).collect();
-    if kinds.contains(&Kind::OldDisk) || kinds.contains(&Kind::Corruption) {
-        world.allow_undone_commits();
-    }
     world.set_operator(true);
     world.set_load(true);
     world.start_creation()?;

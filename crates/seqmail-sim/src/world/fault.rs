@@ -128,11 +128,6 @@ impl World {
         self.get_idle_disk(node_index).flip_bit_in_last_write(&mut rng);
     }
 
-    /// Call before the first turn of a run in which a disk may lose synced writes under load.
-    pub fn allow_undone_commits(&mut self) {
-        self.environment.workload.lock().history.may_undo_commits = true;
-    }
-
     /// Restarts the node with other timeouts, or with the world's.
     pub fn restart_with_timeouts(
         &mut self,

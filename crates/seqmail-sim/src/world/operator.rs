@@ -11,6 +11,7 @@ use seqmail_core::time::Instant;
 
 use super::{Fault, World};
 use crate::checker::{Violation, ensure};
+use crate::disk::DiskImage;
 
 /// How long a destroyed machine is awaited before it is declared lost.
 const REACTION_TIME: Duration = Duration::from_secs(3);
@@ -112,7 +113,11 @@ impl World {
         for (node_id, divergence) in table.iter().flat_map(|table| &table.recovery.diverged_nodes) {
             let is_valid = match divergence.has_lost_commit() {
                 true => changed_count + usize::from(!declarations.is_empty()) >= 2,
-                false => changed_count > 0 || declarations.contains_key(node_id),
+                // A disk that was replaced counts as lost, and an old copy of it may return.
+                false => {
+                    declarations.contains_key(node_id)
+                        || self.nodes[DiskImage::get_node_index(*node_id)].disk.was_changed
+                }
             };
             ensure!(is_valid, Recovery, "no fault explains that {divergence}");
         }

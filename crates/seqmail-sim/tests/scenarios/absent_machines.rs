@@ -352,40 +352,45 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
     }
 }
 
-/// The fork has complete evidence, so the one disk fault has cost nothing that anyone has seen.
+/// The replicas hear the other machines and reach none, so an old disk could undo their records.
 #[test]
-fn commit_that_only_the_absent_replica_knows_of_is_no_lost_commit() {
-    assert_scenario(
-        |seed| build_lagging_standbys(seed, 5),
-        |world| {
-            world.create_cluster()?;
-            let subject = world.add_subject_apart(&world.list_client_nodes());
-            world.call_actor(subject.actor)?;
-            world.run_for(seconds(2))?;
-            let copy = world.copy_disk(subject.primary);
-            let replicas = [subject.primary, subject.backup];
-            let others: Vec<_> =
-                list_machines(world).filter(|node| !replicas.contains(node)).collect();
-            let block = world.build_block(&replicas, &others);
-            world.inject(block.clone())?;
-            world.send(0, &[subject.actor, world.get_client_actor(0)]);
-            world.run_for(millis(300))?;
-            world.inject_all(replicas.map(Fault::PowerLoss))?;
-            world.restore_disk(subject.primary, copy);
-            world.run_for(seconds(3))?;
-            world.lift(&block)?;
-            world.lift(&Fault::PowerLoss(subject.primary))?;
-            world.run_until("the shard continues", |world| {
-                !world.get_assignment(subject.shard).forks.is_empty()
-            })?;
-            let backup_id = world.get_node_id(subject.backup);
-            world.lift(&Fault::PowerLoss(subject.backup))?;
-            world.run_for(seconds(10))?;
-            assert!(!world.get_table().recovery.diverged_nodes[&backup_id].has_lost_commit());
-            world.restart_machine(subject.backup)?;
-            world.check_convergence()
-        },
-    );
+fn record_that_only_two_machines_know_of_has_no_effect() {
+    for isolation in [millis(300), ABSENCE] {
+        assert_scenario(
+            |seed| build_lagging_standbys(seed, 5),
+            |world| {
+                world.create_cluster()?;
+                let subject = world.add_subject_apart_from_client();
+                let neighbor = world.add_actor(subject.shard);
+                world.call_actor(subject.actor)?;
+                world.run_for(seconds(2))?;
+                let copy = world.copy_disk(subject.primary);
+                let replicas = [subject.primary, subject.backup];
+                let others: Vec<_> =
+                    list_machines(world).filter(|node| !replicas.contains(node)).collect();
+                let block = world.build_block(&replicas, &others);
+                world.inject(block.clone())?;
+                let message = world.send(0, &[subject.actor, neighbor, world.get_client_actor(0)]);
+                let forwarded = world.wait_for_attempt(message)?.expect("the actor forwards it");
+                world.run_for(isolation)?;
+                assert_eq!(world.list_durable_machines(forwarded).len(), 2);
+                assert_eq!(list_handlers(world, forwarded), []);
+                world.inject_all(replicas.map(Fault::PowerLoss))?;
+                world.restore_disk(subject.primary, copy);
+                world.run_for(seconds(3))?;
+                world.lift(&block)?;
+                world.lift(&Fault::PowerLoss(subject.primary))?;
+                world.run_until("the shard continues", |world| {
+                    !world.get_assignment(subject.shard).forks.is_empty()
+                })?;
+                world.lift(&Fault::PowerLoss(subject.backup))?;
+                world.run_for(seconds(10))?;
+                assert!(world.get_table().recovery.diverged_nodes.is_empty());
+                assert!(is_up(world, subject.backup));
+                world.check_convergence()
+            },
+        );
+    }
 }
 
 #[test]

@@ -100,7 +100,7 @@ fn power_loss_of_one_replica_while_the_other_is_paused_keeps_one_history() {
     for (is_swapped, is_total) in [(false, false), (true, false), (false, true), (true, true)] {
         assert_scenario(build_five_machines, |world| {
             world.create_cluster()?;
-            let subject = world.add_subject_apart(&world.list_client_nodes());
+            let subject = world.add_subject_apart_from_client();
             let [mut lost, mut paused, _] = subject.list_replicas();
             if is_swapped {
                 (lost, paused) = (paused, lost);

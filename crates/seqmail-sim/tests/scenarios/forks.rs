@@ -13,7 +13,7 @@ fn other_replica_continues_after_the_confirmed_disk_fails() {
             |seed| WorldConfig::new(seed, 8),
             |world| {
                 world.create_cluster()?;
-                let subject = world.add_subject_apart(&world.list_client_nodes());
+                let subject = world.add_subject_apart_from_client();
                 world.call_actor(subject.actor)?;
                 let copy = world.copy_disk(subject.primary);
                 world.inject(Fault::Pause(subject.backup))?;

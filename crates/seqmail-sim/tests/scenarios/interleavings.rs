@@ -242,7 +242,7 @@ fn standby_is_never_ahead_of_the_backup_when_the_primary_dies() {
 fn primary_restarts_without_a_record_that_is_in_the_socket_of_its_backup() {
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
-        let subject = world.add_subject_apart(&world.list_client_nodes());
+        let subject = world.add_subject_apart_from_client();
         let Subject { shard, primary, backup, .. } = subject;
         world.call_actor(subject.actor)?;
         world.run_for(millis(100))?;

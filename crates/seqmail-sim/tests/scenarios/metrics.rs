@@ -149,9 +149,13 @@ fn commits_and_deliveries_stall_without_a_controller_quorum() {
         // A random send that is refused could keep the client from sending anything else.
         world.wait_until_delivered()?;
         let survivors = world.list_client_nodes();
-        let unreachable = world.add_subject(|[primary, ..]| !survivors.contains(&primary));
-        world.inject_all((0..5).filter(|node| !survivors.contains(node)).map(Fault::Pause))?;
-        world.send(0, &[unreachable.actor]);
+        let unreachable = world.add_subject_apart_from_client();
+        let paused = [unreachable.primary, unreachable.backup];
+        world.inject_all(paused.map(Fault::Pause))?;
+        let message = world.send(0, &[unreachable.actor]);
+        world.wait_for_outcome(message)?;
+        let witness = (0..5).find(|node| !survivors.contains(node) && !paused.contains(node));
+        world.inject(Fault::Pause(witness.unwrap()))?;
         world.run_load(seconds(15))?;
         let delays = survivors.map(|node| world.get_status(node).unwrap().metrics.delays).concat();
         let stalls = delays.iter().filter(|delay| delay.severity == Severity::Stalled);

@@ -105,6 +105,8 @@ fn shrink_buffer(mut config: WorldConfig, buffer_index: usize) -> WorldConfig {
     let Limits { shard_outbox_bytes, lane_queue_bytes, receive_window_bytes, .. } =
         &mut config.limits;
     *[shard_outbox_bytes, lane_queue_bytes, receive_window_bytes][buffer_index] = 1;
+    // A commit takes two syncs in sequence, and commits must stay far shorter than any timeout.
+    config.process.max_sync_time /= 2;
     config
 }
 

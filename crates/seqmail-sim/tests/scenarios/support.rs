@@ -52,7 +52,9 @@ pub trait Script {
     fn add_subject(&mut self, is_suitable: impl Fn([usize; 3]) -> bool) -> Subject;
     /// Adds an actor whose replicas avoid `excluded`.
     fn add_subject_apart(&mut self, excluded: &[usize]) -> Subject;
-    /// Returns the nodes without which client 0 cannot send at once.
+    /// Adds an actor whose primary and backup take no part in the commits of client 0's sends.
+    fn add_subject_apart_from_client(&mut self) -> Subject;
+    /// Returns the primary and the backup of the shard that journals client 0's sends.
     fn list_client_nodes(&self) -> [usize; 2];
     fn build_block(&self, sources: &[usize], destinations: &[usize]) -> Fault;
     /// Blocks both directions between `node` and every other node. Clients still reach it.
@@ -91,6 +93,12 @@ impl Script for World {
 
     fn add_subject_apart(&mut self, excluded: &[usize]) -> Subject {
         self.add_subject(|nodes| nodes.iter().all(|node| !excluded.contains(node)))
+    }
+
+    fn add_subject_apart_from_client(&mut self) -> Subject {
+        let shard = self.get_table().shard_map.get_shard(self.get_client_actor(0));
+        let excluded = self.get_replicas(shard);
+        self.add_subject(|nodes| nodes[..2].iter().all(|node| !excluded.contains(&Some(*node))))
     }
 
     fn list_client_nodes(&self) -> [usize; 2] {

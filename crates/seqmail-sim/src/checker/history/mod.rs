@@ -46,9 +46,6 @@ pub(crate) struct History {
     /// The messages that each client name has received, by number.
     streams: BTreeMap<ActorId, Vec<MessageId>>,
     sent_bytes: usize,
-    /// A disk may lose synced writes. A commit can then be undone together with the turns that saw
-    /// its messages, so only what a client has seen confirms a turn.
-    pub may_undo_commits: bool,
     /// For each table version, its shard map and each shard's complete replicas as machine bits.
     complete_machines: BTreeMap<u64, (ShardMap, Vec<u64>)>,
 }
@@ -244,10 +241,7 @@ impl History {
         self.turns[turn.0 as usize].inputs.push(id);
         // Within a shard, the send and the receipt may still be lost together.
         if shard_map.get_shard(sender) != shard_map.get_shard(recipient) {
-            match self.may_undo_commits {
-                true => self.check_durability(id)?,
-                false => self.confirm_message(id)?,
-            }
+            self.confirm_message(id)?;
         }
         Ok(id)
     }
