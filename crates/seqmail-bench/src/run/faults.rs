@@ -82,8 +82,8 @@ impl FaultInjector {
     }
 
     /// Resumes the machines whose outage is over, and injects at most one fault that is due. A fault
-    /// waits until its target is running, and `:leader` until `targets` names one. The loss of a disk
-    /// waits for the recovery from earlier kills, or the cluster could wait for that disk forever.
+    /// waits until its target is running, and `:leader` until `targets` names one. The loss of one of
+    /// three disks waits for the recovery from earlier kills, or the other two could wait for it forever.
     pub fn inject_due_fault(
         &mut self,
         cluster: &mut LocalCluster,
@@ -101,7 +101,10 @@ impl FaultInjector {
         else {
             return Ok(None);
         };
-        if self.is_recovering && matches!(kind, FaultKind::Kill | FaultKind::Wipe) {
+        if self.is_recovering
+            && matches!(kind, FaultKind::Kill | FaultKind::Wipe)
+            && list_machines(cluster, |state| state == MachineState::Running).len() <= 3
+        {
             return Ok(None);
         }
         let mut machine = None;
