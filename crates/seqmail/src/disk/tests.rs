@@ -124,7 +124,7 @@ fn zeroed_last_batches_are_damage() {
 
 /// A killed process leaves the mark as it is while the node runs.
 #[test]
-fn the_mark_of_a_running_node_reveals_fifty_zeroed_batches() {
+fn the_mark_of_a_running_node_reveals_one_zeroed_batch() {
     let root = tempdir().unwrap();
     let journal_path = write_batches(root.path(), 50);
     let node_id = DataDirectory::open(root.path(), CLUSTER_ID).unwrap().get_node_id();
@@ -133,7 +133,7 @@ fn the_mark_of_a_running_node_reveals_fifty_zeroed_batches() {
         fixture.journal.append([Bytes::from("entry")]);
         fixture.sync_journal().unwrap();
         let mut segment = fs::read(journal_path.join("segment-000000")).unwrap();
-        segment[(batch_count - 50) * BLOCK_BYTES..].fill(0);
+        segment[(batch_count - 1) * BLOCK_BYTES..].fill(0);
         let mark = fs::read(journal_path.join(HIGH_WATER_MARK_FILE)).unwrap();
         let result = check_high_water_mark(node_id, &[segment.into()], &mark);
         assert!(matches!(result, Err(JournalError::Damaged(Damage::LostBatches { .. }))));
