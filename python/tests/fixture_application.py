@@ -5,6 +5,7 @@
 
 import contextlib
 import dataclasses
+import json
 import os
 import socket
 import subprocess
@@ -110,16 +111,28 @@ def reserve_addresses(host: str) -> Iterator[list[str]]:
 
 
 @contextlib.contextmanager
-def run_nodes(directory: Path, cluster_file: Path, addresses: Sequence[str]) -> Iterator[None]:
+def run_nodes(
+    directory: Path,
+    cluster_file: Path,
+    addresses: Sequence[str],
+    environment: dict[str, str] | None = None,
+) -> Iterator[list[subprocess.Popen[bytes]]]:
     """Each node exits when its standard input is closed."""
     with contextlib.ExitStack() as stack:
+        processes = []
         for index, address in enumerate(addresses):
             command = [sys.executable, __file__, "node", f"--cluster={cluster_file}"]
             command += [f"--data-dir={directory}/node-{index}", f"--address={address}"]
             command += [f"--machine=machine-{index}", "--limit=journal_segment_bytes=64KiB"]
-            process = subprocess.Popen([*command, "--exit-with-stdin"], stdin=subprocess.PIPE)
-            stack.enter_context(process)
-        yield
+            # The generator's environment, and perhaps its copy of this file, count as other code.
+            if (code_path := directory / f"node-{index}/code.json").exists():
+                code_id = json.loads(code_path.read_text())["versions"][-1]["id"]
+                command.append(f"--upgrade-from={code_id}")
+            process = subprocess.Popen(
+                [*command, "--exit-with-stdin"], stdin=subprocess.PIPE, env=environment
+            )
+            processes.append(stack.enter_context(process))
+        yield processes
 
 
 def wait_until(condition: Callable[[], object]) -> None:
