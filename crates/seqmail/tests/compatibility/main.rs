@@ -13,15 +13,33 @@ use std::process;
 use application::*;
 use rand_core::Rng;
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, Address, Checkpoint, Client, ClusterFile, Limits, Node, Pacing, Random};
+use seqmail::{
+    Actor, Address, Checkpoint, Client, ClusterFile, CodeUpgrade, Limits, Node, NodeOptions,
+    Pacing, Random,
+};
 use tempfile::TempDir;
 
 const VERSION_1: &str = "version-1.tar.gz";
+const ARCHIVE_NAMES: &[&str] = &[VERSION_1, "version-2.tar.gz"];
 
 #[test]
-fn data_directories_of_version_1_continue() {
-    let mut cluster = extract_cluster(VERSION_1);
-    cluster.start_all();
+fn data_directories_of_every_version_continue() {
+    ARCHIVE_NAMES.iter().copied().for_each(check_data_directories);
+}
+
+#[test]
+fn checkpoints_of_every_version_continue() {
+    ARCHIVE_NAMES.iter().copied().for_each(check_checkpoint);
+}
+
+fn check_data_directories(archive_name: &str) {
+    let mut cluster = extract_cluster(archive_name);
+    for index in 0..3 {
+        // The generator is another executable.
+        let options =
+            NodeOptions { code_upgrade: CodeUpgrade::Supervised, ..cluster.build_options(index) };
+        cluster.nodes[index] = Some(Node::start(&cluster.app, &cluster.file, options).unwrap());
+    }
     check_run(&cluster);
 
     // The journals now have entries of both the fixture's version and this one.
@@ -36,10 +54,9 @@ fn data_directories_of_version_1_continue() {
     }
 }
 
-#[test]
-fn checkpoint_of_version_1_continues() {
+fn check_checkpoint(archive_name: &str) {
     let directory = TempDir::new().unwrap();
-    extract_archive(VERSION_1, directory.path());
+    extract_archive(archive_name, directory.path());
     let checkpoint = Checkpoint::open(directory.path().join("checkpoints")).unwrap();
     assert_eq!(checkpoint.get_description().application_name, "fixture");
     let cluster = TestCluster::restore(build_app(), &checkpoint, 2);
@@ -181,6 +198,7 @@ fn extract_cluster(archive_name: &str) -> TestCluster {
 }
 
 fn extract_archive(name: &str, directory: &Path) {
+    println!("checking {name}");
     let path =
         Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/compatibility/fixtures").join(name);
     let mut tar = process::Command::new("tar");
