@@ -300,6 +300,7 @@ impl Cluster {
                     node: None,
                     code: None,
                     is_control: false,
+                    expected_node_id: None,
                 };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {

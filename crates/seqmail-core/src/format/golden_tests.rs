@@ -419,6 +419,7 @@ fn build_hello() -> Hello {
         node: Some(node),
         code,
         is_control: false,
+        expected_node_id: Some(OTHER_NODE),
     }
 }
 

@@ -19,6 +19,8 @@ pub struct Hello {
     pub code: Option<NodeCode>,
     /// The sender has dialed this connection for control messages, beside its link.
     pub is_control: bool,
+    /// The node that the sender has dialed for a link. It closes the connection if another answers.
+    pub expected_node_id: Option<NodeId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

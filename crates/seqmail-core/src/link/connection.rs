@@ -131,7 +131,10 @@ impl Links {
         let hello = self.hello.accept_peer(frame);
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
         let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
+        let expected_node_id = hello.as_ref().ok().and_then(|hello| hello.expected_node_id);
         match hello.map(|hello| hello.node) {
+            // The dialer closes it, so it must not replace a link or pass for one.
+            Ok(_) if expected_node_id.is_some_and(|node_id| node_id != self.node_id) => {}
             Ok(None) if !is_dialer => *state = State::Client,
             Ok(Some(hello)) if is_control => {
                 let peer = dialed_peer.unwrap_or(hello.node_id);
@@ -231,8 +234,11 @@ impl Links {
         self.commands
             .extend(address.map(|address| NetworkCommand::Connect { connection, address }));
         let is_control = matches!(state, State::DialingControl { .. });
+        let expected_node_id =
+            if let State::Handshaking { peer, .. } = state { peer } else { None };
         self.connections.insert(connection, Connection { state, backlog: 0 });
-        self.send_frame(connection, Hello { is_control, ..self.hello.clone() }.encode().into());
+        let hello = Hello { is_control, expected_node_id, ..self.hello.clone() };
+        self.send_frame(connection, hello.encode().into());
         connection
     }
 

@@ -8,6 +8,8 @@ mod connection;
 mod control;
 mod pacer;
 mod progress;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;

@@ -161,6 +161,7 @@ impl Node {
             node: Some(node),
             code: None,
             is_control: false,
+            expected_node_id: None,
         };
         let config = Arc::new(config);
         let evidence = Evidence::recover(&recovered, &storage)?;

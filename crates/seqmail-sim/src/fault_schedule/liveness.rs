@@ -16,6 +16,11 @@ impl FaultSchedule<'_> {
     /// another machine has restarted meanwhile.
     pub(super) fn check_availability(&mut self, node: usize) -> Result<(), Violation> {
         self.heal()?;
+        // A machine that is still drained is no witness, so it does not count as one of three.
+        self.world.run_until("every drain has ended", |world| {
+            world.get_table().members.values().all(|member| !member.is_up || !member.is_draining)
+        })?;
+        self.world.wait_until_redundant()?;
         let (host, machine) = (self.world.get_node_host(node), self.world.get_machine(node));
         let peer = self.draw_peer(node);
         // Either end of a bad link may be evicted.
