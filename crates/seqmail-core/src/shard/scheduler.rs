@@ -10,6 +10,8 @@ use crate::prefetch::prefetch;
 use crate::time::{Instant, WallTime};
 
 const TIMER_PREFETCH_DISTANCE: usize = 12;
+/// The timer queue is rebuilt once it has this many entries beyond two for each actor.
+const MAX_SPARE_TIMER_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(super) struct Scheduler {
@@ -36,7 +38,7 @@ pub(super) struct Schedule {
     /// The last batch left messages waiting: it ran long, or had the maximum length.
     pub is_behind: bool,
     pub is_waiting_for_room: bool,
-    /// The messages of an actor without steps wait for room.
+    /// The actor's ordinary messages wait for room.
     pub has_blocked_messages: bool,
     is_late: bool,
     /// The bit length of the size of the last recorded turn's outputs, if the actor is batched.
@@ -125,6 +127,7 @@ impl Scheduler {
 
     /// Returns the number of actors queued. If a timer has been replaced, its turn does nothing.
     pub fn wake_due_timers(&mut self, now: WallTime, cells: &mut [Cell]) -> usize {
+        self.remove_stale_timers(cells);
         let queued_count = self.run_queue.len();
         while let Some((due, slot)) = self.timers.pop_due(now) {
             if let Some(next) = self.timers.peek_slot(TIMER_PREFETCH_DISTANCE) {
@@ -138,6 +141,16 @@ impl Scheduler {
         }
         self.sort_ready_actors(queued_count);
         self.run_queue.len() - queued_count
+    }
+
+    /// A distant timer gets another entry after each earlier timer of its actor.
+    fn remove_stale_timers(&mut self, cells: &[Cell]) {
+        if self.timers.get_length() > 2 * cells.len() + MAX_SPARE_TIMER_COUNT {
+            self.timers = TimerQueue::default();
+            for (slot, cell) in (0..).zip(cells) {
+                cell.schedule.watched_due.into_iter().for_each(|due| self.timers.push(due, slot));
+            }
+        }
     }
 
     pub fn has_late_actor(&self) -> bool {
@@ -180,5 +193,26 @@ impl Scheduler {
             }
         }
         self.sort_ready_actors(queued_count);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn short_timers_leave_no_entries_of_a_distant_one() {
+        const DISTANT_DUE: WallTime = 1 << 40;
+        let (mut scheduler, mut cells) = (Scheduler::default(), [Cell::default()]);
+        for now in 1..10_000 {
+            scheduler.watch_due_time(0, &mut cells[0].schedule, Some(DISTANT_DUE));
+            scheduler.watch_due_time(0, &mut cells[0].schedule, Some(now));
+            assert_eq!(scheduler.wake_due_timers(now, &mut cells), 1);
+            assert_eq!(scheduler.pop_ready_actor(), Some(0));
+            cells[0].schedule.state = TurnState::Idle;
+            assert!(scheduler.timers.get_length() < 100);
+        }
+        scheduler.watch_due_time(0, &mut cells[0].schedule, Some(DISTANT_DUE));
+        assert_eq!(scheduler.wake_due_timers(DISTANT_DUE, &mut cells), 1);
     }
 }

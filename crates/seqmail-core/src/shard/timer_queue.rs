@@ -23,6 +23,10 @@ impl TimerQueue {
         }
     }
 
+    pub fn get_length(&self) -> usize {
+        self.ordered.len() + self.others.len()
+    }
+
     pub fn get_next_due(&self) -> Option<WallTime> {
         let others = self.others.peek().map(|Reverse(entry)| entry);
         self.ordered.front().into_iter().chain(others).map(|(due, _)| *due).min()
