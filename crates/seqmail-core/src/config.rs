@@ -11,6 +11,8 @@ use crate::id::{Incarnation, NodeId};
 pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
 /// The most that one turn can send, by payload and recipient list.
 pub const MAX_TURN_SEND_BYTES: usize = 64 << 20;
+/// A pair with no more pending messages than this is never paused.
+pub(crate) const PAIR_ALLOWANCE: u32 = 2;
 /// The largest saved state of one actor.
 pub const MAX_STATE_BYTES: usize = 128 << 20;
 
@@ -86,6 +88,12 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// Returns what held messages leave of an outbox to other sends. It is smaller than an actor's
+    /// parking quota, so a flood through it is parked by its recipient and adds nothing to what is held.
+    pub(crate) fn get_outbox_reserve_bytes(&self) -> usize {
+        self.shard_outbox_bytes.div_ceil(8)
+    }
+
     /// Returns the window of a lane that has just opened, which no lane's window falls below.
     pub(crate) fn get_min_window_bytes(&self) -> usize {
         (self.receive_window_bytes / 16).clamp(1, 64 << 10)

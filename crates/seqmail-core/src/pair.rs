@@ -17,10 +17,12 @@ use crate::prefetch::prefetch;
 const MAX_SCANNED_PAIRS: usize = 48;
 const TAGGED_PAIR_COUNT: usize = 32;
 const IDLE_FLAG: u64 = 1 << 16;
+/// The idle flag has lasted for a whole sweep.
+const DORMANT_FLAG: u64 = 1 << 18;
 /// The key has more than 32 bits. One client's pair must not make all others read `high_keys`.
 const WIDE_FLAG: u64 = 1 << 17;
-/// Leaves 46 bits, as in a delivery: two years of a million messages a second on one pair.
-const COUNT_SHIFT: u32 = 18;
+/// Leaves 45 bits: a year of a million messages a second on one pair.
+const COUNT_SHIFT: u32 = 19;
 
 /// An actor's recipients.
 pub(crate) type OutboundPairs = PairTable<()>;
@@ -127,13 +129,20 @@ impl<T: Copy + Default> PairTable<T> {
         entry.count_and_group = count << COUNT_SHIFT | peer_bits;
     }
 
-    /// Sets the volatile flag that `increment` clears, and returns its previous value.
+    /// Sets the volatile flag that `increment` clears, and returns its previous value. Setting it a
+    /// second time makes the pair dormant.
     pub fn replace_idle_flag(&mut self, index: usize, is_idle: bool) -> bool {
         let entry = &mut self.entries[index];
         let was_idle = entry.count_and_group & IDLE_FLAG != 0;
+        let flags = if was_idle { IDLE_FLAG | DORMANT_FLAG } else { IDLE_FLAG };
         entry.count_and_group =
-            entry.count_and_group & !IDLE_FLAG | if is_idle { IDLE_FLAG } else { 0 };
+            entry.count_and_group & !(IDLE_FLAG | DORMANT_FLAG) | if is_idle { flags } else { 0 };
         was_idle
+    }
+
+    #[inline]
+    pub fn is_dormant(&self, index: usize) -> bool {
+        self.entries[index].count_and_group & DORMANT_FLAG != 0
     }
 
     #[inline(always)]
@@ -270,7 +279,8 @@ impl<T> Entry<T> {
 
     #[inline(always)]
     fn increment(&mut self) -> u64 {
-        self.count_and_group = (self.count_and_group & !IDLE_FLAG).wrapping_add(1 << COUNT_SHIFT);
+        self.count_and_group =
+            (self.count_and_group & !(IDLE_FLAG | DORMANT_FLAG)).wrapping_add(1 << COUNT_SHIFT);
         self.get_count()
     }
 

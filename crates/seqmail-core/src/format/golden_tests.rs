@@ -17,6 +17,7 @@ use super::handshake::{Hello, NodeHello};
 use super::message::Message;
 use super::peer::*;
 use super::tag::{DeliveryKind, DeliveryTag, TagCodec};
+use super::waits::{FullQueue, Probe, Wait, WaitMessage};
 use super::{WIRE_VERSION, data, decode_value, encode_value};
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::consensus::format as raft;
@@ -184,6 +185,20 @@ impl Listing {
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
         let (sender, recipient) = (PEER, ACTOR);
+        let wait = Wait { waiter: sender, target: recipient, is_for_room: true, sequence: 1 };
+        let queue = FullQueue { length: 2, recipient, sender };
+        let probe = Probe {
+            wait,
+            anchor: Wait { sequence: 3, ..wait },
+            hop_count: 4,
+            seed: 5,
+            shortest_queue: Some(queue),
+            is_certain: true,
+            last_queue: None,
+            is_overdue: false,
+        };
+        let growth = WaitMessage::Grow { queue, is_certain: true };
+        self.add_enum(&[WaitMessage::Probe(probe), growth]);
         self.add_enum(&[
             LaneMessage::Open { shard, primary_epoch, lane_id },
             LaneMessage::Data { table_version: 1 },
@@ -192,6 +207,7 @@ impl Listing {
             LaneMessage::Release { shard, hold },
             LaneMessage::Pause { shard, primary_epoch, sender, recipient, is_paused: true },
             LaneMessage::AckRequest { shard, lane_id },
+            LaneMessage::Wait(Box::new(growth)),
         ]);
         let fragment =
             FragmentHeader { base: Some(BASE), end: END, is_first: true, is_last: false };

@@ -17,6 +17,7 @@ pub mod message;
 pub mod patch;
 pub mod peer;
 pub(crate) mod tag;
+pub mod waits;
 
 use std::ops::RangeInclusive;
 

@@ -150,13 +150,14 @@ pub enum LaneMessage {
         shard: ShardId,
         lane_id: LaneId,
     },
+    Wait(Box<super::waits::WaitMessage>),
 }
 
 /// Deliveries that wait in their senders' outboxes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Hold {
     pub recipient: ActorId,
-    /// `None` for every sender. Only a step actor holds single pairs.
+    /// `None` for every sender. Step actors, and actors with a raised allowance, hold single pairs.
     pub sender: Option<ActorId>,
 }
 

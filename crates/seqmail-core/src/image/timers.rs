@@ -12,6 +12,8 @@ use crate::turn::{Pacing, Timer, TimerId};
 
 /// Up to this size a scan is faster than an index.
 const MAX_SCANNED_TIMERS: usize = 8;
+/// Bounds the cost of `list_due_pacings`.
+const MAX_LISTED_TIMERS: usize = 1024;
 
 /// Timers with equal due times fire in the order in which they were set.
 pub(crate) enum TimerSet {
@@ -108,6 +110,27 @@ impl TimerSet {
     #[inline]
     pub fn has_due_timer(&self, now: WallTime) -> bool {
         self.find_next_due(0).is_some_and(|due| due <= now)
+    }
+
+    /// Returns the pacing of the earliest few due timers of each kind.
+    pub fn list_due_pacings(&self, now: WallTime) -> Vec<Pacing> {
+        match self {
+            Self::Scanned(timers) => {
+                timers.iter().filter(|timer| timer.due <= now).map(|timer| timer.pacing).collect()
+            }
+            Self::Indexed(index) => {
+                let iter_kind = |kind| {
+                    let max_count =
+                        if kind == PacingKind::Recipient { MAX_LISTED_TIMERS } else { 1 };
+                    index.iter_due(TimerKey { kind, due: 0, set_number: 0 }, now).take(max_count)
+                };
+                PACING_KINDS
+                    .into_iter()
+                    .flat_map(iter_kind)
+                    .map(|(_, timer)| timer.pacing)
+                    .collect()
+            }
+        }
     }
 
     /// Returns the earliest timer that is due and has room. `version` is `None` if no paced timer

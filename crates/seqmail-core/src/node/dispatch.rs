@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use super::shards::LocalShard;
 use super::{Node, Output};
+use crate::format::peer::{LaneMessage, PeerMessage};
+use crate::format::waits::WaitMessage;
 use crate::shard::{Room, ShardHost};
 use crate::time::{Instant, WallTime};
 
@@ -15,6 +17,31 @@ impl Node {
         self.wake_timers();
         self.release_steps(is_congested);
         self.wake_late_timers();
+        self.start_probes();
+    }
+
+    /// Passes `message` and its successors to this node's shards, until one is for another node.
+    pub(super) fn route_wait_message(&mut self, mut message: WaitMessage) {
+        let (Some(table), Some(admission)) = (&self.tables.table, &self.admission) else { return };
+        let (now, limits) = (self.get_now(), &self.config.limits);
+        loop {
+            let shard = table.shard_map.get_shard(message.get_actor());
+            let Some((host, log)) = self.shards.get_host(shard) else {
+                let primary = table.get_assignment(shard).and_then(|it| it.get_serving_primary());
+                if let Some(peer) = primary.filter(|peer| *peer != self.config.node_id)
+                    && self.links.get_backlog(peer) < 2 * limits.part_bytes
+                {
+                    let message = PeerMessage::Lane(LaneMessage::Wait(Box::new(message)));
+                    self.links.send_paced(peer, message);
+                }
+                return;
+            };
+            let room = Room::new(admission, limits, shard, log);
+            match host.handle_wait_message(message, now, room, &self.config, log) {
+                Some(next) => message = next,
+                None => return,
+            }
+        }
     }
 
     /// Call once for each tick, since it reads every lane of a node with a backlog.
@@ -64,6 +91,9 @@ impl Node {
         };
         let full_shards: Vec<_> =
             self.shards.iter_present().filter(is_full).map(|local| local.id).collect();
+        if !full_shards.is_empty() {
+            self.outbox.measure_few_held_bytes();
+        }
         if has_transmitted || self.outbox.is_admission_changed || full_shards != self.full_shards {
             self.outbox.request_acks(&full_shards, links);
             self.full_shards = full_shards;
@@ -79,6 +109,16 @@ impl Node {
             self.schedule.counts.writes += 1;
             self.outputs.extend(self.storage.poll_write(now).map(Output::Write));
         }
+    }
+
+    fn start_probes(&mut self) {
+        let (now, Some(admission)) = (self.get_now(), &self.admission) else { return };
+        let mut probes = Vec::new();
+        for (host, log) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+            let room = Room::new(admission, &self.config.limits, host.shard, log);
+            probes.extend(host.start_probes(now, room, log));
+        }
+        probes.into_iter().for_each(|probe| self.route_wait_message(probe));
     }
 
     fn release_arrivals(&mut self, is_congested: bool) {

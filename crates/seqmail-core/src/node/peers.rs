@@ -149,6 +149,7 @@ impl Node {
                     host.handle_ack_request(peer, lane_id, &mut self.links);
                 }
             }
+            PeerMessage::Lane(LaneMessage::Wait(message)) => self.route_wait_message(*message),
             PeerMessage::Lane(message) => self.outbox.handle_message(self.now, peer, message),
             PeerMessage::Replication { shard, epoch, message } => {
                 self.handle_replication_message(peer, shard, epoch, message, body)?

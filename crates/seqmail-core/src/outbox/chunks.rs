@@ -158,6 +158,11 @@ impl ChunkSet {
         (chunk.source, chunk.bytes.len(), chunk.unacked_count)
     }
 
+    /// Bounds the cost of visiting every chunk.
+    pub fn get_capacity(&self) -> usize {
+        self.chunks.capacity()
+    }
+
     /// Returns the length of the chunks of the source that has most.
     pub fn get_max_source_bytes(&self) -> usize {
         let mut totals = BTreeMap::<ShardId, usize>::new();

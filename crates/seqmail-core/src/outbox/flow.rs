@@ -13,12 +13,15 @@ use crate::turn::Backlogs;
 
 /// A lane without an ack for this long is stalled, and not merely behind.
 const STALLED_LANE_AGE: Duration = Duration::from_millis(500);
+/// The most holds, held deliveries and chunks that are measured between ticks.
+const MAX_PROMPT_COUNT: usize = 512;
 
 impl Outbox {
     /// Returns the destinations to which new sends are refused.
     pub fn get_backlogs(&self) -> Backlogs {
         let holds = self.holds.queues.keys().map(|(_, hold)| hold);
         let held_pairs = holds.clone().filter_map(|hold| Some((hold.sender?, hold.recipient)));
+        let held_pairs = held_pairs.chain(self.holds.iter_heavy_pairs());
         Backlogs {
             shards: self.backlogged_shards.clone(),
             recipients: holds
@@ -32,8 +35,19 @@ impl Outbox {
 
     /// Call once for each tick of the node, after compaction.
     pub fn measure_held_bytes(&mut self) {
-        self.is_admission_changed |=
-            self.holds.update_exempt_bytes(&self.chunks, self.limits.shard_outbox_bytes);
+        self.is_admission_changed |= self.holds.update_exempt_bytes(&self.chunks, &self.limits)
+            | std::mem::take(&mut self.holds.has_new_heavy_pair);
+    }
+
+    /// Call while an outbox is full. A small one would otherwise lose a tick to each new hold.
+    pub fn measure_few_held_bytes(&mut self) {
+        let queues = &self.holds.queues;
+        if (1..=MAX_PROMPT_COUNT).contains(&queues.len())
+            && self.chunks.get_capacity() <= MAX_PROMPT_COUNT
+            && queues.values().map(Vec::len).sum::<usize>() <= MAX_PROMPT_COUNT
+        {
+            self.measure_held_bytes();
+        }
     }
 
     /// Returns the bytes that wait for a window or a link. Stalled lanes do not count.
@@ -148,8 +162,7 @@ impl Outbox {
     }
 
     fn release_deliveries(&mut self, shard: ShardId, hold: Hold) {
-        let Some(queue) = self.holds.queues.remove(&(shard, hold)) else { return };
-        self.holds.revoke_exemption(&queue, &self.chunks);
+        let Some(queue) = self.holds.remove_queue(shard, hold, &self.chunks) else { return };
         for delivery in queue {
             self.lanes[shard.to_index()].push(delivery);
         }

@@ -6,8 +6,9 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use super::chunks::{ChunkKey, ChunkSet, Delivery};
+use crate::config::{Limits, PAIR_ALLOWANCE};
 use crate::format::peer::Hold;
-use crate::id::ShardId;
+use crate::id::{ActorId, ShardId};
 
 #[derive(Default)]
 pub(super) struct Holds {
@@ -15,13 +16,41 @@ pub(super) struct Holds {
     pub queues: BTreeMap<(ShardId, Hold), Vec<Delivery>>,
     /// By source shard, the bytes of the chunks whose remaining deliveries are all held.
     pub exempt_bytes: FxHashMap<ShardId, usize>,
+    /// By recipient and sender, the deliveries in the queues of whole recipients.
+    pair_counts: FxHashMap<ActorId, FxHashMap<ActorId, u32>>,
+    /// `iter_heavy_pairs` has gained a pair.
+    pub has_new_heavy_pair: bool,
 }
 
 impl Holds {
     /// Queues `delivery` if a hold names it. Otherwise returns false, and it goes to `shard`'s lane.
     #[cold]
     pub fn try_hold(&mut self, shard: ShardId, delivery: Delivery, chunks: &ChunkSet) -> bool {
-        self.find_queue(shard, &delivery, chunks).map(|queue| queue.push(delivery)).is_some()
+        let recipient = delivery.tag.get_recipient();
+        let first = self.queues.range((shard, Hold { recipient, sender: None })..).next();
+        let Some((&(_, first), _)) = first.filter(|((_, hold), _)| hold.recipient == recipient)
+        else {
+            return false;
+        };
+        let sender = chunks.get_sender(&delivery);
+        let hold = Hold { recipient, sender: first.sender.and(Some(sender)) };
+        let Some(queue) = self.queues.get_mut(&(shard, hold)) else { return false };
+        queue.push(delivery);
+        if hold.sender.is_none() {
+            let count = self.pair_counts.entry(recipient).or_default().entry(sender).or_default();
+            *count = count.saturating_add(1);
+            self.has_new_heavy_pair |= *count == PAIR_ALLOWANCE + 1;
+        }
+        true
+    }
+
+    /// Iterates over the (sender, recipient) pairs that a held recipient would have paused, had it
+    /// taken their messages. They pace their senders however long ago these sent.
+    pub fn iter_heavy_pairs(&self) -> impl Iterator<Item = (ActorId, ActorId)> {
+        self.pair_counts.iter().flat_map(|(recipient, counts)| {
+            let heavy = counts.iter().filter(|(_, count)| **count > PAIR_ALLOWANCE);
+            heavy.map(|(sender, _)| (*sender, *recipient))
+        })
     }
 
     pub fn has_holds(&self, shard: ShardId) -> bool {
@@ -31,37 +60,35 @@ impl Holds {
             .is_some_and(|((other, _), _)| *other == shard)
     }
 
-    fn find_queue(
+    /// Ends a hold. Its chunks count against their outboxes before any new send is admitted. That
+    /// may revoke too much of `exempt_bytes`, until the next update.
+    pub fn remove_queue(
         &mut self,
         shard: ShardId,
-        delivery: &Delivery,
+        hold: Hold,
         chunks: &ChunkSet,
-    ) -> Option<&mut Vec<Delivery>> {
-        let recipient = delivery.tag.get_recipient();
-        let whole = (shard, Hold { recipient, sender: None });
-        let (&first, _) = self.queues.range(whole..).next()?;
-        if first == whole || first.1.recipient != recipient {
-            return self.queues.get_mut(&whole);
+    ) -> Option<Vec<Delivery>> {
+        let queue = self.queues.remove(&(shard, hold))?;
+        if hold.sender.is_none() {
+            self.pair_counts.remove(&hold.recipient);
         }
-        self.queues.get_mut(&(shard, Hold { recipient, sender: Some(chunks.get_sender(delivery)) }))
-    }
-
-    /// Makes the chunks of a released queue count against their outboxes before any new send is
-    /// admitted. It may revoke too much, until the next update.
-    pub fn revoke_exemption(&mut self, queue: &[Delivery], chunks: &ChunkSet) {
         for run in queue.chunk_by(|left, right| left.chunk == right.chunk) {
             let (source, byte_count, _) = chunks.get_usage(run[0].chunk);
             if let Some(exempt_bytes) = self.exempt_bytes.get_mut(&source) {
                 *exempt_bytes = exempt_bytes.saturating_sub(byte_count);
             }
         }
+        Some(queue)
     }
 
     /// Recomputes `exempt_bytes`, and returns whether it changed.
     ///
-    /// Chunks that are held for a whole recipient count up to `max_bytes`. Those held for a pair
-    /// all count, since they may wait for a step that needs another vote from the same outbox.
-    pub fn update_exempt_bytes(&mut self, chunks: &ChunkSet, max_bytes: usize) -> bool {
+    /// All held chunks count, since they may wait for a turn that needs the same outbox. Once those
+    /// for whole recipients exceed the outbox's limit, they shrink its reserve, but never to nothing.
+    /// So what stalled actors can have held grows only with the cube root of their number.
+    pub fn update_exempt_bytes(&mut self, chunks: &ChunkSet, limits: &Limits) -> bool {
+        let (max_bytes, reserve_bytes) =
+            (limits.shard_outbox_bytes, limits.get_outbox_reserve_bytes());
         // An exemption adds room only to an outbox that is nearly full, and costs a read of every queue.
         if self.queues.is_empty() || chunks.get_max_source_bytes() < max_bytes / 2 {
             return !std::mem::take(&mut self.exempt_bytes).is_empty();
@@ -69,20 +96,24 @@ impl Holds {
         let mut counts = FxHashMap::<ChunkKey, (usize, bool)>::default();
         for ((_, hold), queue) in &self.queues {
             for run in queue.chunk_by(|left, right| left.chunk == right.chunk) {
-                let (held_count, is_capped) = counts.entry(run[0].chunk).or_default();
+                let (held_count, is_whole) = counts.entry(run[0].chunk).or_default();
                 *held_count += run.len();
-                *is_capped |= hold.sender.is_none();
+                *is_whole |= hold.sender.is_none();
             }
         }
         let mut totals = FxHashMap::<ShardId, [usize; 2]>::default();
-        for (key, (held_count, is_capped)) in counts {
+        for (key, (held_count, is_whole)) in counts {
             let (source, byte_count, unacked_count) = chunks.get_usage(key);
             if held_count == unacked_count {
-                totals.entry(source).or_default()[usize::from(is_capped)] += byte_count;
+                totals.entry(source).or_default()[usize::from(is_whole)] += byte_count;
             }
         }
         let exempt_bytes = (totals.into_iter())
-            .map(|(source, [uncapped, capped])| (source, uncapped + capped.min(max_bytes)))
+            .map(|(source, [pair_bytes, whole_bytes])| {
+                let share = (max_bytes as f64 / whole_bytes.max(max_bytes) as f64).powi(2);
+                let remaining_bytes = ((reserve_bytes as f64 * share) as usize).max(1);
+                (source, pair_bytes + whole_bytes - (reserve_bytes - remaining_bytes))
+            })
             .collect();
         std::mem::replace(&mut self.exempt_bytes, exempt_bytes) != self.exempt_bytes
     }

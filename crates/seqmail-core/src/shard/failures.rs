@@ -2,6 +2,8 @@
 
 use std::num::NonZeroUsize;
 
+use super::Cell;
+use crate::id::ActorId;
 use crate::turn::{Turn, TurnKind};
 
 const MAX_ATTEMPTS: u32 = 3;
@@ -20,7 +22,29 @@ pub(super) struct Failures {
     timer_failure_count: u32,
     pub suspension_error: Option<String>,
     /// A message's turn has failed after a refused vote, so messages now wait for room, as steps do.
-    pub is_relay: bool,
+    is_relay: bool,
+    /// The recipients that have refused a failed turn. Its retry waits for their room.
+    message_blocker: Option<ActorId>,
+    timer_blocker: Option<ActorId>,
+    /// The sweeps for idle pairs since a blocker was first set.
+    blocked_sweep_count: u32,
+}
+
+impl Cell {
+    #[inline]
+    pub fn is_relay(&self) -> bool {
+        self.failures.as_ref().is_some_and(|failures| failures.is_relay) && self.step.is_none()
+    }
+
+    #[inline]
+    pub fn get_message_blocker(&self) -> Option<ActorId> {
+        self.failures.as_ref()?.message_blocker
+    }
+
+    #[inline]
+    pub fn get_timer_blocker(&self) -> Option<ActorId> {
+        self.failures.as_ref()?.timer_blocker
+    }
 }
 
 impl Failures {
@@ -41,27 +65,54 @@ impl Failures {
         let Some(kind) = turn.get_kind() else { return };
         self.max_batch_lengths[kind as usize] = None;
         if kind == TurnKind::Timer {
-            self.timer_failure_count = 0;
+            (self.timer_failure_count, self.timer_blocker) = (0, None);
         } else {
             self.message_failure_count = 0;
             self.isolated_count = self.isolated_count.saturating_sub(turn.handled_count);
+            self.message_blocker.take_if(|_| kind == TurnKind::Messages);
+        }
+        if self.message_blocker.or(self.timer_blocker).is_none() {
+            self.blocked_sweep_count = 0;
+        }
+    }
+
+    /// Call once in each sweep. The refusal may not have caused the failure, so a turn that waits
+    /// for room gets another attempt without it, at doubling intervals.
+    pub fn expire_blockers(&mut self) {
+        if self.message_blocker.or(self.timer_blocker).is_none() {
+            return;
+        }
+        self.blocked_sweep_count += 1;
+        if self.blocked_sweep_count.is_power_of_two() {
+            if self.message_blocker.take().is_some() {
+                self.message_failure_count = MAX_ATTEMPTS - 1;
+            }
+            if self.timer_blocker.take().is_some() {
+                self.timer_failure_count = MAX_ATTEMPTS - 1;
+            }
         }
     }
 
     /// The failure of `turn` has undone `undone_count` messages. Returns whether the actor must be
     /// suspended.
     pub fn record_failure(&mut self, turn: &Turn, undone_count: usize) -> bool {
-        self.is_relay |= turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
+        let refused_recipient = turn.context.backlogged_recipient;
+        let is_relayed = turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
+        self.is_relay |= is_relayed;
         if let Some(kind) = turn.get_kind().filter(|_| turn.failed_batch_length > 1) {
             self.max_batch_lengths[kind as usize] = NonZeroUsize::new(turn.failed_batch_length / 2);
             return false;
         }
         self.isolated_count = self.isolated_count.max(undone_count);
-        let failure_count = match turn.timer {
-            Some(_) => &mut self.timer_failure_count,
-            None => &mut self.message_failure_count,
+        let (failure_count, blocker) = match turn.timer {
+            Some(_) => (&mut self.timer_failure_count, &mut self.timer_blocker),
+            None => (&mut self.message_failure_count, &mut self.message_blocker),
         };
         *failure_count += 1;
+        // The retry is paced, so it fails again only for another reason.
+        if refused_recipient.is_some() && (is_relayed || *failure_count >= MAX_ATTEMPTS) {
+            (*failure_count, *blocker) = (0, refused_recipient);
+        }
         *failure_count >= MAX_ATTEMPTS
     }
 }

@@ -5,14 +5,18 @@
 //! senders' outboxes, so that they stop occupying lanes. A step actor returns only the votes that
 //! are early, since a step needs one from each voter.
 
+mod allowances;
+mod wait_cycles;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
+use self::allowances::Allowances;
+use self::wait_cycles::ProbeSchedule;
 use super::ShardHost;
 use super::drain_rate::DrainRate;
 use super::inbox::Origin;
 use super::requests::MAX_UNACKNOWLEDGED_BYTES;
-use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
 use crate::format::peer::{Hold, LaneMessage, PeerMessage};
@@ -21,8 +25,6 @@ use crate::image::{ShardLog, Slot};
 use crate::link::Links;
 use crate::time::Instant;
 
-/// A pair with no more pending messages than this is never paused.
-pub(super) const PAIR_ALLOWANCE: u32 = 2;
 /// An actor that does not work off its backlog is paused beyond this fraction of the inbox, long
 /// before it is held, which would refuse its light senders too.
 const PAUSE_INBOX_DIVISOR: usize = 16;
@@ -46,6 +48,8 @@ pub(super) struct FlowControl {
     returned_lanes: BTreeMap<NodeId, BTreeSet<Hold>>,
     /// The clients with paused or holding senders, and since when each has acknowledged nothing.
     pub idle_clients: BTreeMap<Slot, Instant>,
+    allowances: Allowances,
+    probe_schedule: ProbeSchedule,
     messages: Vec<(NodeId, LaneMessage)>,
     /// Peers that have sent a malformed section.
     rejected: Vec<NodeId>,
@@ -66,6 +70,14 @@ impl FlowControl {
 
     pub fn is_held(&self, slot: Slot) -> bool {
         self.holders.contains_key(&slot)
+    }
+
+    /// Whether the actor has paused `sender`, or has its messages held.
+    fn is_restricted(&self, slot: Slot, sender: ActorId) -> bool {
+        let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
+        let mut holds = self.holders.get(&slot).into_iter().flatten();
+        self.paused.get(&slot).is_some_and(|senders| senders.range(entries).next().is_some())
+            || holds.any(|(hold, _)| hold.sender.is_none_or(|held| held == sender))
     }
 
     /// Call before the actor's handled messages are removed, and `resume_senders` after.
@@ -110,9 +122,10 @@ impl ShardHost {
         }
     }
 
-    fn get_pair_allowance(&self, slot: Slot) -> u32 {
-        let step = self.cells[slot as usize].step.as_ref();
-        step.map_or(PAIR_ALLOWANCE, |step| step.get_pair_allowance())
+    /// Whether the actor has single pairs held, and not all its senders.
+    pub(super) fn holds_pairs(&self, slot: Slot) -> bool {
+        let cell = &self.cells[slot as usize];
+        cell.step.is_some() || self.flow.allowances.is_raised(cell.schedule.id)
     }
 
     /// Call once for each tick of the node. Only monitoring reads the result.
@@ -163,7 +176,8 @@ impl ShardHost {
         }
         for (pair_index, peer) in sources {
             let sender = actor.inbound.get_peer(pair_index as usize);
-            if actor.inbound.get_pending_count(pair_index as usize) > self.get_pair_allowance(slot)
+            let allowance = self.flow.allowances.get_allowance(&self.cells[slot as usize], sender);
+            if actor.inbound.get_pending_count(pair_index as usize) > allowance
                 && self.flow.paused.entry(slot).or_default().insert((sender, peer))
             {
                 let (shard, primary_epoch, recipient) = (self.shard, self.primary_epoch, actor.id);
@@ -189,10 +203,10 @@ impl ShardHost {
         } else if let Some(rate) = self.flow.drain_rates.get_mut(&slot) {
             rate.set_parked_bytes(mailbox.parked_bytes);
         }
-        let pair_allowance = self.get_pair_allowance(slot);
+        let cell = &self.cells[slot as usize];
         let handled_pairs = mem::take(&mut self.flow.handled_pairs);
         self.flow.idle_clients.remove(&slot);
-        let FlowControl { paused, holders, messages, .. } = &mut self.flow;
+        let FlowControl { paused, holders, messages, allowances, .. } = &mut self.flow;
         if let Some(senders) = paused.get_mut(&slot) {
             let mut resume = |(sender, peer)| {
                 let is_paused = false;
@@ -205,8 +219,10 @@ impl ShardHost {
             }
             // Only a receipt makes a pair light, and a hot actor can have very many paused senders.
             for pair_index in handled_pairs.into_iter().map(|index| index as usize) {
-                if actor.inbound.get_pending_count(pair_index) < pair_allowance {
-                    let sender = actor.inbound.get_peer(pair_index);
+                let sender = actor.inbound.get_peer(pair_index);
+                if actor.inbound.get_pending_count(pair_index)
+                    < allowances.get_allowance(cell, sender)
+                {
                     let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
                     while let Some(&entry) = senders.range(entries.clone()).next() {
                         senders.remove(&entry);
@@ -219,10 +235,9 @@ impl ShardHost {
             }
         }
         if let Some(holds) = holders.get_mut(&slot) {
-            let step = self.cells[slot as usize].step.as_ref();
             holds.retain(|&(hold, peer)| {
-                let is_held = match step.zip(hold.sender) {
-                    Some((step, sender)) => step.is_backlogged(sender, actor),
+                let is_held = match hold.sender {
+                    Some(sender) => allowances.is_exhausted(cell, actor, sender),
                     None => has_parked_work,
                 };
                 if !is_held {
@@ -264,13 +279,11 @@ impl ShardHost {
         self.retire_sections(log);
     }
 
-    /// Drops the messages after the first `min_count` that a step actor does not need for its next
-    /// turns, and has their pairs held. A message stays whose receipt can end each hold.
-    pub(super) fn return_early_votes(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
+    /// Drops the messages after the first `min_count` that exceed their pairs' allowances, and has
+    /// those pairs held. A message stays whose receipt can end each hold.
+    pub(super) fn return_excess(&mut self, slot: Slot, min_count: usize, log: &mut ShardLog) {
         let (cell, actor) = (&mut self.cells[slot as usize], &mut log.image.actors[slot as usize]);
-        let step = cell.step.as_mut().expect("only a step actor has votes");
-        let is_running = cell.schedule.state == TurnState::Running;
-        let excess = step.remove_excess(min_count, is_running, &mut cell.mailbox, actor);
+        let excess = self.flow.allowances.remove_excess(min_count, cell, actor);
         if excess.is_empty() {
             return;
         }

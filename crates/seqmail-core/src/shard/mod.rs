@@ -118,7 +118,8 @@ impl Cell {
     #[inline(always)]
     fn has_runnable_message(&mut self, actor: &ActorImage) -> bool {
         match &mut self.step {
-            None => self.mailbox.has_unhandled() && !self.schedule.has_blocked_messages,
+            _ if self.schedule.has_blocked_messages => false,
+            None => self.mailbox.has_unhandled(),
             Some(step) => {
                 step.has_ordinary_message()
                     || step.scan.is_due

@@ -4,20 +4,17 @@
 use std::mem;
 use std::time::Duration;
 
-use super::ShardHost;
 use super::scheduler::Schedule;
+use super::{Cell, ShardHost};
 use crate::config::Limits;
-use crate::id::ShardId;
+use crate::id::{ActorId, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Admission, Pacing, Timer};
+use crate::turn::{Admission, Pacing, SendError, Timer};
 
 /// These bound the cost of looking at every waiting actor.
 const CHECK_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(10);
 const MAX_CHECK_INTERVAL: Duration = Duration::from_millis(5);
-/// Held messages leave this fraction of an outbox to other sends. It is smaller than an actor's
-/// parking quota, so a flood through it is parked by its recipient and adds nothing to what is held.
-const RESERVED_OUTBOX_DIVISOR: usize = 8;
 
 /// The room that a shard's turns have for sends.
 #[derive(Clone, Copy)]
@@ -43,7 +40,7 @@ impl<'a> Room<'a> {
         if let Some(backlogs) = &admission.backlogs
             && let Some(held_bytes) = backlogs.held_bytes.get(&shard)
         {
-            let reserved_bytes = max_bytes.div_ceil(RESERVED_OUTBOX_DIVISOR);
+            let reserved_bytes = limits.get_outbox_reserve_bytes();
             outbox_bytes =
                 outbox_bytes.max((reserved_bytes + held_bytes).saturating_sub(used_bytes));
         }
@@ -55,24 +52,119 @@ impl<'a> Room<'a> {
             && self.has_room(actor, pacing)
     }
 
-    /// Like `allows`, for messages, which are also handled while the run finishes.
-    pub(super) fn has_room(self, actor: &ActorImage, pacing: Pacing) -> bool {
-        let has_room = |recipient| self.admission.check_room(actor.id, recipient).is_ok();
-        match pacing {
-            Pacing::None => true,
-            _ if self.outbox_bytes == 0 => false,
-            Pacing::Recipient(recipient) => has_room(recipient),
-            Pacing::AllRecipients => {
-                self.admission.backlogs.is_none()
-                    || actor.outbound.iter_pairs().all(|(recipient, _)| has_room(recipient))
-            }
-        }
+    /// Whether the messages of a relay, or one that has failed on a refusal, may run. They are also
+    /// handled while the run finishes.
+    pub(super) fn has_relay_room(self, actor: &ActorImage, cell: &Cell) -> bool {
+        self.has_room_for(actor, self.iter_relay_recipients(actor, cell))
+    }
+
+    /// Unlike the other checks, this includes the pairs that have long been unused.
+    pub(super) fn has_room_on_all_pairs(self, actor: &ActorImage) -> bool {
+        self.has_room_for(actor, actor.outbound.iter_pairs().map(|(recipient, _)| recipient))
     }
 
     /// Returns the earliest timer that is due and has room.
-    pub(super) fn choose_timer(self, now: WallTime, actor: &ActorImage) -> Option<Timer> {
+    pub(super) fn choose_timer(
+        self,
+        now: WallTime,
+        actor: &ActorImage,
+        cell: &Cell,
+    ) -> Option<Timer> {
+        let blocker = cell.get_timer_blocker();
+        if blocker.is_some_and(|blocker| !self.has_room(actor, Pacing::Recipient(blocker))) {
+            return None;
+        }
         let version = (self.outbox_bytes > 0).then_some(self.admission.version);
         actor.timers.choose_timer(now, version, |pacing| self.allows(actor, pacing))
+    }
+
+    /// Returns a recipient whose own backlog defers work with `pacing`.
+    pub(super) fn find_blocker(self, actor: &ActorImage, pacing: Pacing) -> Option<ActorId> {
+        match pacing {
+            Pacing::None => None,
+            Pacing::Recipient(recipient) => self.find_backlogged(actor, [recipient]),
+            Pacing::AllRecipients => self.find_backlogged(actor, self.iter_recipients(actor)),
+        }
+    }
+
+    pub(super) fn find_relay_blocker(self, actor: &ActorImage, cell: &Cell) -> Option<ActorId> {
+        self.find_backlogged(actor, self.iter_relay_recipients(actor, cell))
+    }
+
+    /// Returns the distinct blockers of the actor's due timers.
+    pub(super) fn list_timer_blockers(
+        self,
+        now: WallTime,
+        actor: &ActorImage,
+        cell: &Cell,
+    ) -> Vec<ActorId> {
+        if let Some(blocker) = self.find_backlogged(actor, cell.get_timer_blocker()) {
+            return vec![blocker];
+        }
+        let pacings = actor.timers.list_due_pacings(now).into_iter();
+        let mut blockers: Vec<_> =
+            pacings.filter_map(|pacing| self.find_blocker(actor, pacing)).collect();
+        blockers.sort_unstable();
+        blockers.dedup();
+        blockers
+    }
+
+    fn has_room(self, actor: &ActorImage, pacing: Pacing) -> bool {
+        match pacing {
+            Pacing::None => true,
+            Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
+            Pacing::AllRecipients => self.has_room_for(actor, self.iter_recipients(actor)),
+        }
+    }
+
+    #[inline]
+    fn has_room_for(
+        self,
+        actor: &ActorImage,
+        recipients: impl IntoIterator<Item = ActorId>,
+    ) -> bool {
+        let has_room = |recipient| self.admission.check_room(actor.id, recipient).is_ok();
+        self.outbox_bytes > 0
+            && (self.admission.backlogs.is_none() || recipients.into_iter().all(has_room))
+    }
+
+    fn find_backlogged(
+        self,
+        actor: &ActorImage,
+        recipients: impl IntoIterator<Item = ActorId>,
+    ) -> Option<ActorId> {
+        let refusal = Err(SendError::RecipientBacklogged);
+        recipients
+            .into_iter()
+            .find(|recipient| self.admission.check_room(actor.id, *recipient) == refusal)
+    }
+
+    /// Iterates over the recipients that the actor has recently sent to, or that have paused it.
+    fn iter_recipients(self, actor: &ActorImage) -> impl Iterator<Item = ActorId> {
+        let is_paused = move |recipient| {
+            self.admission
+                .backlogs
+                .as_ref()
+                .is_some_and(|it| it.pairs.contains(&(actor.id, recipient)))
+        };
+        (0..actor.outbound.get_length()).filter_map(move |index| {
+            let recipient = actor.outbound.get_peer(index);
+            (!actor.outbound.is_dormant(index) || is_paused(recipient)).then_some(recipient)
+        })
+    }
+
+    /// A relay does not wait for an unused pair even if it is paused, or one absent client would
+    /// stop its replies to all others. A turn that does send there is refused, and then waits.
+    fn iter_relay_recipients(
+        self,
+        actor: &ActorImage,
+        cell: &Cell,
+    ) -> impl Iterator<Item = ActorId> {
+        let pair_count = if cell.is_relay() { actor.outbound.get_length() } else { 0 };
+        let indexes = (0..pair_count).filter(|index| !actor.outbound.is_dormant(*index));
+        cell.get_message_blocker()
+            .into_iter()
+            .chain(indexes.map(|index| actor.outbound.get_peer(index)))
     }
 
     fn get_fingerprint(self) -> (u64, bool) {
@@ -81,6 +173,15 @@ impl<'a> Room<'a> {
 }
 
 impl RoomWaiters {
+    pub fn get_slots(&self) -> &[Slot] {
+        &self.slots
+    }
+
+    /// Call when a waiter's recipients may have changed.
+    pub fn request_check(&mut self) {
+        self.checked_room = None;
+    }
+
     pub fn push(&mut self, slot: Slot, schedule: &mut Schedule, room: Room<'_>) {
         if !mem::replace(&mut schedule.is_waiting_for_room, true) {
             self.slots.push(slot);
@@ -107,9 +208,9 @@ impl ShardHost {
             // If the clock has stepped back, the actor's turn watches its timers again.
             let has_messages = cell.schedule.has_blocked_messages;
             let is_blocked = is_step_due || has_messages || actor.timers.has_due_timer(now.wall);
-            let can_run = room.choose_timer(now.wall, actor).is_some()
+            let can_run = room.choose_timer(now.wall, actor, cell).is_some()
                 || (is_step_due && room.allows(actor, Pacing::AllRecipients))
-                || (has_messages && room.has_room(actor, Pacing::AllRecipients));
+                || (has_messages && room.has_relay_room(actor, cell));
             cell.schedule.is_waiting_for_room = is_blocked && !can_run;
             if !cell.schedule.is_waiting_for_room {
                 cell.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);

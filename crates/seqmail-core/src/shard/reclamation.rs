@@ -131,6 +131,10 @@ impl ShardHost {
                 log.remove_recipients(slot as Slot, &idle, &notice);
             }
             self.cells[slot].mailbox.free_if_unused();
+            if self.cells[slot].schedule.is_waiting_for_room {
+                self.cells[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
+                self.room_waiters.request_check();
+            }
         }
         self.reclamation.next_slot = self.reclamation.next_slot.max(end_slot);
         if progress >= 1.0 {

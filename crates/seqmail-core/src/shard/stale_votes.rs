@@ -65,13 +65,11 @@ impl ShardHost {
         log: &mut ShardLog,
     ) -> Result<(), String> {
         let cell = &mut self.cells[slot as usize];
-        // An ordinary message runs first, and may change the voters.
-        let Some(state) =
-            cell.step.as_mut().filter(|step| step.scan.is_due && !step.has_ordinary_message())
-        else {
-            return Ok(());
-        };
+        let Some(state) = cell.step.as_mut().filter(|step| step.scan.is_due) else { return Ok(()) };
         let actor = &log.image.actors[slot as usize];
+        if state.count_earlier_messages(actor) > 0 {
+            return Ok(());
+        }
         let Some(progress) = actor.get_step_progress() else {
             state.scan.is_due = false;
             return Ok(());

@@ -7,15 +7,14 @@ mod vote_search;
 
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use self::vote_search::VoteSearch;
-use super::flow::PAIR_ALLOWANCE;
-use super::mailbox::{Envelope, Mailbox};
+use super::mailbox::Mailbox;
 use super::stale_votes::VoteScan;
+use crate::config::PAIR_ALLOWANCE;
 use crate::format::message::Message;
-use crate::id::{ActorId, GroupId};
+use crate::id::GroupId;
 use crate::image::ActorImage;
 use crate::time::{Instant, WallTime};
 use crate::turn::{Group, Vote};
@@ -30,7 +29,9 @@ pub(super) struct StepState {
     voter_groups: SmallVec<[GroupId; 4]>,
     typed_voter_groups: SmallVec<[GroupId; 4]>,
     /// Messages in the mailbox that are not votes.
-    ordinary_count: usize,
+    pub ordinary_count: usize,
+    /// How many of them may still run before the step or scan that is due, and whether it is a step.
+    earlier_messages: Option<(usize, bool)>,
     /// This many voters, from the first, are known to have a vote in the mailbox.
     present_count: usize,
     /// Of the votes that have arrived. At least 1.
@@ -55,6 +56,7 @@ impl StepState {
             voter_groups: group.voter_groups[..].into(),
             typed_voter_groups: group.typed_voter_groups[..].into(),
             ordinary_count: 0,
+            earlier_messages: None,
             present_count: 0,
             max_vote_delay: 1,
             scan: VoteScan::default(),
@@ -87,8 +89,7 @@ impl StepState {
     }
 
     /// Returns the votes that each voter may have pending without being paused or held. It exceeds
-    /// the delay, so that the actor with the lowest step always has room. A cycle would otherwise
-    /// deadlock.
+    /// the delay, so that a cycle of actors with a declared delay never waits for a probe.
     pub fn get_pair_allowance(&self) -> u32 {
         PAIR_ALLOWANCE + u32::from(self.max_vote_delay) - 1
     }
@@ -104,6 +105,24 @@ impl StepState {
 
     pub fn has_ordinary_message(&self) -> bool {
         self.ordinary_count > 0
+    }
+
+    /// Returns how many ordinary messages run before the next step or scan: those that were waiting
+    /// when it became due, since they may change the voters. Later ones must not starve it.
+    pub fn count_earlier_messages(&mut self, actor: &ActorImage) -> usize {
+        if self.ordinary_count == 0 && self.earlier_messages.is_none() {
+            return 0;
+        }
+        let is_step_due = self.has_all_votes(actor);
+        if !is_step_due {
+            self.earlier_messages.take_if(|(_, is_step)| *is_step || !self.scan.is_due);
+        } else if !self.scan.is_due {
+            self.earlier_messages.take_if(|(_, is_step)| !*is_step);
+        }
+        if is_step_due || self.scan.is_due {
+            self.earlier_messages.get_or_insert((self.ordinary_count, is_step_due));
+        }
+        self.earlier_messages.map_or(usize::MAX, |(count, _)| count).min(self.ordinary_count)
     }
 
     /// Whether the next step is due and has all its votes. It looks at each voter once in a step,
@@ -168,8 +187,13 @@ impl StepState {
 
     /// Marks the first `handled_count` selected messages as handled. They must be recorded next.
     pub fn finish_turn(&mut self, is_step: bool, handled_count: usize, mailbox: &mut Mailbox) {
-        if !is_step {
+        if is_step {
+            self.earlier_messages = None;
+        } else {
             self.ordinary_count -= handled_count;
+            if let Some((count, _)) = &mut self.earlier_messages {
+                *count = count.saturating_sub(handled_count);
+            }
         }
         // The turn may also have changed the voters.
         self.forget_present_votes();
@@ -180,59 +204,6 @@ impl StepState {
         }
         self.selection.sort_unstable();
         mailbox.mark_handled(&self.selection);
-    }
-
-    /// Removes and returns the messages beyond each pair's allowance of votes and one ordinary
-    /// message. The first `min_count` stay, and so does the input of a turn that `is_running`.
-    pub fn remove_excess(
-        &mut self,
-        min_count: usize,
-        is_running: bool,
-        mailbox: &mut Mailbox,
-        actor: &mut ActorImage,
-    ) -> Vec<Envelope> {
-        let pair_allowance = self.get_pair_allowance();
-        let selection = if is_running { &mut self.selection[..] } else { &mut [] };
-        let mut selected: FxHashMap<_, _> =
-            selection.iter_mut().map(|index| (*index, index)).collect();
-        let mut vote_counts = FxHashMap::<u32, u32>::default();
-        let (mut index, mut ordinary_count, mut excess) = (0, 0, Vec::new());
-        mailbox.envelopes.retain(|envelope| {
-            let pair_index = envelope.pair_index as usize;
-            let is_vote = self.voter_groups.contains(&actor.inbound.get_peer(pair_index).group);
-            let (count, allowance) = match is_vote {
-                true => (vote_counts.entry(envelope.pair_index).or_default(), pair_allowance),
-                false => (&mut ordinary_count, 1),
-            };
-            let selected_index = selected.remove(&index);
-            let is_kept =
-                (index as usize) < min_count || selected_index.is_some() || *count < allowance;
-            if let Some(selected_index) = selected_index {
-                *selected_index -= excess.len() as u32;
-            }
-            if is_kept {
-                *count += 1;
-            } else {
-                let pending_count = actor.inbound.get_pending_count(pair_index);
-                actor.inbound.set_pending_count(pair_index, pending_count - 1);
-                excess.push(*envelope);
-            }
-            index += 1;
-            is_kept
-        });
-        self.ordinary_count = ordinary_count as usize;
-        excess
-    }
-
-    /// Whether `remove_excess` would remove the next message from `sender`.
-    pub fn is_backlogged(&self, sender: ActorId, actor: &ActorImage) -> bool {
-        if !self.voter_groups.contains(&sender.group) {
-            return self.has_ordinary_message();
-        }
-        let pair_index = actor.inbound.find_index(sender);
-        pair_index.is_some_and(|index| {
-            actor.inbound.get_pending_count(index) >= self.get_pair_allowance()
-        })
     }
 
     fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {

@@ -14,6 +14,14 @@ impl ShardHost {
         cell.failures.get_or_insert_default().suspension_error = Some(error);
     }
 
+    /// The actor must be neither queued nor running.
+    pub(super) fn suspend_actor(&mut self, slot: Slot, error: String) {
+        let cell = &mut self.cells[slot as usize];
+        tracing::error!(actor = %cell.schedule.id, error, "suspended an actor");
+        cell.schedule.state = TurnState::Suspended;
+        cell.failures.get_or_insert_default().suspension_error = Some(error);
+    }
+
     /// Limits a turn that has been started, and the actor's next, to one message.
     pub fn isolate_message(&mut self, turn: &mut Turn) {
         self.cells[turn.owner.slot as usize].failures.get_or_insert_default().isolated_count = 2;

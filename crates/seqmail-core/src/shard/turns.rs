@@ -183,7 +183,8 @@ impl ShardHost {
         match turn.timer {
             Some(timer) => {
                 turn.should_save = true;
-                if timer.pacing == Pacing::AllRecipients {
+                let is_retry = self.cells[slot as usize].get_timer_blocker().is_some();
+                if timer.pacing == Pacing::AllRecipients || is_retry {
                     turn.context.reserve_room();
                 }
             }
@@ -303,7 +304,7 @@ impl ShardHost {
             return None;
         }
         cell.schedule.is_timer_due = false;
-        let timer = room.choose_timer(now, actor);
+        let timer = room.choose_timer(now, actor, cell);
         if timer.is_none() {
             if actor.timers.has_due_timer(now) {
                 self.room_waiters.push(slot, &mut cell.schedule, room);
@@ -324,44 +325,55 @@ impl ShardHost {
         turn: &mut Turn,
         buffers: &mut InputBuffers,
     ) {
-        let cell = &mut self.cells[slot as usize];
-        let mailbox = &mut cell.mailbox;
+        let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
+        let mut message_count = cell.mailbox.get_length() - cell.mailbox.handled_count as usize;
+        if let Some(step) = &mut cell.step {
+            message_count = step.count_earlier_messages(actor);
+            // A scan that is still due has waited for earlier messages.
+            if message_count == 0 && !step.scan.is_due && step.has_all_votes(actor) {
+                turn.is_step = room.allows(actor, Pacing::AllRecipients);
+                step.is_waiting_for_room = !turn.is_step;
+                if turn.is_step {
+                    for index in
+                        step.select_votes(&mut cell.mailbox, actor, &mut self.scratch_indexes)
+                    {
+                        let Envelope { section, offset, .. } =
+                            cell.mailbox.envelopes[*index as usize];
+                        let bytes = &self.inbox.sections[section as usize].bytes;
+                        turn.context.typed_votes.push(Message::read_validated(bytes, offset));
+                    }
+                    turn.context.reserve_room();
+                } else {
+                    self.room_waiters.push(slot, &mut cell.schedule, room);
+                }
+            }
+            if message_count == 0 && !turn.is_step {
+                message_count = step.ordinary_count;
+            }
+        }
+        cell.schedule.has_blocked_messages = false;
+        let is_retry = cell.get_message_blocker().is_some();
+        if message_count > 0 && (is_retry || cell.is_relay()) {
+            if !room.has_relay_room(actor, cell) {
+                (cell.schedule.has_blocked_messages, message_count) = (true, 0);
+                self.room_waiters.push(slot, &mut cell.schedule, room);
+            } else if is_retry || room.has_room_on_all_pairs(actor) {
+                turn.context.reserve_room();
+            }
+        }
+        let (mailbox, message_count) = (&mut cell.mailbox, message_count.min(max_count));
         let to_input = |envelope: &Envelope| {
             buffers.retain(envelope.section, &self.inbox.sections[envelope.section as usize].bytes);
             (envelope.section, envelope.offset)
         };
         let Some(step) = &mut cell.step else {
-            if cell.failures.as_ref().is_some_and(|failures| failures.is_relay) {
-                let has_room =
-                    room.has_room(&log.image.actors[slot as usize], Pacing::AllRecipients);
-                cell.schedule.has_blocked_messages = !has_room && mailbox.has_unhandled();
-                if cell.schedule.has_blocked_messages {
-                    return self.room_waiters.push(slot, &mut cell.schedule, room);
-                }
-                turn.context.reserve_room();
-            }
             let start = mailbox.handled_count as usize;
-            let end = mailbox.get_length().min(start + max_count);
-            turn.inputs.extend(mailbox.envelopes.range(start..end).map(to_input));
-            mailbox.running_count = turn.inputs.len() as u32;
+            turn.inputs.extend(mailbox.envelopes.range(start..start + message_count).map(to_input));
+            mailbox.running_count = message_count as u32;
             return;
         };
-        let actor = &log.image.actors[slot as usize];
-        if step.has_ordinary_message() {
-            step.select_ordinary_messages(max_count, mailbox, actor);
-        } else if step.has_all_votes(actor) {
-            turn.is_step = room.allows(actor, Pacing::AllRecipients);
-            step.is_waiting_for_room = !turn.is_step;
-            if turn.is_step {
-                for index in step.select_votes(mailbox, actor, &mut self.scratch_indexes) {
-                    let Envelope { section, offset, .. } = mailbox.envelopes[*index as usize];
-                    let bytes = &self.inbox.sections[section as usize].bytes;
-                    turn.context.typed_votes.push(Message::read_validated(bytes, offset));
-                }
-                turn.context.reserve_room();
-            } else {
-                self.room_waiters.push(slot, &mut cell.schedule, room);
-            }
+        if message_count > 0 {
+            step.select_ordinary_messages(message_count, mailbox, actor);
         }
         let selected = step.selection.iter().map(|index| &mailbox.envelopes[*index as usize]);
         turn.inputs.extend(selected.map(to_input));
@@ -371,7 +383,7 @@ impl ShardHost {
     pub(super) fn resume_actor(&mut self, slot: Slot) {
         let cell = &mut self.cells[slot as usize];
         if cell.schedule.state == TurnState::Suspended {
-            cell.failures = None;
+            (cell.failures, cell.schedule.has_blocked_messages) = (None, false);
             cell.schedule.state = TurnState::Idle;
             self.scheduler.wake_actor(slot, &mut cell.schedule);
         }
@@ -460,11 +472,8 @@ impl ShardHost {
         let undone_count =
             self.cells[slot as usize].mailbox.handled_count as usize + turn.inputs.len();
         let cell = self.undo_turn(turn);
-        let failures = cell.failures.get_or_insert_default();
-        if failures.record_failure(turn, undone_count) {
-            tracing::error!(actor = %cell.schedule.id, error, "suspended an actor");
-            cell.schedule.state = TurnState::Suspended;
-            failures.suspension_error = Some(error);
+        if cell.failures.get_or_insert_default().record_failure(turn, undone_count) {
+            self.suspend_actor(slot, error);
         }
     }
 }

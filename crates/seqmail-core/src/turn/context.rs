@@ -69,6 +69,8 @@ pub struct TurnContext {
     pub(crate) voters: Option<Vec<ActorId>>,
     pub(crate) numbering: VoteNumbering,
     pub(crate) typed_votes: TypedVotes,
+    /// A recipient that has lacked room, preferably by its own backlog, unless the turn is paced.
+    pub(crate) backlogged_recipient: Option<ActorId>,
     /// The refusals that the node has not counted yet.
     pub(crate) refusal_counts: Option<RefusalCounts>,
 }
@@ -183,7 +185,7 @@ impl TurnContext {
         self.voters = None;
         self.numbering.reset();
         self.typed_votes.clear();
-        self.is_paced = false;
+        (self.is_paced, self.backlogged_recipient) = (false, None);
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }
 
@@ -223,6 +225,14 @@ impl TurnContext {
                 admission.check_address(recipient)
             };
             if let Err(error) = result {
+                if error.is_backlog()
+                    && !self.is_paced
+                    && (self.backlogged_recipient.is_none()
+                        || admission.check_room(self.actor, recipient)
+                            == Err(SendError::RecipientBacklogged))
+                {
+                    self.backlogged_recipient = Some(recipient);
+                }
                 count_refusals(&mut self.refusal_counts, error, 1);
                 on_refusal(recipient, error);
                 continue;

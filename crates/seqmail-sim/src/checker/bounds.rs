@@ -56,8 +56,12 @@ impl Bounds<'_> {
             // against the limit, and is refused from then on, so each adds one turn's sends.
             let is_local = |sender: &&ActorId| self.shard_map.get_shard(**sender) == shard.shard;
             let pair_count = self.step_senders.iter().filter(is_local).count();
-            let max_outbox_bytes = (shard.actor_count as usize + pair_count) * turn_bytes
-                + limits.shard_outbox_bytes.div_ceil(8);
+            // Nor does a held recipient, which was sent at most the reserve and one more multicast.
+            let reserve_bytes = limits.shard_outbox_bytes.div_ceil(8);
+            let held_bytes =
+                self.actor_count.min(shard.pair_count as usize) * (reserve_bytes + message_bytes);
+            let max_outbox_bytes =
+                (shard.actor_count as usize + pair_count) * turn_bytes + reserve_bytes + held_bytes;
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
                 Bounded,

@@ -41,6 +41,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         self.update_idle_clients(now);
+        self.measure_raised_queues(&config.limits);
         self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
     }
 
@@ -64,7 +65,7 @@ impl ShardHost {
         self.vote_parking_at.unwrap_or(Instant::NEVER)
     }
 
-    /// `min_vote_delay` is the least time for which a step actor may hold a message.
+    /// `min_vote_delay` is the least time for which a step actor or a blocked relay may hold a message.
     fn park_overdue_mailboxes(
         &mut self,
         now: Instant,
@@ -94,7 +95,11 @@ impl ShardHost {
             };
             let age = now - self.inbox.sections[envelope.section as usize].received_at;
             let is_urgent = cell.mailbox.parked_count > 0 || is_congested;
-            let urgent_delay = if cell.step.is_some() { vote_delay } else { short_delay };
+            let urgent_delay = match cell.step {
+                Some(_) => vote_delay,
+                None if cell.schedule.has_blocked_messages => min_vote_delay,
+                None => short_delay,
+            };
             let delay = if is_urgent { urgent_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
@@ -132,8 +137,8 @@ impl ShardHost {
             let parkable_count = self.count_parkable(now, slot, &plan, config, log);
             let end = if is_exempt || parkable_count == cell.mailbox.get_length() {
                 self.gather_overdue_pairs(now, slot, min_age)
-            } else if cell.step.is_some() {
-                self.return_early_votes(slot, parkable_count, log);
+            } else if self.holds_pairs(slot) {
+                self.return_excess(slot, parkable_count, log);
                 self.cells[slot as usize].mailbox.get_length()
             } else {
                 self.return_messages(slot, parkable_count, log);

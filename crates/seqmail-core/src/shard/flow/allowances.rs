@@ -1,0 +1,172 @@
+//! The messages that a pair may have in a mailbox without being paused or held.
+
+use std::collections::BTreeMap;
+
+use rustc_hash::FxHashMap;
+
+use crate::config::{Limits, MAX_TURN_SEND_BYTES, PAIR_ALLOWANCE};
+use crate::format::peer::LaneMessage;
+use crate::format::waits::FullQueue;
+use crate::id::{ActorId, GroupId};
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::shard::mailbox::Envelope;
+use crate::shard::scheduler::TurnState;
+use crate::shard::{Cell, ShardHost};
+
+/// The least bound of `get_growth_limit`, so that progress does not depend on the inbox's size.
+const MIN_GROWTH_BYTES: usize = 4 << 20;
+
+/// The allowances that cycles of waits have raised, by recipient and sender. A new primary finds
+/// them again.
+#[derive(Default)]
+pub(super) struct Allowances {
+    /// The step actors of a group move together, so each of their pairs would need the same growth.
+    groups: BTreeMap<(GroupId, GroupId), u32>,
+    pairs: BTreeMap<(ActorId, ActorId), u32>,
+    /// Of the actors with a raised allowance, at the last tick.
+    pub parked_bytes: usize,
+    /// `parked_bytes` has reached its bound, so the initial allowances apply.
+    is_full: bool,
+}
+
+/// Returns the `Allowances::parked_bytes` from which no queue grows for a deadlock that `is_certain`,
+/// or for one that is only possible.
+pub(super) fn get_growth_limit(limits: &Limits, is_certain: bool) -> usize {
+    match is_certain {
+        true => limits.shard_inbox_bytes.max(MAX_TURN_SEND_BYTES).saturating_mul(2),
+        false => (limits.shard_inbox_bytes / 2).max(MIN_GROWTH_BYTES),
+    }
+}
+
+impl Allowances {
+    pub fn get_allowance(&self, cell: &Cell, sender: ActorId) -> u32 {
+        let recipient = cell.schedule.id;
+        let initial = cell.step.as_ref().map_or(PAIR_ALLOWANCE, |step| step.get_pair_allowance());
+        if self.is_full {
+            return initial;
+        }
+        let of_group = self.groups.get(&(recipient.group, sender.group));
+        let of_pair = self.pairs.get(&(recipient, sender));
+        of_group.into_iter().chain(of_pair).copied().fold(initial, u32::max)
+    }
+
+    /// Whether any pair that ends at `recipient` may have a raised allowance.
+    pub fn is_raised(&self, recipient: ActorId) -> bool {
+        let first_group = self.groups.range((recipient.group, 0)..).next();
+        let first_pair = self.pairs.range((recipient, ActorId::default())..).next();
+        first_group.is_some_and(|((group, _), _)| *group == recipient.group)
+            || first_pair.is_some_and(|((other, _), _)| *other == recipient)
+    }
+
+    /// Whether `remove_excess` would remove the next message from `sender`.
+    pub fn is_exhausted(&self, cell: &Cell, actor: &ActorImage, sender: ActorId) -> bool {
+        match self.find_hold_allowance(cell, sender) {
+            None => cell.step.as_ref().is_some_and(|step| step.has_ordinary_message()),
+            Some(allowance) => (actor.inbound.find_index(sender))
+                .is_some_and(|index| actor.inbound.get_pending_count(index) >= allowance),
+        }
+    }
+
+    /// Removes and returns the messages beyond each pair's allowance. The first `min_count` stay,
+    /// and so does the input of a turn that is running or unrecorded.
+    pub fn remove_excess(
+        &self,
+        min_count: usize,
+        cell: &mut Cell,
+        actor: &mut ActorImage,
+    ) -> Vec<Envelope> {
+        let mut envelopes = std::mem::take(&mut cell.mailbox.envelopes);
+        let min_count =
+            min_count.max((cell.mailbox.handled_count + cell.mailbox.running_count) as usize);
+        let running = cell.step.as_ref().filter(|_| cell.schedule.state == TurnState::Running);
+        let mut selection = running.map(|step| step.selection.clone()).unwrap_or_default();
+        let mut selected: FxHashMap<_, _> =
+            selection.iter_mut().map(|index| (*index, index)).collect();
+        // The count and the allowance of each pair.
+        let mut pairs = FxHashMap::<u32, (u32, Option<u32>)>::default();
+        let (mut index, mut ordinary_count, mut excess) = (0, 0, Vec::new());
+        envelopes.retain(|envelope| {
+            let pair_index = envelope.pair_index as usize;
+            let sender = actor.inbound.get_peer(pair_index);
+            let (count, allowance) = (pairs.entry(envelope.pair_index))
+                .or_insert_with(|| (0, self.find_hold_allowance(cell, sender)));
+            let has_room = allowance.map_or(ordinary_count == 0, |allowance| *count < allowance);
+            let selected_index = selected.remove(&index);
+            let is_kept = (index as usize) < min_count || selected_index.is_some() || has_room;
+            if let Some(selected_index) = selected_index {
+                *selected_index -= excess.len() as u32;
+            }
+            if is_kept {
+                *count += 1;
+                ordinary_count += usize::from(!is_voter(cell, sender));
+            } else {
+                let pending_count = actor.inbound.get_pending_count(pair_index);
+                actor.inbound.set_pending_count(pair_index, pending_count - 1);
+                excess.push(*envelope);
+            }
+            index += 1;
+            is_kept
+        });
+        cell.mailbox.envelopes = envelopes;
+        if let Some(step) = &mut cell.step {
+            (step.selection, step.ordinary_count) = (selection, ordinary_count);
+        }
+        excess
+    }
+
+    /// Returns `None` for the ordinary senders of a step actor, which share one message.
+    fn find_hold_allowance(&self, cell: &Cell, sender: ActorId) -> Option<u32> {
+        (is_voter(cell, sender) || self.is_raised(cell.schedule.id))
+            .then(|| self.get_allowance(cell, sender))
+    }
+}
+
+fn is_voter(cell: &Cell, sender: ActorId) -> bool {
+    cell.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group))
+}
+
+impl ShardHost {
+    /// Call once for each tick of the node.
+    pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits) {
+        let allowances = &mut self.flow.allowances;
+        let cells = self.flow.drain_rates.keys().map(|slot| &self.cells[*slot as usize]);
+        let raised = cells.filter(|cell| allowances.is_raised(cell.schedule.id));
+        allowances.parked_bytes = raised.map(|cell| cell.mailbox.parked_bytes).sum();
+        allowances.is_full = allowances.parked_bytes >= get_growth_limit(limits, true);
+    }
+
+    /// Also lifts the pauses and holds that `allowance` makes unnecessary.
+    pub(super) fn raise_allowance(
+        &mut self,
+        FullQueue { recipient, sender, .. }: FullQueue,
+        allowance: u32,
+        limits: &Limits,
+        log: &ShardLog,
+    ) {
+        let Allowances { groups, pairs, .. } = &mut self.flow.allowances;
+        let sender_group = self.application.groups.get(&sender.group);
+        if sender_group.is_some_and(|group| !group.voter_groups.is_empty()) {
+            groups.insert((recipient.group, sender.group), allowance);
+        } else {
+            pairs.insert((recipient, sender), allowance);
+        }
+        let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
+        let is_raised =
+            |slot: &Slot| self.flow.allowances.is_raised(self.cells[*slot as usize].schedule.id);
+        for slot in restricting.filter(is_raised).collect::<Vec<_>>() {
+            // From now on the actor holds single pairs.
+            if let Some(holds) = self.flow.holders.get_mut(&slot) {
+                holds.retain(|&(hold, peer)| {
+                    if hold.sender.is_none() {
+                        let release = LaneMessage::Release { shard: self.shard, hold };
+                        self.flow.messages.push((peer, release));
+                    }
+                    hold.sender.is_some()
+                });
+            }
+            let pair_count = log.image.actors[slot as usize].inbound.get_length();
+            self.flow.record_handled_pairs(slot, 0..pair_count as u32);
+            self.resume_senders(slot, limits, log);
+        }
+    }
+}

@@ -1,0 +1,241 @@
+//! Progress: actors never wait for each other's room in a cycle.
+//!
+//! Lanes and outboxes drain without any actor's help, so an actor waits only for room at one
+//! recipient or for a message from one sender. Probes follow these waits from the actors that lack
+//! room. Each target confirms that nothing is in flight which would end the wait, so a probe that
+//! repeats a wait has found a deadlock. The shortest full queue in it then gets twice its allowance,
+//! as in Parks' scheduling of process networks, and its sender can run.
+//!
+//! A wait can also end at an idle actor. The probe then guesses one of that actor's recent senders.
+//! Any other actor could be its next, so after a long wait the nearest full queue grows too.
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use rustc_hash::FxBuildHasher;
+
+use super::allowances::get_growth_limit;
+use crate::config::{Limits, NodeConfig};
+use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
+use crate::id::{ActorId, CLIENT_GROUP};
+use crate::image::{ActorImage, ShardLog, Slot};
+use crate::shard::inspection::iter_missing_pairs;
+use crate::shard::scheduler::TurnState;
+use crate::shard::{Room, ShardHost};
+use crate::time::{Instant, Now, WallTime};
+use crate::turn::Pacing;
+
+/// These bound the traffic of a shard whose actors wait for a hung one.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBES_PER_INTERVAL: usize = 4;
+/// Only waits that keep changing can take a probe this far.
+const MAX_HOP_COUNT: u32 = 1 << 22;
+
+#[derive(Default)]
+pub(super) struct ProbeSchedule {
+    next_start_at: Instant,
+    started_count: u32,
+}
+
+impl ShardHost {
+    /// Returns the probes that are due, from the next few actors that wait for room.
+    pub fn start_probes(&mut self, now: Now, room: Room<'_>, log: &ShardLog) -> Vec<WaitMessage> {
+        let (waiters, schedule) = (self.room_waiters.get_slots(), &mut self.flow.probe_schedule);
+        if waiters.is_empty() {
+            schedule.next_start_at = now.monotonic + PROBE_INTERVAL;
+        }
+        if now.monotonic < schedule.next_start_at {
+            return Vec::new();
+        }
+        let first_number = schedule.started_count;
+        let count = waiters.len().min(PROBES_PER_INTERVAL) as u32;
+        schedule.next_start_at = now.monotonic + PROBE_INTERVAL;
+        schedule.started_count = first_number.wrapping_add(count);
+        let build_probe = |offset| {
+            let seed = first_number.wrapping_add(offset);
+            let slot = waiters[seed as usize % waiters.len()];
+            let (wait, is_certain) = self.choose_wait(slot, true, seed, now.wall, room, log)?;
+            Some(WaitMessage::Probe(Probe {
+                wait,
+                anchor: wait,
+                hop_count: 0,
+                seed,
+                shortest_queue: None,
+                is_certain,
+                last_queue: None,
+                is_overdue: false,
+            }))
+        };
+        (0..count).filter_map(build_probe).collect()
+    }
+
+    /// Returns the message that follows from `message`, if any.
+    pub fn handle_wait_message(
+        &mut self,
+        message: WaitMessage,
+        now: Now,
+        room: Room<'_>,
+        config: &NodeConfig,
+        log: &ShardLog,
+    ) -> Option<WaitMessage> {
+        match message {
+            WaitMessage::Probe(probe) => self.advance_probe(probe, now, room, config, log),
+            WaitMessage::Grow { queue, is_certain } => {
+                let slot = *self.slots.get(&queue.recipient)?;
+                self.grow_queue(slot, queue, is_certain, &config.limits, log);
+                None
+            }
+        }
+    }
+
+    fn advance_probe(
+        &self,
+        mut probe: Probe,
+        now: Now,
+        room: Room<'_>,
+        config: &NodeConfig,
+        log: &ShardLog,
+    ) -> Option<WaitMessage> {
+        let Wait { waiter, target, is_for_room, sequence } = probe.wait;
+        let overdue_growth = (probe.last_queue.filter(|_| probe.is_overdue && !is_for_room))
+            .map(|queue| WaitMessage::Grow { queue, is_certain: false });
+        let Some(&slot) = self.slots.get(&target) else { return overdue_growth };
+        if is_for_room {
+            let queue = self.find_full_queue(slot, waiter, log)?;
+            probe.shortest_queue =
+                Some(probe.shortest_queue.map_or(queue, |other| other.min(queue)));
+            (probe.last_queue, probe.is_overdue) = (Some(queue), false);
+        } else if get_sent_count(&log.image.actors[slot as usize], waiter) > sequence {
+            return None;
+        } else if overdue_growth.is_some() && self.is_idle(slot, log) {
+            return overdue_growth;
+        }
+        probe.is_overdue |= self.cells[slot as usize].step.as_ref().is_some_and(|step| {
+            self.get_wait_time(now.monotonic, step) >= config.timeouts.idle_pair.saturating_mul(2)
+        });
+        let (wait, is_certain) =
+            self.choose_wait(slot, !is_for_room, probe.seed, now.wall, room, log)?;
+        probe.is_certain &= is_certain;
+        if wait == probe.anchor {
+            // Without a full queue, the cycle waits for a message from outside.
+            let Some(queue) = probe.shortest_queue else { return overdue_growth };
+            return Some(WaitMessage::Grow { queue, is_certain: probe.is_certain });
+        } else if probe.hop_count >= MAX_HOP_COUNT {
+            return None;
+        }
+        (probe.wait, probe.hop_count) = (wait, probe.hop_count + 1);
+        if probe.hop_count.is_power_of_two() {
+            (probe.anchor, probe.shortest_queue, probe.is_certain) = (wait, None, true);
+        }
+        Some(WaitMessage::Probe(probe))
+    }
+
+    /// Returns the pair from `sender`, if it is restricted until the actor's waits end.
+    fn find_full_queue(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> Option<FullQueue> {
+        let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
+        let is_vote = cell.step.as_ref().is_some_and(|step| step.is_voter_group(sender.group));
+        let is_stuck = is_vote || cell.schedule.has_blocked_messages;
+        (is_stuck && self.flow.is_restricted(slot, sender)).then(|| {
+            let pair_index = actor.inbound.find_index(sender);
+            let pending_count =
+                pair_index.map_or(0, |index| actor.inbound.get_pending_count(index));
+            let length = pending_count.max(self.flow.allowances.get_allowance(cell, sender));
+            FullQueue { length, recipient: actor.id, sender }
+        })
+    }
+
+    /// Returns a wait that keeps the actor from taking its messages or, with `is_output_awaited`,
+    /// from sending. Also returns whether the actor cannot continue before that wait has ended.
+    fn choose_wait(
+        &self,
+        slot: Slot,
+        is_output_awaited: bool,
+        seed: u32,
+        now: WallTime,
+        room: Room<'_>,
+        log: &ShardLog,
+    ) -> Option<(Wait, bool)> {
+        let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
+        if cell.schedule.state == TurnState::Suspended || actor.id.group == CLIENT_GROUP {
+            return None;
+        }
+        let wait_for_room = |target| {
+            let sequence = get_sent_count(actor, target);
+            Wait { waiter: actor.id, target, is_for_room: true, sequence }
+        };
+        let wait_for_message = |index| {
+            let sequence =
+                actor.inbound.get_count(index) + u64::from(actor.inbound.get_pending_count(index));
+            Wait {
+                waiter: actor.id,
+                target: actor.inbound.get_peer(index),
+                is_for_room: false,
+                sequence,
+            }
+        };
+        let mut waits = Vec::new();
+        if cell.schedule.has_blocked_messages {
+            waits.extend(room.find_relay_blocker(actor, cell).map(wait_for_room));
+        } else if let Some(index) = iter_missing_pairs(actor).next() {
+            waits.push(wait_for_message(index));
+        } else if cell.step.as_ref().is_some_and(|step| step.is_waiting_for_room) {
+            waits.extend(room.find_blocker(actor, Pacing::AllRecipients).map(wait_for_room));
+        }
+        if is_output_awaited && cell.schedule.is_waiting_for_room {
+            waits.extend(room.list_timer_blockers(now, actor, cell).into_iter().map(wait_for_room));
+        }
+        let is_certain = waits.len() == 1;
+        // An idle actor may send after a message from any of its senders.
+        if waits.is_empty() && is_output_awaited && self.is_idle(slot, log) {
+            let senders = (0..actor.inbound.get_length()).map(wait_for_message);
+            waits.extend(senders.filter(|wait| wait.target.group != CLIENT_GROUP));
+        }
+        let index = (FxBuildHasher.hash_one((seed, actor.id)) as usize).checked_rem(waits.len())?;
+        Some((waits[index], is_certain))
+    }
+
+    /// Whether the actor has neither a message to handle nor a step to wait for.
+    fn is_idle(&self, slot: Slot, log: &ShardLog) -> bool {
+        let cell = &self.cells[slot as usize];
+        let has_input = match &cell.step {
+            Some(step) => {
+                step.has_ordinary_message() || !log.image.actors[slot as usize].voters.is_empty()
+            }
+            None => cell.mailbox.has_unhandled(),
+        };
+        cell.schedule.state == TurnState::Idle && !has_input
+    }
+
+    /// Doubles the queue's allowance, unless the inbox has reached its bound for cycles.
+    fn grow_queue(
+        &mut self,
+        slot: Slot,
+        queue: FullQueue,
+        is_certain: bool,
+        limits: &Limits,
+        log: &ShardLog,
+    ) {
+        let FullQueue { length, sender, .. } = queue;
+        // Several probes can report one cycle.
+        if self.find_full_queue(slot, sender, log).is_none_or(|current| current.length > length) {
+            return;
+        }
+        let max_bytes = get_growth_limit(limits, is_certain);
+        if self.flow.allowances.parked_bytes < max_bytes {
+            tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
+            self.raise_allowance(queue, length.saturating_mul(2), limits, log);
+        } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {
+            let error = format!(
+                "it is in a cycle of actors that wait for each other's room, with {length} messages \
+                 from {sender} waiting, and such cycles hold over {max_bytes} bytes of its shard's \
+                 inbox. Send less ahead, or raise limits.shard_inbox_bytes above {}",
+                max_bytes / 2
+            );
+            self.suspend_actor(slot, error);
+        }
+    }
+}
+
+fn get_sent_count(actor: &ActorImage, recipient: ActorId) -> u64 {
+    actor.outbound.find_index(recipient).map_or(0, |index| actor.outbound.get_count(index))
+}
