@@ -67,4 +67,4 @@ A finish condition that held early gave exit status 0, in one test with 1,564 of
 | Fail if anything is queued | Fails correct programs whose last messages are in flight. |
 | Wait until nothing is queued | Never ends for a model that ticks or steps until it is stopped, which the finish condition allows. |
 | Hold timers and steps, and wait | Leaves step actors at different steps, with votes several steps ahead. |
-| The same, but let steps and voters run to a limit that the queued votes set | Chosen. The limit only rises to a step for which a vote exists, so it converges. |
+| The same, but let steps and voters run to a limit that the queued votes set | Chosen. The limit only rises to a step for which a vote exists, so it converges. `bug-last-input-dropped.md` says which votes count. |

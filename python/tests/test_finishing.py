@@ -2,15 +2,13 @@
 
 import os
 import re
-import subprocess
-import sys
 import time
 from pathlib import Path
 
-import pandas as pd
 import pytest
 
 import seqmail
+from finishing_support import read_counts, run_launch
 from seqmail import Address, Batch, Context, Run, Timer
 
 app = seqmail.App("finishing")
@@ -101,29 +99,10 @@ def write_count(run: Run) -> None:
     Path("count").write_text(str(worker and worker.count))
 
 
-def run_launch(directory: Path, mode: str, config: str = "") -> tuple[int, str]:
-    (directory / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"\n' + config)
-    result = subprocess.run(
-        [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"],
-        cwd=directory,
-        env={**os.environ, "FINISHING_MODE": mode},
-        stdout=subprocess.PIPE,
-        stderr=subprocess.STDOUT,
-        text=True,
-        timeout=300,
-    )
-    return result.returncode, result.stdout
-
-
 def count_queued_messages(directory: Path, mode: str) -> int:
-    status, log = run_launch(directory, mode)
+    status, log = run_launch(__file__, directory, mode)
     assert status == 0, log
     return int(re.findall(r"handled and (\d+) queued", log)[-1])
-
-
-def read_counts(directory: Path, type_name: str) -> list[int]:
-    states = pd.read_parquet(directory / f"run/results/export/states/{type_name}.parquet")
-    return list(states["count"])
 
 
 def test_messages_are_handled_before_the_results_are_written(tmp_path: Path) -> None:
@@ -151,7 +130,7 @@ def test_endless_model_is_stopped(tmp_path: Path, mode: str, max_queued_count: i
     ("mode", "expected"), [("surplus-votes", "from Clock/"), ("endless-messages", "from Worker/")]
 )
 def test_lasting_backlog_fails_the_launch(tmp_path: Path, mode: str, expected: str) -> None:
-    status, log = run_launch(tmp_path, mode, "launch.client_timeout = 5")
+    status, log = run_launch(__file__, tmp_path, mode, "launch.client_timeout = 5")
     assert status == 1, log
     assert "accepted messages are unhandled" in log
     assert expected in log

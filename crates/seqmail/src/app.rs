@@ -117,6 +117,7 @@ impl App {
                     placement,
                     voter_groups: voter_groups.clone(),
                     typed_voter_groups: Vec::new(),
+                    is_reduction: false,
                     load: Box::new(load),
                     batch_handler,
                 }
@@ -304,6 +305,7 @@ impl App {
                     placement: A::PLACEMENT,
                     voter_groups: voter_groups.to_vec(),
                     typed_voter_groups: Vec::new(),
+                    is_reduction: false,
                     load: Box::new(move |key, state| load_behavior::<A>(role.clone(), key, state)),
                     batch_handler,
                 }

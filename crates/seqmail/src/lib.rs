@@ -33,7 +33,8 @@ mod turn;
 mod typed_vote;
 
 pub use seqmail_core::checkpoint::{
-    AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError,
+    AuditReport, Backlog, FileError, Mismatch, RunDescription, ValidationError, WindDown,
+    WindDownAction,
 };
 pub use seqmail_core::client::{CreationError, NodeFailure, SessionError};
 pub use seqmail_core::config::{Limits, Timeouts};

@@ -16,7 +16,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 
 use anyhow::{Context, Result, anyhow};
-use seqmail::{App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError};
+use seqmail::{
+    App, Checkpoint, CheckpointError, Client, ClientError, ClusterFile, CreationError, WindDown,
+};
 
 use self::fence::{acquire_files, fence_earlier_clients, install_client_fence};
 use self::results_directory::ResultsDirectory;
@@ -210,7 +212,7 @@ impl Driver {
         };
         poll_until(|| is_finished(&run)).context("the finish condition failed")?;
         if let Some(write_results) = &program.results_hook {
-            if let Some(request) = self.drain_messages()? {
+            if let Err(request) = self.drain_messages()? {
                 return self.stop(request);
             }
             // The hook's requests may need timers and steps.
@@ -219,10 +221,10 @@ impl Driver {
         }
         // A turn that started before the drain can still send after it.
         loop {
-            if let Some(request) = self.drain_messages()? {
-                return self.stop(request);
-            } else if self.finish()? {
-                return Ok(());
+            match self.drain_messages()? {
+                Err(request) => return self.stop(request),
+                Ok(wind_down) if self.finish(&wind_down)? => return Ok(()),
+                Ok(_) => {}
             }
         }
     }
@@ -282,7 +284,7 @@ impl Driver {
 
     /// The audit and the export read the final checkpoint, so they describe the same cut.
     /// Returns false if that has unhandled messages.
-    fn finish(&self) -> Result<bool> {
+    fn finish(&self, wind_down: &WindDown) -> Result<bool> {
         self.end_launch(|checkpoint| {
             let report = checkpoint.audit()?;
             let mut counts = format!(
@@ -302,7 +304,7 @@ impl Driver {
                     checkpoint: None,
                 }));
             } else if report.queued_count > report.queued_output_count
-                && checkpoint.measure_backlog(&self.app)?.message_count > 0
+                && !wind_down.is_finished(&checkpoint.measure_backlog(&self.app)?)
             {
                 return Ok(None);
             }

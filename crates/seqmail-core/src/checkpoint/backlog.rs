@@ -1,103 +1,200 @@
 //! Finds the messages of a consistent cut that a finished run must not leave unhandled.
+//!
+//! Input must be handled. A step that input or a finite model has made possible must run, or the
+//! result would depend on timing. A model that could step without end stops at a common step.
+
+mod graph;
+mod wind_down;
+
+use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::{Auditor, Record};
+use self::graph::{Graph, VoteQueue};
+pub use self::wind_down::{WindDown, WindDownAction};
+use super::{Auditor, DeliveryKind, Record};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::turn::{Application, StepProgress};
+use crate::turn::{Application, Vote, VoteSource, VoteStep};
+
+/// A sender and a recipient.
+type Pair = (ActorId, ActorId);
 
 /// Takes a cut's records in order.
-#[derive(Default)]
-pub struct BacklogCounter {
+pub struct BacklogCounter<'a> {
+    application: &'a Application,
     auditor: Auditor,
-    step_actors: FxHashMap<ActorId, StepActor>,
+    graph: Graph,
+    /// By the graph's indexes: the sequence number of each pair's last message, and its step.
+    last_messages: FxHashMap<(u32, u32), (u64, VoteStep)>,
 }
 
-struct StepActor {
-    next_step: u64,
-    progress: StepProgress,
-    /// Sorted.
-    voters: Vec<ActorId>,
-    /// The voters that have a queued vote.
-    present_count: usize,
-    /// One of them that is no step actor or has run more steps. Its vote is input, and not a result
-    /// of the last step.
-    input_voter: Option<ActorId>,
-}
-
-/// The queued messages, without outputs and without the votes for the step after an actor's last, or
-/// for as many steps after it as their vote delay.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+/// The unhandled messages of a cut, without outputs.
 pub struct Backlog {
+    /// How many of them a finished run cannot have.
     pub message_count: u64,
-    /// The sender and recipient of one of them.
-    pub example: Option<(ActorId, ActorId)>,
-    /// The steps before this one would take the votes among them.
-    pub step_limit: u64,
+    handled_count: u64,
+    /// Ordinary messages and stale votes, which need no step.
+    messages: Vec<Work>,
+    graph: Graph,
 }
 
-impl BacklogCounter {
+/// What remains to be done for one pair.
+#[derive(Clone)]
+struct Work {
+    pair: Pair,
+    /// The recipient's steps if `needs_steps`, and otherwise sequence numbers.
+    range: Range<u64>,
+    needs_steps: bool,
+    /// 0 if the run may end without this work.
+    required_count: u64,
+}
+
+struct Plan {
+    work: Vec<Work>,
+    /// `None` if the work waits for a timer or a step that the cut cannot identify.
+    step_limit: Option<u64>,
+}
+
+/// The steps before `end_step` must run if `is_required`, and otherwise should.
+struct Demand {
+    end_step: u64,
+    is_required: bool,
+    /// Its only purpose is a common last step, so no voter may pass `end_step` for it.
+    is_alignment: bool,
+}
+
+impl<'a> BacklogCounter<'a> {
+    pub fn new(application: &'a Application) -> Self {
+        let (auditor, graph, last_messages) = Default::default();
+        Self { application, auditor, graph, last_messages }
+    }
+
     pub fn add_record(&mut self, record: &Record) {
         self.auditor.add_record(record);
-        if let Record::Actor(actor) = record
-            && (actor.step_progress.is_some() || !actor.voters.is_empty())
-        {
-            let voter_pairs =
-                actor.inbound.iter().filter(|(peer, _)| actor.voters.binary_search(peer).is_ok());
-            let next_step = match &actor.step_progress {
-                Some(progress) => progress.next_step,
-                None => voter_pairs.map(|(_, count)| *count).max().unwrap_or(0),
-            };
-            let (voters, progress) =
-                (actor.voters.clone(), actor.step_progress.clone().unwrap_or_default());
-            let step_actor =
-                StepActor { next_step, progress, voters, present_count: 0, input_voter: None };
-            self.step_actors.insert(actor.id, step_actor);
+        let (sender, payload) = match record {
+            Record::Actor(actor) => return self.graph.add_actor(actor, self.application),
+            Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
+                (self.graph.find_index(*sender), payload)
+            }
+        };
+        let step = Vote::decode(payload).map_or(VoteStep::Any, |vote| vote.step);
+        for delivery in record.get_deliveries().iter().filter(|it| it.kind != DeliveryKind::Close) {
+            let pair = (sender, self.graph.find_index(delivery.recipient));
+            let last = self.last_messages.entry(pair).or_insert((0, step));
+            if delivery.sequence > last.0 {
+                *last = (delivery.sequence, step);
+            }
         }
     }
 
-    pub fn finish(mut self, application: &Application) -> Backlog {
-        let get_voter_groups = |actor: ActorId| {
-            application.groups.get(&actor.group).map_or(&[][..], |group| &group.voter_groups)
-        };
-        let mut backlog = Backlog::default();
-        self.auditor.finish_with(|sender, recipient, queued_count| {
+    pub fn finish(self) -> Backlog {
+        let Self { application, auditor, mut graph, last_messages } = self;
+        let mut messages = Vec::new();
+        let report = auditor.finish_with(|sender, recipient, count| {
             if recipient.group == CLIENT_GROUP {
                 return;
-            } else if !get_voter_groups(recipient).contains(&sender.group) {
-                return backlog.add_messages((sender, recipient), queued_count, 0);
             }
-            let voter = self.step_actors.get(&sender);
-            let delay = voter.and_then(|voter| voter.progress.find_vote_delay(recipient.group));
-            let (voter_step, mut next_step) = (voter.map_or(0, |voter| voter.next_step), 0);
-            if let Some(actor) = self.step_actors.get_mut(&recipient) {
-                next_step = actor.next_step;
-                if actor.voters.binary_search(&sender).is_ok() {
-                    actor.present_count += 1;
-                    let is_input = get_voter_groups(sender).is_empty() || voter_step > next_step;
-                    actor.input_voter = actor.input_voter.or(is_input.then_some(sender));
-                }
+            let indexes = (graph.find_index(sender), graph.find_index(recipient));
+            let (sequence, step) = last_messages[&indexes];
+            let required_count = if application.is_vote(sender.group, recipient.group) {
+                count - graph.add_votes(indexes, count, sequence, step)
+            } else {
+                graph.add_messages(indexes);
+                count
+            };
+            if required_count > 0 {
+                let (pair, start) = ((sender, recipient), sequence + 1 - count);
+                let range = start..start + required_count;
+                messages.push(Work { pair, range, needs_steps: false, required_count });
             }
-            let count = queued_count.saturating_sub(delay.unwrap_or(1));
-            backlog.add_messages((sender, recipient), count, next_step.saturating_add(count));
         });
-        for (&id, actor) in &self.step_actors {
-            if let Some(voter) =
-                actor.input_voter.filter(|_| actor.present_count == actor.voters.len())
-            {
-                backlog.add_messages((voter, id), 1, actor.next_step.saturating_add(1));
-            }
-        }
+        graph.analyze_actors(application);
+        let handled_count = report.handled_count;
+        let mut backlog = Backlog { message_count: 0, handled_count, messages, graph };
+        backlog.message_count = backlog.build_plan(0).count_required_messages();
         backlog
     }
 }
 
 impl Backlog {
-    fn add_messages(&mut self, pair: (ActorId, ActorId), count: u64, step_limit: u64) {
-        if count > 0 {
-            self.message_count += count;
-            self.example.get_or_insert(pair);
-            self.step_limit = self.step_limit.max(step_limit);
+    /// The votes of clocks and of relays in a feedback loop count for the steps before `target_step`.
+    fn build_plan(&self, target_step: u64) -> Plan {
+        let (mut work, mut step_limit, mut waiting) = (self.messages.clone(), 0, Vec::new());
+        for queue in &self.graph.queues {
+            let (voter, recipient) = self.graph.get_ends(queue);
+            let demand = self.find_demand(queue, target_step);
+            let Some(demand) = demand.filter(|demand| demand.end_step > recipient.next_step) else {
+                continue;
+            };
+            step_limit = step_limit.max(demand.end_step);
+            waiting.extend((!demand.is_alignment).then_some(queue.recipient));
+            work.push(Work {
+                pair: (voter.id, recipient.id),
+                range: recipient.next_step..demand.end_step,
+                needs_steps: true,
+                required_count: if demand.is_required { queue.count } else { 0 },
+            });
         }
+        // A voter with a higher step rate needs at least as many steps as its recipient.
+        let step_counts =
+            work.iter().filter(|it| it.needs_steps).map(|it| it.range.end - it.range.start);
+        let (voter_limit, awaits_relay) =
+            self.graph.trace_missing_votes(waiting, step_counts.min().unwrap_or(0));
+        let is_limited = !awaits_relay || !self.messages.is_empty();
+        Plan { work, step_limit: is_limited.then_some(step_limit.max(voter_limit)) }
+    }
+
+    /// Returns `None` for votes that may stay queued.
+    fn find_demand(&self, queue: &VoteQueue, target_step: u64) -> Option<Demand> {
+        let (voter, recipient) = self.graph.get_ends(queue);
+        let build_demand = |end_step, is_surplus| {
+            let is_required = is_surplus || recipient.is_ready;
+            (is_surplus || recipient.may_step).then_some(Demand {
+                end_step,
+                is_required,
+                is_alignment: false,
+            })
+        };
+        if queue.is_discardable {
+            None
+        } else if voter.relays_input {
+            build_demand(queue.end_step, true)
+        } else if queue.is_from_step {
+            let is_ahead = voter.has_stepped && voter.next_step > recipient.next_step;
+            let is_surplus = is_ahead && queue.count > queue.delay.into();
+            let common_step = queue.end_step.min(voter.next_step);
+            if voter.is_finite && queue.is_named && !recipient.is_waiting_to_join() {
+                build_demand(queue.end_step, is_surplus)
+            } else if voter.is_finite {
+                build_demand(common_step, is_surplus).filter(|_| is_ahead)
+            } else {
+                let is_required = is_surplus && !recipient.has_stepped;
+                let demand = Demand { end_step: common_step, is_required, is_alignment: true };
+                (is_required || (is_ahead && recipient.can_catch_up)).then_some(demand)
+            }
+        } else {
+            let is_feedback = matches!(voter.source, Some(VoteSource::ActorMessages(group))
+                if self.graph.group_steps.get(&group).is_some_and(|it| *it <= recipient.next_step));
+            let is_endless = voter.may_send && !voter.is_finite && !voter.awaits_room;
+            let is_surplus =
+                queue.count > 1 && !is_feedback && !(is_endless && recipient.has_stepped);
+            let is_open = recipient.may_step && !voter.is_finite;
+            build_demand(
+                queue.end_step.min(if is_open { target_step } else { u64::MAX }),
+                is_surplus,
+            )
+        }
+    }
+
+    /// Returns the step after the last one for which a clock or a relay has voted.
+    fn find_target_step(&self) -> u64 {
+        let queues = self.graph.queues.iter().filter(|it| !it.is_from_step && !it.is_discardable);
+        queues.map(|queue| queue.end_step).max().unwrap_or(0)
+    }
+}
+
+impl Plan {
+    fn count_required_messages(&self) -> u64 {
+        self.work.iter().map(|work| work.required_count).sum()
     }
 }

@@ -13,7 +13,7 @@ mod tests;
 mod validation;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
-pub use backlog::{Backlog, BacklogCounter};
+pub use backlog::{Backlog, BacklogCounter, WindDown, WindDownAction};
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};
 pub use record::{ActorRecord, Delivery, Record, decode_records};

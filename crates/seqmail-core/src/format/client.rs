@@ -108,7 +108,7 @@ pub enum SnapshotRequest {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SnapshotContent {
     Everything,
-    /// Leaves out states and payloads.
+    /// Leaves out states, and each payload after the length of a vote's header.
     Counters,
 }
 

@@ -11,6 +11,7 @@ use crate::format::client::SnapshotContent;
 use crate::format::message::Message;
 use crate::format::{append_value, encode_value};
 use crate::id::ActorId;
+use crate::turn::MAX_VOTE_HEADER_BYTES;
 
 /// A copy of an image that shares its states and chunks, and frees them as it is read.
 pub(crate) struct ShardSnapshot {
@@ -61,7 +62,10 @@ impl ShardSnapshot {
             }
             // The payload of a close is a table version, which means nothing to another cluster.
             let payload = match (self.content, delivery.kind) {
-                (SnapshotContent::Counters, _) | (_, DeliveryKind::Close) => Bytes::new(),
+                (_, DeliveryKind::Close) => Bytes::new(),
+                (SnapshotContent::Counters, _) => chunk.slice_ref(
+                    &message.payload[..message.payload.len().min(MAX_VOTE_HEADER_BYTES)],
+                ),
                 (SnapshotContent::Everything, _) => chunk.slice_ref(message.payload),
             };
             self.records.push_back(match is_outbox {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{ActorImage, ShardLog, Slot};
-use crate::id::{ActorId, GroupId};
+use crate::id::ActorId;
 use crate::turn::{Application, StepProgress, VoteHistory};
 
 impl ShardLog {
@@ -34,13 +34,13 @@ fn derive_steps(
     actor: &ActorImage,
     application: &Application,
 ) -> (Option<StepProgress>, VoteHistory) {
-    let is_vote = |from: GroupId, to: GroupId| application.get_voter_groups(to).contains(&from);
     let inbound = actor.inbound.iter_pairs();
     let inbound: BTreeMap<_, _> =
-        inbound.filter(|(sender, _)| is_vote(sender.group, actor.id.group)).collect();
+        inbound.filter(|(sender, _)| application.is_vote(sender.group, actor.id.group)).collect();
     let outbound = actor.outbound.iter_pairs();
-    let outbound: Vec<_> =
-        outbound.filter(|(recipient, _)| is_vote(actor.id.group, recipient.group)).collect();
+    let outbound: Vec<_> = outbound
+        .filter(|(recipient, _)| application.is_vote(actor.id.group, recipient.group))
+        .collect();
     let mut history = actor.vote_history.as_deref().cloned().unwrap_or_default();
     history.summary.has_set_voters = !actor.voters.is_empty();
     // The votes after the first `handled_count` of each pair are for `first_step` and later steps.

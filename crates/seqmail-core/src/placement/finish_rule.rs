@@ -31,6 +31,6 @@ impl FinishRule {
         let is_vote = |recipient_group| self.vote_groups.contains(&(group, recipient_group));
         let vote_pairs = actor.outbound.iter_pairs().filter(|(peer, _)| is_vote(peer.group));
         self.vote_groups.iter().any(|(voter_group, _)| *voter_group == group)
-            && vote_pairs.map(|(_, count)| count).max().unwrap_or(0) < self.step_limit
+            && actor.get_vote_history().summary.estimate_clock_step(vote_pairs) < self.step_limit
     }
 }

@@ -27,6 +27,7 @@ pub fn build_reducer_group(groups: ReductionGroups, combine: Arc<CombineFunction
         placement: Placement::Hash,
         voter_groups: vec![groups.contributors, groups.reducers],
         typed_voter_groups: Vec::new(),
+        is_reduction: true,
         load: Box::new(load),
         batch_handler: None,
     }

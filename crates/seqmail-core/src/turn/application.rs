@@ -49,6 +49,8 @@ pub struct Group {
     pub voter_groups: Vec<GroupId>,
     /// Those of `voter_groups` whose votes have a format of their own. Ascending and distinct.
     pub typed_voter_groups: Vec<GroupId>,
+    /// Its actors are the built-in reducers.
+    pub is_reduction: bool,
     /// Builds the actor with a key from its saved state, or a new one if it has none.
     pub load: Box<LoadFunction>,
     /// If present, it replaces the handlers of [`Behavior`].
@@ -86,5 +88,13 @@ impl Application {
     /// Returns no groups unless the actors of `group` are step actors.
     pub fn get_voter_groups(&self, group: GroupId) -> &[GroupId] {
         self.groups.get(&group).map_or(&[], |group| &group.voter_groups)
+    }
+
+    pub fn is_vote(&self, sender_group: GroupId, recipient_group: GroupId) -> bool {
+        self.get_voter_groups(recipient_group).contains(&sender_group)
+    }
+
+    pub fn is_reduction(&self, group: GroupId) -> bool {
+        self.groups.get(&group).is_some_and(|group| group.is_reduction)
     }
 }

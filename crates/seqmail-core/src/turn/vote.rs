@@ -9,6 +9,8 @@ use crate::format::codec::{Reader, Writer};
 pub const MAX_STEP: u64 = (1 << 62) - 1;
 /// The longest vote delay, in steps. An actor's first vote is stored once for each step.
 pub const MAX_VOTE_DELAY: u64 = 1024;
+/// The longest header: a code, a step and a delay.
+pub(crate) const MAX_VOTE_HEADER_BYTES: usize = 1 + 9 + 2;
 /// The step and the delay follow, as varints. A delay of 0 stands for `VoteStep::Any`.
 const DELAYED_CODE: u64 = 3;
 const FIRST_STEP_CODE: u64 = 4;

@@ -53,6 +53,13 @@ struct RecipientVotes {
     has_inferred_step: bool,
 }
 
+impl VoteSummary {
+    /// Returns the step of the next vote of an actor without steps, from its pairs that carry votes.
+    pub(crate) fn estimate_clock_step(self, pairs: impl Iterator<Item = (ActorId, u64)>) -> u64 {
+        pairs.map(|(_, count)| count).fold(self.vote_end, u64::max)
+    }
+}
+
 impl InitialVotes {
     pub(crate) const fn new() -> Self {
         Self(BTreeMap::new())

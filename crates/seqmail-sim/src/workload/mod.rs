@@ -177,6 +177,7 @@ impl SharedWorkload {
                     placement,
                     voter_groups,
                     typed_voter_groups,
+                    is_reduction: false,
                     load: Box::new(load),
                     batch_handler,
                 },

@@ -20,9 +20,10 @@ impl Client {
 
     /// Counts the unhandled messages in a consistent cut of the running cluster.
     pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
-        let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::default()));
+        let application = app.build_application();
+        let (name, start) = ("measure_backlog", |_: &_| Ok(BacklogCounter::new(&application)));
         let counter = self.fold_snapshot(name, SnapshotContent::Counters, start, count_record)?;
-        Ok(counter.finish(&app.build_application()))
+        Ok(counter.finish())
     }
 
     /// Call after a cut, which brings the client's table up to that of every primary.
@@ -42,9 +43,10 @@ impl Checkpoint {
 
     /// Like [`Client::measure_backlog`], for the cut in this file.
     pub fn measure_backlog(&self, app: &App) -> Result<Backlog, CheckpointError> {
-        let mut counter = BacklogCounter::default();
+        let application = app.build_application();
+        let mut counter = BacklogCounter::new(&application);
         self.visit_records(|record| count_record(&mut counter, &record))?;
-        Ok(counter.finish(&app.build_application()))
+        Ok(counter.finish())
     }
 }
 

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use seqmail::{CheckpointError, Client, ClusterStatus};
+use seqmail::{CheckpointError, Client, ClusterStatus, WindDown, WindDownAction};
 
 use super::Driver;
 use crate::launch::monitor::describe_faults;
@@ -16,42 +16,43 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Driver {
-    /// Leaves every timer and step held. Returns the request that fails the launch if the backlog has
-    /// not reached a new minimum for `launch.client_timeout`, in which no long turn ran.
-    pub(super) fn drain_messages(&self) -> Result<Option<StopRequest>> {
+    /// Leaves every timer and step held. The inner error is the request that fails the launch, if
+    /// the backlog has made no progress for `launch.client_timeout`.
+    pub(super) fn drain_messages(&self) -> Result<Result<WindDown, StopRequest>> {
         let timeout = self.launch.config.get_launch_settings().client_timeout.0;
-        let (mut step_limit, mut min_count) = (0, u64::MAX);
-        let (mut interval, mut wait_time) = (MIN_POLL_INTERVAL, Duration::ZERO);
+        let mut wind_down = WindDown::new(timeout);
+        let (mut interval, mut run_time) = (MIN_POLL_INTERVAL, Duration::ZERO);
         loop {
             self.change_phase(|client| client.wind_down_run(0))?;
             let backlog = self.client.measure_backlog(&self.app)?;
-            let Some((sender, recipient)) = backlog.example else {
-                // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
-                poll_until(|| {
-                    Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty())
-                })?;
-                return Ok(None);
-            };
-            if backlog.message_count < min_count || has_long_turn(&self.client.get_status()?) {
-                (min_count, wait_time) = (min_count.min(backlog.message_count), Duration::ZERO);
-            } else if wait_time >= timeout {
-                let [sender, recipient] = [sender, recipient].map(|id| self.app.format_address(id));
-                let reason = format!(
-                    "the finish condition holds, but {} accepted messages are unhandled, such as one \
-                 from {sender} to {recipient}, and their number has not fallen for \
-                 launch.client_timeout ({timeout:?}). Only the votes for the step after an actor's \
-                 last may remain: check that no voter votes further, and that every chain of \
-                 messages ends",
-                    backlog.message_count
-                );
-                return Ok(Some(StopRequest { status: Status::Failed, reason }));
+            let has_long_turn = has_long_turn(&self.client.get_status()?);
+            match wind_down.choose_action(&backlog, run_time, has_long_turn) {
+                WindDownAction::Continue { step_limit: Some(limit) } => {
+                    self.change_phase(|client| client.wind_down_run(limit))?;
+                }
+                WindDownAction::Continue { step_limit: None } => {
+                    self.change_phase(Client::continue_run)?;
+                }
+                WindDownAction::Finish => break,
+                WindDownAction::Fail { message_count, sender, recipient } => {
+                    let [sender, recipient] =
+                        [sender, recipient].map(|id| self.app.format_address(id));
+                    let reason = format!(
+                        "the finish condition holds, but {message_count} accepted messages are \
+                         unhandled, such as one from {sender} to {recipient}, and their number has \
+                         not fallen for launch.client_timeout ({timeout:?}). Check that no voter \
+                         votes for steps that never run, and that every chain of messages ends"
+                    );
+                    return Ok(Err(StopRequest { status: Status::Failed, reason }));
+                }
             }
-            step_limit = backlog.step_limit.max(step_limit);
-            self.change_phase(|client| client.wind_down_run(step_limit))?;
             thread::sleep(interval);
-            wait_time += interval;
+            run_time += interval;
             interval = (interval * 2).min(MAX_POLL_INTERVAL);
         }
+        // An actor can be suspended without a backlog. The monitor fails the launch meanwhile.
+        poll_until(|| Ok(describe_faults(&self.client.get_status()?, &self.app).is_empty()))?;
+        Ok(Ok(wind_down))
     }
 
     /// Fails if this driver has been replaced, or another thread has ended the launch.

@@ -1,0 +1,311 @@
+//! Who waits for whose votes in a cut, and which actors can therefore still step.
+
+use std::mem;
+
+use rustc_hash::FxHashMap;
+
+use crate::checkpoint::ActorRecord;
+use crate::id::{ActorId, CLIENT_GROUP, GroupId};
+use crate::turn::{Application, Pacing, Vote, VoteSource, VoteStep};
+
+#[derive(Default)]
+pub(super) struct Graph {
+    indexes: FxHashMap<ActorId, u32>,
+    vertices: Vec<Vertex>,
+    /// `VoteHistory::base_counts`, by voter and recipient.
+    base_counts: FxHashMap<(ActorId, ActorId), u64>,
+    pub queues: Vec<VoteQueue>,
+    /// The highest next step among each group's actors that have stepped.
+    pub group_steps: FxHashMap<GroupId, u64>,
+}
+
+/// An actor, a client, or an address that only has messages queued.
+#[derive(Default)]
+pub(super) struct Vertex {
+    pub id: ActorId,
+    /// The voters without a queued vote, in ascending order. Until the analysis, all voters.
+    missing_voters: Vec<u32>,
+    /// The actors from which it has a pair for ordinary messages. Idle pairs are reclaimed.
+    senders: Vec<u32>,
+    pub next_step: u64,
+    /// What `FinishRule` compares with the step limit.
+    position: u64,
+    vote_end: u64,
+    pub source: Option<VoteSource>,
+    is_created: bool,
+    is_unnumbered: bool,
+    /// It has set voters or skipped steps. Any other actor votes only from messages or timers.
+    uses_steps: bool,
+    has_voters: bool,
+    is_pruned: bool,
+    pub has_stepped: bool,
+    has_timer: bool,
+    has_messages: bool,
+    /// It has a timer that may vote.
+    pub is_clock: bool,
+    /// It has a `wake_when_room` timer, so it may hold refused input.
+    pub awaits_room: bool,
+    /// Its next step has all its votes.
+    pub is_ready: bool,
+    /// Nothing in the cut rules out another step.
+    pub may_step: bool,
+    /// Likewise for another vote or message.
+    pub may_send: bool,
+    /// Its next step needs only the steps and clocks that are not ahead of it.
+    pub can_catch_up: bool,
+    /// Only clients cause its votes.
+    pub relays_input: bool,
+    /// Without new input it can vote only a finite number of times.
+    pub is_finite: bool,
+}
+
+/// A pair's votes for its recipient's next step and later ones.
+pub(super) struct VoteQueue {
+    voter: u32,
+    pub recipient: u32,
+    pub count: u64,
+    /// The step after that of the last vote.
+    pub end_step: u64,
+    pub delay: u16,
+    has_certain_step: bool,
+    /// The last vote is from a step, or precedes its voter's first.
+    pub is_from_step: bool,
+    /// The voter is one of the recipient's current voters.
+    pub is_named: bool,
+    /// The recipient has no voters, and would in time discard such votes.
+    pub is_discardable: bool,
+}
+
+/// When a vertex has a property, given the vertices that have it.
+enum Condition<'a> {
+    Constant(bool),
+    All(&'a [u32]),
+    Any(&'a [u32]),
+}
+
+impl Vertex {
+    pub fn is_waiting_to_join(&self) -> bool {
+        self.next_step > 0 && !self.has_stepped && !self.is_ready
+    }
+
+    fn is_input_source(&self) -> bool {
+        !self.uses_steps && self.source == Some(VoteSource::ClientMessages)
+    }
+
+    /// Whether its votes answer messages whose pair has since been reclaimed.
+    fn has_unknown_sender(&self) -> bool {
+        self.senders.is_empty() && matches!(self.source, Some(VoteSource::ActorMessages(_)))
+    }
+}
+
+impl Graph {
+    pub fn find_index(&mut self, id: ActorId) -> u32 {
+        *self.indexes.entry(id).or_insert_with(|| {
+            self.vertices.push(Vertex { id, ..Vertex::default() });
+            self.vertices.len() as u32 - 1
+        })
+    }
+
+    pub fn get_ends(&self, queue: &VoteQueue) -> (&Vertex, &Vertex) {
+        (&self.vertices[queue.voter as usize], &self.vertices[queue.recipient as usize])
+    }
+
+    pub fn add_actor(&mut self, actor: &ActorRecord, application: &Application) {
+        let (id, history) = (actor.id, actor.vote_history.as_deref());
+        let summary = history.map(|history| history.summary).unwrap_or_default();
+        let base_counts = history.iter().flat_map(|history| &history.base_counts);
+        self.base_counts.extend(base_counts.map(|(voter, count)| ((*voter, id), *count)));
+        let voter_pairs =
+            actor.inbound.iter().filter(|(peer, _)| actor.voters.binary_search(peer).is_ok());
+        let (first_step, next_step) = match &actor.step_progress {
+            Some(progress) => (progress.first_step, progress.next_step),
+            None => (0, voter_pairs.map(|(_, count)| *count).max().unwrap_or(0)),
+        };
+        let mut voters: Vec<_> = actor.voters.iter().map(|id| self.find_index(*id)).collect();
+        voters.sort_unstable();
+        let senders = (actor.inbound.iter().map(|(sender, _)| *sender))
+            .filter(|it| it.group != CLIENT_GROUP && !application.is_vote(it.group, id.group));
+        let (has_voters, has_timer) = (!voters.is_empty(), !actor.timers.is_empty());
+        let vertex = Vertex {
+            id,
+            missing_voters: voters,
+            senders: senders.map(|sender| self.find_index(sender)).collect(),
+            next_step,
+            position: match application.get_voter_groups(id.group) {
+                [] => summary.estimate_clock_step(
+                    actor
+                        .outbound
+                        .iter()
+                        .copied()
+                        .filter(|it| application.is_vote(id.group, it.0.group)),
+                ),
+                _ => next_step,
+            },
+            vote_end: summary.vote_end,
+            source: summary.source,
+            is_unnumbered: has_voters && actor.step_progress.is_none(),
+            is_created: history.is_some() || actor.step_progress.is_some() || has_voters,
+            uses_steps: has_voters || summary.has_set_voters || next_step > 0,
+            has_voters,
+            is_pruned: summary.has_set_voters && !has_voters,
+            has_stepped: next_step > first_step,
+            has_timer,
+            is_clock: has_timer && matches!(summary.source, None | Some(VoteSource::Timer)),
+            awaits_room: actor.timers.iter().any(|it| matches!(it.pacing, Pacing::Recipient(_))),
+            ..Vertex::default()
+        };
+        let index = self.find_index(id);
+        self.vertices[index as usize] = vertex;
+    }
+
+    pub fn add_messages(&mut self, (sender, recipient): (u32, u32)) {
+        let is_actor = self.vertices[sender as usize].id.group != CLIENT_GROUP;
+        let vertex = &mut self.vertices[recipient as usize];
+        vertex.has_messages = true;
+        vertex.senders.extend(is_actor.then_some(sender));
+    }
+
+    /// Adds `count` votes, of which the last has `sequence` and `step`. Returns how many are not stale.
+    pub fn add_votes(
+        &mut self,
+        pair: (u32, u32),
+        count: u64,
+        sequence: u64,
+        step: VoteStep,
+    ) -> u64 {
+        let [voter, recipient] = [pair.0, pair.1].map(|index| &self.vertices[index as usize]);
+        let vote = Vote { step, value: None };
+        let base_count = self.base_counts.get(&(voter.id, recipient.id)).copied();
+        let end_step = (vote.get_step(sequence, base_count).filter(|_| !recipient.is_unnumbered))
+            .map_or(recipient.next_step.saturating_add(count), |step| step.saturating_add(1));
+        let count = count.min(end_step.saturating_sub(recipient.next_step));
+        let is_from_step = match step {
+            VoteStep::Counted => false,
+            VoteStep::Exact(step) => step >= voter.vote_end || !voter.has_stepped,
+            _ => true,
+        };
+        self.queues.extend((count > 0).then_some(VoteQueue {
+            voter: pair.0,
+            recipient: pair.1,
+            count,
+            end_step,
+            delay: vote.get_delay(),
+            has_certain_step: vote.has_certain_step(),
+            is_from_step: is_from_step && voter.uses_steps,
+            is_named: recipient.missing_voters.binary_search(&pair.0).is_ok(),
+            is_discardable: false,
+        }));
+        count
+    }
+
+    /// Call once, after all actors and queues are added.
+    pub fn analyze_actors(&mut self, application: &Application) {
+        let voters: Vec<_> = self.vertices.iter().map(|it| it.missing_voters.clone()).collect();
+        self.queues.sort_unstable_by_key(|queue| (queue.recipient, queue.voter));
+        for queues in self.queues.chunk_by(|left, right| left.recipient == right.recipient) {
+            let vertex = &mut self.vertices[queues[0].recipient as usize];
+            let is_missing =
+                |voter: &u32| queues.binary_search_by_key(voter, |it| it.voter).is_err();
+            vertex.missing_voters.retain(is_missing);
+            vertex.is_ready = vertex.has_voters && vertex.missing_voters.is_empty();
+        }
+        for queue in &mut self.queues {
+            let [voter, recipient] =
+                [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
+            queue.is_discardable = (recipient.is_pruned && queue.has_certain_step)
+                || (!recipient.is_created && application.is_reduction(voter.id.group));
+        }
+        let may_send = self.find_least_set(|_, vertex| match vertex {
+            _ if vertex.has_messages || vertex.is_clock => Condition::Constant(true),
+            Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
+            _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
+            _ => Condition::Any(&vertex.senders),
+        });
+        let is_behind_voters = |vertex: &Vertex| {
+            let mut voters = vertex.missing_voters.iter();
+            voters.any(|voter| self.vertices[*voter as usize].position > vertex.next_step)
+        };
+        let is_behind: Vec<_> = self.vertices.iter().map(is_behind_voters).collect();
+        let will_vote = self.find_least_set(|index, vertex| match vertex.has_voters {
+            true if !vertex.is_clock && !is_behind[index] => Condition::All(&vertex.missing_voters),
+            _ => Condition::Constant(vertex.is_clock),
+        });
+        let relays_input = self.find_least_set(|_, vertex| match vertex {
+            _ if vertex.is_input_source() => Condition::Constant(true),
+            Vertex { uses_steps: true, .. }
+            | Vertex { has_timer: true, .. }
+            | Vertex { source: Some(VoteSource::Timer), .. } => Condition::Constant(false),
+            _ if vertex.has_unknown_sender() => Condition::Constant(false),
+            _ => Condition::All(&vertex.senders),
+        });
+        let is_finite = self.find_least_set(|index, vertex| match vertex.uses_steps {
+            true if may_send[index] => Condition::Any(&voters[index]),
+            false if vertex.is_clock || vertex.has_unknown_sender() => Condition::Constant(false),
+            false if !vertex.is_input_source() => Condition::All(&vertex.senders),
+            _ => Condition::Constant(true),
+        });
+        for (index, vertex) in self.vertices.iter_mut().enumerate() {
+            let is_completed_by = |set: &[bool]| {
+                vertex.has_voters && vertex.missing_voters.iter().all(|voter| set[*voter as usize])
+            };
+            let may_set_voters = !vertex.has_voters && !vertex.is_pruned && vertex.has_timer;
+            (vertex.may_step, vertex.can_catch_up) =
+                (may_set_voters || is_completed_by(&may_send), is_completed_by(&will_vote));
+            vertex.can_catch_up &= !is_behind[index];
+            (vertex.may_send, vertex.is_finite) = (may_send[index], is_finite[index]);
+            // Format version 2 does not say whether a timer has sent the votes.
+            vertex.relays_input = relays_input[index] && vertex.source.is_some();
+            if vertex.has_stepped {
+                let step = self.group_steps.entry(vertex.id.group).or_default();
+                *step = vertex.next_step.max(*step);
+            }
+        }
+    }
+
+    /// Follows the missing votes of the `waiting` actors. Returns the step limit that lets their
+    /// voters run `step_count` steps, and whether one of these waits for an ordinary message.
+    pub fn trace_missing_votes(&self, mut waiting: Vec<u32>, step_count: u64) -> (u64, bool) {
+        let mut is_visited = vec![false; self.vertices.len()];
+        let (mut step_limit, mut awaits_relay) = (0, false);
+        waiting.retain(|index| self.vertices[*index as usize].may_step);
+        while let Some(index) = waiting.pop() {
+            let vertex = &self.vertices[index as usize];
+            if mem::replace(&mut is_visited[index as usize], true) {
+                continue;
+            } else if vertex.is_ready || vertex.is_clock {
+                step_limit = step_limit.max(vertex.position.saturating_add(step_count));
+            } else {
+                awaits_relay |= !vertex.uses_steps && !vertex.may_step;
+            }
+            waiting.extend(&vertex.missing_voters);
+        }
+        (step_limit, awaits_relay)
+    }
+
+    /// Returns, by index, the least set that has every vertex whose condition it satisfies.
+    fn find_least_set<'a>(
+        &'a self,
+        get_condition: impl Fn(usize, &'a Vertex) -> Condition<'a>,
+    ) -> Vec<bool> {
+        let mut dependents = vec![Vec::<u32>::new(); self.vertices.len()];
+        let (mut missing_counts, mut members) = (Vec::new(), Vec::new());
+        for (index, vertex) in (0..).zip(&self.vertices) {
+            let (missing_count, inputs) = match get_condition(index as usize, vertex) {
+                Condition::Constant(is_member) => (usize::from(!is_member), &[][..]),
+                Condition::All(inputs) => (inputs.len(), inputs),
+                Condition::Any(inputs) => (1, inputs),
+            };
+            inputs.iter().for_each(|input| dependents[*input as usize].push(index));
+            missing_counts.push(missing_count);
+            members.extend((missing_count == 0).then_some(index));
+        }
+        while let Some(member) = members.pop() {
+            for &dependent in &dependents[member as usize] {
+                let count = &mut missing_counts[dependent as usize];
+                members.extend((*count == 1).then_some(dependent));
+                *count = count.saturating_sub(1);
+            }
+        }
+        missing_counts.into_iter().map(|count| count == 0).collect()
+    }
+}

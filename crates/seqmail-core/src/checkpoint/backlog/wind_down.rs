@@ -1,0 +1,121 @@
+//! Decides, from one backlog after another, how far a finishing run may still step.
+
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+
+use super::{Backlog, Pair, Plan};
+use crate::id::ActorId;
+
+/// Ordinary messages that have waited this long in an idle cluster wait for room, and so for steps.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Work may cause further work this many times before only a falling total counts as progress.
+const MAX_GENERATION_COUNT: u32 = 16;
+
+pub struct WindDown {
+    timeout: Duration,
+    /// A vote of a clock, or of a relay in a feedback loop, may be input or the start of an endless
+    /// series. Those that exist once no ordinary message is queued are taken, and later ones are not.
+    target_step: u64,
+    is_target_fixed: bool,
+    /// The cluster's handled messages, and when their number last changed.
+    last_handled: (u64, Duration),
+    progress_time: Duration,
+    /// The work of one earlier cut: the end of each range, by pair and by whether it is of steps.
+    generation: FxHashMap<(Pair, bool), u64>,
+    generation_count: u32,
+    /// The least that has remained of the generation, and of all work.
+    min_lengths: [u128; 2],
+    has_timed_out: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WindDownAction {
+    Finish,
+    /// Let the steps before the limit run, or with `None` all timers and steps, and measure again.
+    Continue {
+        step_limit: Option<u64>,
+    },
+    /// There has been no progress for the timeout.
+    Fail {
+        message_count: u64,
+        sender: ActorId,
+        recipient: ActorId,
+    },
+}
+
+impl WindDown {
+    pub fn new(timeout: Duration) -> Self {
+        Self {
+            timeout,
+            target_step: 0,
+            is_target_fixed: false,
+            last_handled: (0, Duration::ZERO),
+            progress_time: Duration::ZERO,
+            generation: FxHashMap::default(),
+            generation_count: 0,
+            min_lengths: [0; 2],
+            has_timed_out: false,
+        }
+    }
+
+    /// `backlog` must be from a cut in which timers and steps were held. `run_time` is how long the
+    /// earlier actions have let them run, and `has_long_turn` is whether a slow turn is running.
+    pub fn choose_action(
+        &mut self,
+        backlog: &Backlog,
+        run_time: Duration,
+        has_long_turn: bool,
+    ) -> WindDownAction {
+        if has_long_turn || backlog.handled_count != self.last_handled.0 {
+            self.last_handled = (backlog.handled_count, run_time);
+        }
+        let is_settled = backlog.messages.is_empty();
+        let is_idle = run_time - self.last_handled.1 >= IDLE_TIMEOUT;
+        if if is_settled { !self.is_target_fixed } else { is_idle } {
+            self.target_step = self.target_step.max(backlog.find_target_step());
+        }
+        self.is_target_fixed |= is_settled;
+        let plan = backlog.build_plan(self.target_step);
+        if plan.work.is_empty() {
+            return WindDownAction::Finish;
+        } else if self.record_progress(&plan) || has_long_turn {
+            self.progress_time = run_time;
+        }
+        self.has_timed_out = run_time - self.progress_time >= self.timeout;
+        match plan.work.iter().find(|work| work.required_count > 0).map(|work| work.pair) {
+            _ if !self.has_timed_out => WindDownAction::Continue { step_limit: plan.step_limit },
+            None => WindDownAction::Finish,
+            Some((sender, recipient)) => WindDownAction::Fail {
+                message_count: plan.count_required_messages(),
+                sender,
+                recipient,
+            },
+        }
+    }
+
+    /// Whether a cut after `WindDownAction::Finish` is still one of a finished run.
+    pub fn is_finished(&self, backlog: &Backlog) -> bool {
+        let plan = backlog.build_plan(self.target_step);
+        plan.work.is_empty() || (self.has_timed_out && plan.count_required_messages() == 0)
+    }
+
+    /// Returns whether less remains than before. A total alone would hide the progress of a stage
+    /// with a fan-out.
+    fn record_progress(&mut self, plan: &Plan) -> bool {
+        let mut lengths = [0; 2];
+        for work in &plan.work {
+            let old_end = self.generation.get(&(work.pair, work.needs_steps)).copied().unwrap_or(0);
+            lengths[0] += u128::from(old_end.min(work.range.end).saturating_sub(work.range.start));
+            lengths[1] += u128::from(work.range.end - work.range.start);
+        }
+        if lengths[0] == 0 && self.generation_count < MAX_GENERATION_COUNT {
+            let ends = plan.work.iter().map(|work| ((work.pair, work.needs_steps), work.range.end));
+            (self.generation, self.min_lengths) = (ends.collect(), [lengths[1]; 2]);
+            self.generation_count += 1;
+            return true;
+        }
+        let min_lengths = [0, 1].map(|index| lengths[index].min(self.min_lengths[index]));
+        std::mem::replace(&mut self.min_lengths, min_lengths) != min_lengths
+    }
+}
