@@ -246,6 +246,7 @@ pub(crate) fn draw_any_timeouts(rng: &mut Rng) -> Timeouts {
         overload: draw(),
         behind: draw(),
         stall: draw(),
+        ..Timeouts::default()
     }
 }
 

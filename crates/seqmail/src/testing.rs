@@ -10,7 +10,9 @@ use std::time::{Duration, Instant};
 
 use tempfile::TempDir;
 
-use crate::{ActorFault, ActorId, App, Checkpoint, Client, ClusterFile, Limits, Node, NodeOptions};
+use crate::{
+    ActorFault, ActorId, App, Checkpoint, Client, ClusterFile, Limits, Node, NodeOptions, Timeouts,
+};
 
 /// Only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
@@ -26,6 +28,8 @@ pub struct TestCluster {
     pub file: ClusterFile,
     /// `None` while a node is stopped.
     pub nodes: Vec<Option<Node>>,
+    /// Those of the nodes that start from now on.
+    pub timeouts: Timeouts,
     limits: Limits,
     directory: TempDir,
 }
@@ -43,6 +47,7 @@ impl TestCluster {
             nodes: addresses.iter().map(|_| None).collect(),
             file: ClusterFile::generate(addresses).unwrap(),
             limits: Limits { journal_segment_bytes: 1 << 20, ..limits },
+            timeouts: Timeouts::default(),
             directory: TempDir::new().unwrap(),
         }
     }
@@ -90,6 +95,7 @@ impl TestCluster {
             address: Some(self.file.get_addresses()[index].clone()),
             machine: Some(format!("machine-{index}")),
             limits: self.limits.clone(),
+            timeouts: self.timeouts.clone(),
             allows_shared_file_system: true,
             ..NodeOptions::new(self.get_data_directory(index))
         }

@@ -104,6 +104,8 @@ impl ShardLog {
         let old_progress = actor.step_progress.as_deref().unwrap_or(&INITIAL_PROGRESS);
         let is_rewired = new_voters.is_some()
             || (is_numbered && old_progress.voters_step != numbering.progress.voters_step);
+        let has_skipped = is_numbered && old_progress.first_step != numbering.progress.first_step;
+        let has_voters = new_voters.map_or(actor.voters.len(), Vec::len) > 0;
         let end_step = old_progress.next_step + u64::from(is_step);
         if is_rewired && actor.step_progress.is_some() && end_step > old_progress.voters_step {
             self.record_value(END_VOTERS, slot, &end_step).end_voters(end_step);
@@ -111,6 +113,8 @@ impl ShardLog {
         new_voters.into_iter().for_each(|voters| self.record_voters(slot, voters));
         self.record_vote_summary(slot, |summary| {
             summary.has_set_voters |= context.voters.is_some();
+            summary.has_set_voters &= has_voters || !has_skipped;
+            summary.is_discarding &= !is_step;
             summary.is_unnumbered = !is_numbered;
         });
         if is_numbered {

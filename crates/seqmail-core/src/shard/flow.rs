@@ -73,11 +73,16 @@ impl FlowControl {
     }
 
     /// Whether the actor has paused `sender`, or has its messages held.
-    fn is_restricted(&self, slot: Slot, sender: ActorId) -> bool {
+    pub fn is_restricted(&self, slot: Slot, sender: ActorId) -> bool {
         let entries = (sender, NodeId(0))..=(sender, NodeId(u64::MAX));
         let mut holds = self.holders.get(&slot).into_iter().flatten();
         self.paused.get(&slot).is_some_and(|senders| senders.range(entries).next().is_some())
             || holds.any(|(hold, _)| hold.sender.is_none_or(|held| held == sender))
+    }
+
+    /// Iterates over the actors that pause or hold a sender. One that does both appears twice.
+    pub fn iter_restricting_slots(&self) -> impl Iterator<Item = Slot> {
+        self.paused.keys().chain(self.holders.keys()).copied()
     }
 
     /// Call before the actor's handled messages are removed, and `resume_senders` after.

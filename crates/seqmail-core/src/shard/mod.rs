@@ -31,6 +31,7 @@ mod steps;
 mod suspension;
 mod timer_queue;
 mod turns;
+mod unused_votes;
 mod window;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,6 +60,7 @@ use self::stale_votes::VoteScan;
 use self::step_cohorts::StepCohorts;
 use self::step_rate::RateWaiters;
 use self::steps::StepState;
+use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
 use crate::id::{ActorId, ConnectionId, Epoch, ShardId};
@@ -81,6 +83,7 @@ pub(crate) struct ShardHost {
     running_batches: Vec<RunningBatch>,
     pub step_cohorts: StepCohorts,
     rate_waiters: RateWaiters,
+    voterless_actors: VoterlessActors,
     inbox: Inbox,
     arrivals: Arrivals,
     /// Each with the record index that it waits for, in order.
@@ -157,6 +160,7 @@ impl ShardHost {
             running_batches: Vec::new(),
             step_cohorts: StepCohorts::default(),
             rate_waiters: RateWaiters::new(),
+            voterless_actors: VoterlessActors::new(),
             inbox: Inbox::default(),
             arrivals: Arrivals::default(),
             acks: VecDeque::new(),

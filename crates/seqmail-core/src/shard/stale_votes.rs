@@ -110,6 +110,14 @@ impl ShardHost {
                 pair.stale_count += 1;
                 stale_indexes.push(index);
             } else if pair.kept_count == 0 && step > next_step && pair.is_voter {
+                if actor.get_vote_history().summary.is_discarding {
+                    return Err(format!(
+                        "the next step is {next_step}, and the oldest vote of voter {voter} is for \
+                         step {step}: the actor had no voters for timeouts.unused_votes, and \
+                         discarded earlier votes. Call skip_to_step before those votes are sent, or \
+                         raise that timeout"
+                    ));
+                }
                 return Err(format!(
                     "voter {voter} has sent no vote for step {next_step}, and one for step {step}. \
                      A voter abstains with send_empty_vote, and passes the step of each vote if it \

@@ -23,7 +23,8 @@ pub struct VoteSummary {
     pub source: Option<VoteSource>,
     /// The step after the highest one that a vote outside a step has named.
     pub vote_end: u64,
-    /// Without voters, such an actor has been pruned. Any other one is not set up yet.
+    /// Without voters, such an actor has been pruned. Any other one is not set up yet, or has
+    /// skipped to a step at which it returns.
     pub has_set_voters: bool,
     /// Format version 1 has stored the actor, and its pairs' counts do not agree on a step.
     pub is_unnumbered: bool,

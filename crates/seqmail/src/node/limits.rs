@@ -81,6 +81,7 @@ pub(super) fn list_timeouts(
         receipt_delay: 0,
         park_delay: 0,
         batch_call: 1,
+        unused_votes: 0,
         idle_pair: 1,
         standby_interval: 1,
         cold_start: 0,
