@@ -26,6 +26,9 @@ class Reduction:
         if self.combine is None:
             raise ValueError(f"the broadcast {self.name} got more than one value in a step")
         if isinstance(self.combine, np.ufunc) and isinstance(values, np.ndarray):
-            # Unlike `reduce`, it is defined to combine from left to right.
-            return self.combine.accumulate(values)[-1]
+            loop = f"{values.dtype.char}{values.dtype.char}->{values.dtype.char}"
+            if self.combine.signature is None and loop in self.combine.types:
+                # Unlike `reduce`, it is defined to combine from left to right. Without `dtype` it
+                # would widen small integers and booleans.
+                return self.combine.accumulate(values, dtype=values.dtype.type)[-1]
         return functools.reduce(self.combine, values)

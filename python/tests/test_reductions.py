@@ -1,5 +1,7 @@
 """Reductions of Python objects, with delayed votes and a step rate."""
 
+import dataclasses
+import functools
 import operator
 
 import numpy as np
@@ -47,6 +49,21 @@ class Monitor:
         self.results.append(context.get_result(VOTES))
 
 
+@app.actor(4, placement="graph")
+class Column:
+    def __init__(self, key: int) -> None:
+        self.results: list[object] = []
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({}, reductions=[COUNT])
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.results.append(context.get_result(COUNT))
+        if context.step == 0:
+            context.contribute(COUNT, 7)
+
+
+COUNT = app.add_reduction(5, Column, combine=operator.add)
 VOTES = app.add_reduction(3, Module, Monitor, combine=operator.add)
 
 
@@ -74,3 +91,27 @@ def test_invalid_declaration_is_rejected() -> None:
         other.add_broadcast(1, Module, Module)
     with pytest.raises(ValueError, match="value must have a fixed shape"):
         other.add_reduction(2, Module, combine=np.add, value=seqmail.Array(np.int8, (None,)))
+
+
+@pytest.mark.parametrize(
+    ("combine", "values"),
+    [
+        (np.add, np.full((3, 2), 2**31, np.uint32)),
+        (np.multiply, np.array([[True, True], [True, False]])),
+        (np.matmul, np.arange(12.0).reshape(3, 2, 2)),
+        (np.logical_or, np.array([[0.0, 0.5], [0.0, 0.0]])),
+    ],
+)
+def test_ufunc_combines_like_any_other_function(combine: np.ufunc, values: np.ndarray) -> None:
+    result = dataclasses.replace(VOTES, combine=combine)._combine_all(values)
+    np.testing.assert_array_equal(result, functools.reduce(combine, values), strict=True)
+
+
+def test_reduction_may_start_before_the_graph_of_its_recipients_is_placed() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, column = cluster.connect(), Address(Column, 0)
+        client.start_reduction(COUNT, [0], delay=2)
+        cluster.wait_until(lambda: client.audit()["queued"] == 0)
+        client.place_graph(Column, [(0, 1)])
+        client.send(column, None)
+        cluster.wait_until(lambda: getattr(client.read(column), "results", 0) == [None, None, 7])

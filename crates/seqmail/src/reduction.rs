@@ -70,8 +70,7 @@ impl ReductionPlan {
 }
 
 impl crate::Client {
-    /// Starts a reduction at step 0. Repeating it with the same plan has no effect. A graph that
-    /// places the recipients must have been declared.
+    /// Starts a reduction at step 0. Repeating it with the same plan has no effect.
     pub fn start_reduction(&self, plan: &ReductionPlan) -> Result<(), crate::SendFailure> {
         let sends = plan.iter_messages().map(|(id, payload)| self.start_send_to(id, payload));
         sends.collect::<Vec<_>>().iter().try_for_each(|send| send.wait())

@@ -6,7 +6,9 @@ use super::{ReducerSetup, ReductionGroups};
 use crate::format::patch::PatchWriter;
 use crate::format::{append_value, decode_value};
 use crate::id::ActorId;
-use crate::turn::{Behavior, Group, Messages, Placement, SaveFormat, Timer, TurnContext, Vote};
+use crate::turn::{
+    Behavior, Group, Messages, Pacing, Placement, SaveFormat, Timer, TurnContext, Vote,
+};
 
 /// Combines two or more encoded values, which are in the order of their contributors' keys.
 pub type CombineFunction = dyn Fn(&[&[u8]]) -> Result<Vec<u8>, String> + Send + Sync;
@@ -54,8 +56,8 @@ impl Behavior for Reducer {
         Ok(())
     }
 
-    fn handle_timer(&mut self, _: &mut TurnContext, timer: Timer) -> Result<(), String> {
-        Err(format!("a reducer has timer {}, so its group belongs to another type", timer.id))
+    fn handle_timer(&mut self, context: &mut TurnContext, _: Timer) -> Result<(), String> {
+        self.setup.as_ref().ok_or("a reducer has a timer and no setup")?.start_steps(context)
     }
 
     fn handle_step(
@@ -88,6 +90,12 @@ impl Behavior for Reducer {
 
 impl ReducerSetup {
     fn start_steps(&self, context: &mut TurnContext) -> Result<(), String> {
+        let key = *self.recipient_keys.first().ok_or("a reducer has no recipient")?;
+        let recipient = ActorId { group: self.recipient_group, key };
+        if context.is_awaiting_graph(recipient.group) {
+            context.set_paced_timer(0, 0, Pacing::Recipient(recipient));
+            return Ok(());
+        }
         let group = self.voter_group;
         context.set_voters(self.voter_keys.iter().map(|&key| ActorId { group, key }));
         if self.delay == 0 {

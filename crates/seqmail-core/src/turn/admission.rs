@@ -102,6 +102,10 @@ impl Admission {
         }
     }
 
+    pub fn is_awaiting_graph(&self, group: GroupId) -> bool {
+        self.find_rule(group).is_some_and(|rule| !rule.is_placed)
+    }
+
     pub fn is_reclaimable(&self, recipient: ActorId) -> bool {
         self.find_rule(recipient.group).is_some_and(|rule| rule.is_reclaimable)
     }

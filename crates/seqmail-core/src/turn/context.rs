@@ -131,6 +131,10 @@ impl TurnContext {
         }
     }
 
+    pub(crate) fn is_awaiting_graph(&self, group: GroupId) -> bool {
+        self.admission.as_ref().is_some_and(|admission| admission.is_awaiting_graph(group))
+    }
+
     /// Adds sends that the caller has refused itself to the node's metrics.
     pub fn count_refusals(&mut self, error: SendError, count: usize) {
         count_refusals(&mut self.refusal_counts, error, count);
