@@ -196,7 +196,10 @@ impl Node {
             log.adopt_timers(self.config.node_id, self.wall_time);
             self.clocks.last_update = None;
             let application = self.application.clone();
-            Box::new(ShardHost::new(shard, primary_epoch, table.version, application, now, log))
+            let mut host =
+                ShardHost::new(shard, primary_epoch, table.version, application, now, log);
+            host.defer_first_steps(self.wall_time, log);
+            Box::new(host)
         });
         host.set_window_budget(self.window_budget);
         host.release_committed(now, log, &table.shard_map, &mut self.outbox, &mut self.links);

@@ -14,6 +14,17 @@ use crate::time::WallTime;
 pub(super) type RateWaiters = BTreeMap<(WallTime, u64), Vec<Slot>>;
 
 impl ShardHost {
+    /// Call when the primary starts. An earlier one may have run a step in the current period.
+    pub fn defer_first_steps(&mut self, now: WallTime, log: &ShardLog) {
+        for (slot, actor) in (0..).zip(&log.image.actors) {
+            let (cell, period) = (&mut self.cells[slot as usize], actor.get_step_period());
+            if cell.step.is_some() && period > 0 && actor.get_next_step() > Some(0) {
+                cell.schedule.started_at = now;
+                self.defer_next_step(slot, period);
+            }
+        }
+    }
+
     /// Call after each step of the actor in `slot`, if it has a `period`.
     pub(super) fn defer_next_step(&mut self, slot: Slot, period: u64) {
         let cell = &mut self.cells[slot as usize];

@@ -202,6 +202,31 @@ fn steps_keep_their_rate_after_a_failover() {
 }
 
 #[test]
+fn failover_adds_no_step_to_a_period() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.workload.step_graph =
+            StepGraph { step_period: seconds(20), ..build_graph(&[&[1], &[0]], 5) };
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_for(seconds(2))?;
+        let actor = get_vertex(world, 0);
+        let turn_count = world.get_confirmed_turn_count(actor) + 1;
+        world
+            .run_until("a period starts", |it| it.get_confirmed_turn_count(actor) == turn_count)?;
+        world.inject(Fault::PowerLoss(world.get_primary(actor)))?;
+        world.run_for(seconds(10))?;
+        assert_eq!(world.get_confirmed_turn_count(actor), turn_count);
+        world.run_for(seconds(15))?;
+        assert_eq!(world.get_confirmed_turn_count(actor), turn_count + 1);
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn link_resets_and_failovers_do_not_grow_a_backlog_of_early_votes() {
     const SOURCE_COUNT: usize = 16;
     const STEP_COUNT: usize = 300;
