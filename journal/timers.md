@@ -23,5 +23,5 @@ A relative timer was stored as a Unix time, so a move to a machine whose clock w
 | One cluster time | Needs a leader for clocks, and changes what `set_timer_at` means. |
 | The primary measures its replicas with a round trip, and records offsets above 50 ms in the shard | Chosen. With synchronized clocks it records nothing, and the offsets survive a power loss. |
 
-A clock that steps while its machine runs the actor still moves the timer, and so does a restore on machines whose clocks are ahead,
-which looks like elapsed time. Timers of format version 1 all count as absolute.
+A clock that steps back while its machine runs the actor delays the timer. For a step ahead, see `bug-clock-step-fires-timer-early.md`.
+Timers of format version 1 all count as absolute.

@@ -11,7 +11,7 @@ use crate::time::WallTime;
 use crate::turn::Timer;
 
 /// A smaller error is not corrected, so a cluster with synchronized clocks records nothing.
-const TOLERANCE_MICROS: i64 = 50_000;
+pub(crate) const TOLERANCE_MICROS: i64 = 50_000;
 
 /// Offsets are in microseconds, by which a clock is ahead of that of the shard's first primary.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -36,6 +36,15 @@ impl ClockOffsets {
 }
 
 impl ShardLog {
+    /// Delays the relative timers after the clock of the primary `node_id` has jumped ahead.
+    pub fn follow_clock_step(&mut self, node_id: NodeId, now: WallTime, step_micros: i64) {
+        let mut clocks = self.image.clock_offsets.clone();
+        clocks.replicas.retain(|(other, _)| *other != node_id);
+        clocks.replicas.push((node_id, clocks.timer_offset.saturating_add(step_micros)));
+        self.record_clock_offsets(clocks);
+        self.adopt_timers(node_id, now);
+    }
+
     /// Converts the relative timers to the clock of the new primary `node_id`.
     pub fn adopt_timers(&mut self, node_id: NodeId, now: WallTime) {
         let clocks = &self.image.clock_offsets;

@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 
-pub(crate) use clock_offsets::ClockSample;
+pub(crate) use clock_offsets::{ClockSample, TOLERANCE_MICROS};
 pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;

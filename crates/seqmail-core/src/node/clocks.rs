@@ -1,4 +1,4 @@
-//! Measures the wall clocks of the other replicas of this node's primaries.
+//! Measures the wall clocks of the other replicas of this node's primaries, and detects steps of its own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -6,8 +6,8 @@ use std::time::Duration;
 use super::Node;
 use crate::format::peer::{ClockMessage, PeerMessage};
 use crate::id::NodeId;
-use crate::image::ClockSample;
-use crate::time::Instant;
+use crate::image::{ClockSample, TOLERANCE_MICROS};
+use crate::time::{Instant, Now};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
@@ -17,6 +17,8 @@ pub(super) struct PeerClocks {
     peers: BTreeMap<NodeId, PeerClock>,
     /// The table version and the tick of the last update. `None` if another one is due.
     pub last_update: Option<(u64, Instant)>,
+    /// The local wall time minus the monotonic time, at the last reading.
+    local_offset: Option<u64>,
 }
 
 #[derive(Default)]
@@ -26,6 +28,22 @@ struct PeerClock {
 }
 
 impl Node {
+    /// Keeps relative timers from firing early if the wall clock has jumped ahead. A jump back is not
+    /// followed: a preemption between the two readings looks like one, and would fire timers early.
+    #[inline]
+    pub(super) fn detect_clock_step(&mut self, now: Now) {
+        let offset = now.wall.wrapping_sub(now.monotonic.0);
+        let old_offset = self.clocks.local_offset.replace(offset).unwrap_or(offset);
+        let step_micros = offset.wrapping_sub(old_offset) as i64;
+        if step_micros > TOLERANCE_MICROS {
+            self.clocks.peers.clear();
+            for (host, log) in self.shards.iter_mut().filter_map(|local| local.get_host()) {
+                log.follow_clock_step(self.config.node_id, now.wall, step_micros);
+                host.shift_turn_starts(step_micros as u64, now.wall);
+            }
+        }
+    }
+
     pub(super) fn handle_clock_message(&mut self, peer: NodeId, message: ClockMessage) {
         let now = self.now;
         match message {

@@ -227,6 +227,7 @@ impl Node {
     pub fn set_time(&mut self, now: Now) {
         self.now = self.now.max(now.monotonic);
         self.wall_time = now.wall;
+        self.detect_clock_step(now);
     }
 
     /// Registers an inbound connection.

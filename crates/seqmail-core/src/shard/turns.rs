@@ -44,6 +44,13 @@ impl ShardHost {
         self.scheduler.wake_due_timers(now, &mut self.cells)
     }
 
+    /// Converts the running turns' start times to a clock that has jumped ahead to `now`.
+    pub fn shift_turn_starts(&mut self, step_micros: u64, now: WallTime) {
+        for Cell { schedule, .. } in &mut self.cells {
+            schedule.started_at = schedule.started_at.saturating_add(step_micros).min(now);
+        }
+    }
+
     pub fn has_late_timers(&self) -> bool {
         self.scheduler.has_late_actor()
     }
@@ -447,7 +454,14 @@ impl ShardHost {
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
-            let changes = turn.context.timer_changes.iter().copied();
+            // The clock may have jumped ahead since the handler read it.
+            let started_at = schedule.started_at;
+            let correct_due = move |timer: Timer| {
+                let min_due = timer.delay.map_or(0, |delay| started_at.saturating_add(delay));
+                Timer { due: timer.due.max(min_due), ..timer }
+            };
+            let changes = (turn.context.timer_changes.iter())
+                .map(move |(id, timer)| (*id, timer.map(correct_due)));
             log.record_timers(slot, fired.into_iter().chain(changes.clone()));
             let timers = &log.image.actors[slot as usize].timers;
             // Only timers that renew themselves, or fill the outbox, wait for a round of late timers.

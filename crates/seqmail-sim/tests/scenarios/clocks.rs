@@ -78,3 +78,13 @@ fn relative_timer_waits_at_most_its_delay_on_a_clock_that_stepped_back_during_a_
         world.check_convergence()
     });
 }
+
+#[test]
+fn relative_timer_keeps_its_delay_when_the_clock_of_its_machine_jumps_ahead() {
+    check_delay_is_kept(|world, actor| {
+        let primary = world.get_primary(actor);
+        world.inject(Fault::ClockStep(primary, 7 * MINUTE_MICROS))?;
+        world.run_for(seconds(1))?;
+        world.inject(Fault::PowerLoss(primary))
+    });
+}
