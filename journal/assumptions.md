@@ -56,8 +56,8 @@ still depends on its history, which a load does not restore.
 
 ## Known and not fixed
 
-- **`link` on NFS** can report `EEXIST` to the writer that won, if the server restarts before its reply. A host's
-  registration then fails the launch, and a checkpoint is written again. Nothing is lost.
+- **`link` on NFS** can report `EEXIST` to the writer that won, if the server restarts before its reply. A
+  checkpoint is then written again. Nothing is lost.
 - **A handler that forks without `exec`** leaves its child with the node's sockets and directory lock. If the node
   dies first, peers notice only by silence, and it cannot restart until the child exits.
 - **A checkpoint's writer that is killed** leaves its `.partial` file.

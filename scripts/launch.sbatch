@@ -30,13 +30,27 @@ config_file=$2
 program=("${@:3}")
 max_restart_count=20
 
-read_outcome() { "${program[@]}" outcome --run-dir "$run_directory" 2>&1; }
+# Prints the number of the latest launch that has the file $1, or 0.
+find_latest_launch() {
+  local path latest=0
+  for path in "$run_directory"/launch-*/"$1"; do
+    [[ ${path%/*} =~ -([0-9]+)$ ]] && ((BASH_REMATCH[1] > latest)) && latest=${BASH_REMATCH[1]}
+  done
+  echo "$latest"
+}
 
-# Whether this job's launch has ended. Status 3 means that the latest launch has not.
-has_outcome() {
-  local outcome
-  outcome=$(read_outcome)
-  (($? != 3)) && [[ $outcome != "$earlier_outcome" ]]
+# Prints the exit status of this job's launch, and fails unless it can read one. It does not run the
+# program, which may be in the middle of an edit or a rebuild.
+read_exit_status() {
+  local number
+  number=$(find_latest_launch plan.json)
+  ((number > earlier_launch)) || return 1
+  case $(grep -s '^ *"status":' "$run_directory/launch-$number/outcome.json") in
+    *finished*) echo 0 ;;
+    *interrupted*) echo 75 ;;
+    *failed*) echo 1 ;;
+    *) return 1 ;;
+  esac
 }
 
 # Takes the launch's exit status, which is 75 after a signal and a checkpoint.
@@ -49,27 +63,27 @@ requeue_if_interrupted() {
 # shellcheck disable=SC2317 # srun calls it.
 run_standby() {
   trap '' USR1
-  until has_outcome; do sleep 30; done
-  sleep 30
-  read_outcome
-  requeue_if_interrupted $? || scancel "$SLURM_JOB_ID"
+  local status
+  until read_exit_status >/dev/null && sleep 30 && status=$(read_exit_status); do sleep 30; done
+  "${program[@]}" outcome --run-dir "$run_directory"
+  requeue_if_interrupted "$status" || scancel "$SLURM_JOB_ID"
 }
 
-earlier_outcome=$(read_outcome)
-definitions=$(declare -f && declare -p run_directory program max_restart_count earlier_outcome)
-srun --no-kill --overlap --nodes=1 --ntasks=1 --exclude="$SLURMD_NODENAME" --job-name=standby \
+earlier_launch=$(find_latest_launch outcome.json)
+definitions=$(declare -f && declare -p run_directory program max_restart_count earlier_launch)
+srun --no-kill --overlap --mem=0 --nodes=1 --ntasks=1 --exclude="$SLURMD_NODENAME" --job-name=standby \
   bash -c "$definitions; run_standby" &
 
 # The step needs its own --no-kill. The next two flags override site settings that end every task
 # once one has exited.
-srun --no-kill --kill-on-bad-exit=0 --wait=0 --overlap --ntasks-per-node=1 --cpu-bind=none \
+srun --no-kill --kill-on-bad-exit=0 --wait=0 --overlap --mem=0 --ntasks-per-node=1 --cpu-bind=none \
   "${program[@]}" launch --run-dir "$run_directory" --config "$config_file"
 status=$?
 
 # srun returns the highest status of its tasks, which may be that of a failed node.
-if has_outcome; then
-  read_outcome
-  status=$?
+if launch_status=$(read_exit_status); then
+  "${program[@]}" outcome --run-dir "$run_directory"
+  status=$launch_status
 fi
 requeue_if_interrupted "$status"
 exit "$status"

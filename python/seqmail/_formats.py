@@ -7,6 +7,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from seqmail._padding import clear_padding
+
 
 class Array:
     """Declares that each message or vote is an array of `dtype` and `shape`.
@@ -40,11 +42,12 @@ class Array:
         if not are_integers and not np.can_cast(source.dtype, self.dtype, "same_kind"):
             raise TypeError(f"expected a value of {self}, not one of dtype {source.dtype}")
         if source.dtype == self.dtype:
-            return np.asarray(source, order="C")
+            is_own_memory = isinstance(value, np.ndarray | np.void) and source.flags.c_contiguous
+            return source if is_own_memory else clear_padding(np.asarray(source, order="C"))
         converted = source.astype(self.dtype, order="C")
         if not is_rounded and not (converted == source).all():
             raise ValueError(f"{value!r} does not fit in {self}")
-        return converted
+        return clear_padding(converted)
 
     def _get_row_shape(self) -> tuple[int, ...]:
         return tuple(length for length in self.shape if length is not None)

@@ -1,11 +1,18 @@
-"""Pickles input so that equal messages have equal bytes in every driver."""
+"""Pickles input, and describes it so that equal messages count as equal in every driver."""
 
+import copyreg
 import io
 import pickle
 import sys
+import types
 from typing import Any
 
+import numpy as np
+
+from seqmail._global_values import is_instance_of_library
+from seqmail._padding import clear_padding
 from seqmail._reducers import reduce_special_object
+from seqmail._streams import reduce_global_generator
 
 
 def dump_input(message: Any) -> bytes:
@@ -16,11 +23,54 @@ def dump_input(message: Any) -> bytes:
     return file.getvalue()
 
 
+def list_value_parts(value: Any) -> tuple[Any, ...]:
+    """Returns what the fingerprint of `value` covers, for a type that is not a plain container.
+
+    Run directories store digests of fingerprints, so the result for a value must never change.
+    """
+    value_type = type(value)
+    if value_type is int:
+        return "int", hex(value)
+    if value_type is str:
+        return "str", value.encode(errors="surrogatepass")
+    if value_type in (bytearray, pickle.PickleBuffer):
+        return value_type, bytes(value)
+    if isinstance(value, type | types.FunctionType):
+        return "global", value.__module__, value.__qualname__
+    if isinstance(value, np.ndarray | np.generic) and not value.dtype.hasobject:
+        array = np.asarray(value)
+        cleared = clear_padding(array)
+        if value_type is np.ndarray or isinstance(value, np.generic) or cleared is not array:
+            layout = array.dtype if array.dtype.kind == "V" else array.dtype.str
+            mask = np.ma.getmask(value) if isinstance(value, np.ma.MaskedArray) else None
+            return value_type.__name__, layout, array.shape, cleared.tobytes(), mask
+    if is_instance_of_library(value, "scipy.spatial", "cKDTree"):
+        # Its nodes hold addresses.
+        return value_type, value.data, value.indices, value.leafsize, value.boxsize
+    reduced = _reduce_value(value)
+    if isinstance(reduced, str):
+        return "global", getattr(value, "__module__", None), reduced
+    function, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
+    if isinstance(value, set | frozenset):
+        arguments = frozenset(value)
+    return function, arguments, state, list(items or ()), list(pairs or ())
+
+
+def _reduce_value(value: Any) -> Any:
+    # A distribution holds the driver's global generator, whose state is not part of its value.
+    for reduce in (_TensorPickler.reducer_override, reduce_global_generator):
+        if (reduced := reduce(value)) is not NotImplemented:
+            return reduced
+    registered = copyreg.dispatch_table.get(type(value))
+    return registered(value) if registered else value.__reduce_ex__(5)
+
+
 class _TensorPickler(pickle.Pickler):
     """PyTorch's own pickles contain the address of a tensor's memory."""
 
-    def reducer_override(self, value: Any) -> Any:
-        if not isinstance(value, sys.modules["torch"].Tensor):
+    @staticmethod
+    def reducer_override(value: Any) -> Any:
+        if not is_instance_of_library(value, "torch", "Tensor"):
             return NotImplemented
         is_leaf = value.grad_fn is None
         return reduce_special_object(value if is_leaf else value.detach().requires_grad_())

@@ -1,12 +1,23 @@
 """The `[application]` section of the configuration file, as a dataclass."""
 
 import dataclasses
+import enum
 import tomllib
+import types
 import typing
+from collections import abc
 from pathlib import Path
 from typing import Any
 
 from seqmail import _native
+
+# What a TOML array becomes for each annotation
+_SEQUENCE_TYPES: dict[type, type] = {
+    **dict.fromkeys((list, abc.Iterable, abc.Collection, abc.Sequence, abc.MutableSequence), list),
+    **dict.fromkeys((set, abc.Set, abc.MutableSet), set),
+    tuple: tuple,
+    frozenset: frozenset,
+}
 
 
 def parse_parameters(config_text: str, parameter_type: type) -> Any:
@@ -22,26 +33,97 @@ def parse_parameters(config_text: str, parameter_type: type) -> Any:
 
 def _convert_table(name: str, table: dict[str, Any], table_type: Any) -> Any:
     fields = {field.name: field for field in dataclasses.fields(table_type) if field.init}
+    required_keys = [
+        key
+        for key, field in fields.items()
+        if field.default is field.default_factory is dataclasses.MISSING
+    ]
+    return table_type(**_convert_fields(name, table, table_type, list(fields), required_keys))
+
+
+def _convert_fields(
+    name: str,
+    table: dict[str, Any],
+    table_type: Any,
+    keys: list[str],
+    required_keys: abc.Container[str],
+) -> dict[str, Any]:
     # A misspelled key also causes a missing one, which is the less helpful error.
-    if unknown_keys := [key for key in table if key not in fields]:
-        raise ValueError(f"unknown key `{unknown_keys[0]}` in [{name}]; expected {list(fields)}")
-    for key, field in fields.items():
-        if key not in table and field.default is field.default_factory is dataclasses.MISSING:
-            raise ValueError(f"missing key `{key}` in [{name}]")
-    types = typing.get_type_hints(table_type)
-    values = {key: _convert_value(f"{name}.{key}", table[key], types[key]) for key in table}
-    return table_type(**values)
+    if unknown_keys := [key for key in table if key not in keys]:
+        raise ValueError(f"unknown key `{unknown_keys[0]}` in [{name}]; expected {keys}")
+    if missing_keys := [key for key in keys if key in required_keys and key not in table]:
+        raise ValueError(f"missing key `{missing_keys[0]}` in [{name}]")
+    hints = typing.get_type_hints(table_type)
+    return {key: _convert_value(f"{name}.{key}", table[key], hints[key]) for key in table}
 
 
 def _convert_value(name: str, value: Any, value_type: Any) -> Any:
-    """Checks dataclasses, paths and the scalar types. Other values pass as TOML has them."""
-    if dataclasses.is_dataclass(value_type):
-        if isinstance(value, dict):
-            return _convert_table(name, value, value_type)
-    elif value_type not in (bool, int, float, str, Path) or type(value) is value_type:
+    origin: Any = typing.get_origin(value_type) or value_type
+    arguments = typing.get_args(value_type)
+    if value_type in (Any, object) or isinstance(value_type, typing.TypeVar):
         return value
-    elif value_type is float and type(value) is int:
-        return float(value)
-    elif value_type is Path and type(value) is str:
+    if origin is typing.Final:
+        return _convert_value(name, value, arguments[0] if arguments else Any)
+    # A `NewType`, or the alias of a `type` statement
+    for attribute in ("__supertype__", "__value__"):
+        if hasattr(origin, attribute):
+            return _convert_value(name, value, getattr(origin, attribute))
+    if origin in (typing.Union, types.UnionType):
+        return _convert_union(name, value, arguments)
+    if origin is typing.Literal or isinstance(origin, enum.EnumType):
+        return _convert_choice(name, value, arguments or tuple(value_type))
+    if not isinstance(origin, type):
+        raise TypeError(f"{name} has the annotation {value_type}, which cannot be checked")
+    if type(value) is dict and dataclasses.is_dataclass(origin):
+        return _convert_table(name, value, origin)
+    if type(value) is dict and typing.is_typeddict(origin):
+        keys = typing.get_type_hints(origin)
+        return _convert_fields(name, value, origin, list(keys), vars(origin)["__required_keys__"])
+    if type(value) is dict and origin in (dict, abc.Mapping, abc.MutableMapping):
+        key_type, item_type = arguments or (Any, Any)
+        return {
+            _convert_value(f"a key of {name}", key, key_type): _convert_value(
+                f"{name}.{key}", item, item_type
+            )
+            for key, item in value.items()
+        }
+    if type(value) is list and origin in _SEQUENCE_TYPES:
+        return _convert_list(name, value, origin, arguments)
+    if origin in (float, complex) and type(value) in (int, float):
+        return origin(value)
+    if origin is Path and type(value) is str:
         return _native.expand_path(value)
-    raise ValueError(f"{name} must be of type {value_type.__name__}, not {value!r}")
+    if type(value) is origin or (origin.__module__ == "numbers" and isinstance(value, origin)):
+        return value
+    raise ValueError(f"{name} must be of type {origin.__name__}, not {value!r}")
+
+
+def _convert_union(name: str, value: Any, member_types: tuple[Any, ...]) -> Any:
+    errors = []
+    # The value's own type goes first, so that `float | int` keeps an integer.
+    for member_type in sorted(member_types, key=lambda member: member is not type(value)):
+        try:
+            return _convert_value(name, value, member_type)
+        except ValueError as error:
+            errors += [str(error)] * (member_type is not types.NoneType)
+    raise ValueError("; or ".join(errors))
+
+
+def _convert_choice(name: str, value: Any, choices: tuple[Any, ...]) -> Any:
+    """A member of an enum is given by its value."""
+    values = [choice.value if isinstance(choice, enum.Enum) else choice for choice in choices]
+    for choice, expected in zip(choices, values, strict=True):
+        if value == expected and isinstance(value, bool) == isinstance(expected, bool):
+            return choice
+    raise ValueError(f"{name} must be one of {values}, not {value!r}")
+
+
+def _convert_list(name: str, items: list[Any], origin: type, item_types: tuple[Any, ...]) -> Any:
+    if origin is not tuple or not item_types or item_types[-1] is ...:
+        item_types = (item_types or (Any,))[:1] * len(items)
+    if len(items) != len(item_types):
+        raise ValueError(f"{name} must have {len(item_types)} items, not {len(items)}")
+    return _SEQUENCE_TYPES[origin](
+        _convert_value(f"{name}[{index}]", item, item_types[index])
+        for index, item in enumerate(items)
+    )

@@ -37,6 +37,19 @@ def _restore_signals() -> None:
             signal.signal(number, signal.default_int_handler if is_interrupt else signal.SIG_DFL)
 
 
+def exit_forked_child(error: BaseException | None) -> NoReturn:
+    """Exits as an interpreter does after `error`, without the parent's exit handlers."""
+    status = error.code if isinstance(error, SystemExit) else error
+    with contextlib.suppress(Exception):
+        if isinstance(status, BaseException):
+            sys.excepthook(type(status), status, status.__traceback__)
+        elif not isinstance(status, int | None):
+            print(status, file=sys.stderr)
+        sys.stdout.flush()
+        sys.stderr.flush()
+    os._exit(status if isinstance(status, int) else int(status is not None))
+
+
 def tune_for_handlers() -> None:
     """`journal/python-threads.md` has what each setting gains."""
     sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)

@@ -81,6 +81,9 @@ class Workspace:
         lists = json.loads((self.directory / name / "results/result.json").read_text())
         return [[value % MODULUS for value in values] for values in lists]
 
+    def read_code_id(self, name: str) -> str:
+        return str(json.loads((self.directory / name / "launch-1/code.json").read_text())["id"])
+
     def count_accepted(self, name: str) -> int:
         status, output = self.run_command("audit", f"--run-dir={name}")
         assert status == 0, output

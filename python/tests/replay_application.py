@@ -12,6 +12,8 @@ import signal
 import time
 from pathlib import Path
 
+import numpy as np
+
 import seqmail
 from seqmail import Address, Context, ReplyTo, Run, Timer
 
@@ -44,7 +46,7 @@ class Cell:
         self.values: list[int] = []
         self.handled_count, self.is_busy = 0, False
 
-    def handle(self, context: Context, sender: Address, message: tuple[str, int]) -> None:
+    def handle(self, context: Context, sender: Address, message: tuple[object, int]) -> None:
         kind, value = message
         self.values.append(value)
         self.handled_count += 1
@@ -72,6 +74,11 @@ class Interpreter:
 
     def send(self, key: int, kind: str = "value") -> None:
         self.run.send(Address(Cell, key), (kind, compute_digest(self.values)))
+        self.sent_counts[key] += 1
+
+    def send_objects(self, key: int) -> None:
+        objects = [{"a": 0.5}, {1, 2}, None, True, b"a", np.arange(3), Parameters()]
+        self.run.send(Address(Cell, key), (objects, 0))
         self.sent_counts[key] += 1
 
     def broadcast(self, key: int) -> None:

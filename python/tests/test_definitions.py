@@ -1,9 +1,11 @@
 """Applications, addresses, formats, topologies and parameters, without a cluster."""
 
 import dataclasses
+import enum
 import pickle
+from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, Literal, TypedDict
 
 import numpy as np
 import pandas as pd
@@ -141,6 +143,42 @@ def test_parameters_are_checked_against_their_dataclass() -> None:
     ]:
         with pytest.raises(ValueError, match=error_text):
             parse_parameters(config_text, Parameters)
+
+
+class Rule(enum.Enum):
+    OJA = "oja"
+
+
+class Bounds(TypedDict):
+    low: float
+
+
+@pytest.mark.parametrize(
+    ("annotation", "text", "expected", "invalid_text"),
+    [
+        (bool | None, "false", False, "'false'"),
+        (float | int, "1", 1, "true"),
+        (Path | None, "'a'", Path("a"), "1"),
+        (Noise | None, "{scale = 2}", Noise(2.0), "{scael = 2}"),
+        (Rule, "'oja'", Rule.OJA, "'hebb'"),
+        (Literal["a", 1], "1", 1, "true"),
+        (list[Noise], "[{scale = 2}]", [Noise(2.0)], "[{scale = 'a'}]"),
+        (tuple[int, float], "[1, 2]", (1, 2.0), "[1]"),
+        (tuple[Path, ...], "['a', 'b']", (Path("a"), Path("b")), "'ab'"),
+        (Sequence[float], "[1]", [1.0], "'ab'"),
+        (dict[str, float], "{a = 1}", {"a": 1.0}, "{a = 'b'}"),
+        (Bounds, "{low = 1}", {"low": 1.0}, "{}"),
+        (list[Any], "[1, 'a']", [1, "a"], "1"),
+    ],
+)
+def test_composite_parameters_are_converted_or_refused(
+    annotation: Any, text: str, expected: object, invalid_text: str
+) -> None:
+    parameter_type = dataclasses.make_dataclass("Parameters", [("field", annotation)])
+    parameters = parse_parameters(f"application.field = {text}", parameter_type)
+    assert repr(parameters.field) == repr(expected)
+    with pytest.raises(ValueError, match=r"application\.field"):
+        parse_parameters(f"application.field = {invalid_text}", parameter_type)
 
 
 def test_path_parameters_are_expanded(monkeypatch: pytest.MonkeyPatch) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import random
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -72,6 +73,25 @@ def test_input_inserted_before_accepted_input_is_refused(tmp_path: Path, step: l
     output = workspace.launch_run("longer", 1, "--from", "run")
     assert "before it has repeated the accepted message 1 to actor 1/1" in output
     assert workspace.count_accepted("longer") == workspace.count_accepted("run")
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_interrupted_run_of_an_earlier_release_resumes(tmp_path: Path, version: int) -> None:
+    workspace = Workspace(tmp_path)
+    archive = Path(__file__).parent / f"fixtures/run-{version}.tar.gz"
+    options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
+    subprocess.run(["tar", *options], cwd=tmp_path, check=True)
+    workspace.launch_run("expected", 0)
+    arguments = ["--upgrade-from", workspace.read_code_id("run")] if version > 1 else []
+    workspace.write_config("application.gain = 2")
+    assert "application.gain differs" in workspace.launch_run("run", 1, *arguments)
+    workspace.write_config()
+    # The second driver reads the digests of both releases.
+    operation_count = len(json.loads((tmp_path / "operations.json").read_text()))
+    workspace.write_json("faults", [None, (operation_count - 2, 0, "kill-driver")])
+    workspace.launch_run("run", 0, *arguments)
+    assert json.loads((tmp_path / "faults.json").read_text()) == [None, None]
+    assert workspace.read_result("run") == workspace.read_result("expected")
 
 
 def test_plain_sends_can_be_inserted_before_accepted_input(tmp_path: Path) -> None:

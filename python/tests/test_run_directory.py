@@ -1,6 +1,5 @@
 """`launch` deletes only its own files, and takes no state other than the run's latest unasked."""
 
-import json
 import os
 import shutil
 import signal
@@ -103,7 +102,7 @@ def test_other_seed_or_parameters_are_refused_before_a_launch_exists(tmp_path: P
 def test_continued_run_changes_its_code_only_on_request(tmp_path: Path) -> None:
     workspace = Workspace(tmp_path)
     workspace.launch_run("run", 0)
-    code_id = json.loads((tmp_path / "run/launch-1/code.json").read_text())["id"]
+    code_id = workspace.read_code_id("run")
     workspace.write_json("operations", [("send", 0)] * 2)
     workspace.edit_model("kind, value = message", "kind, value = message[0], 7")
     assert f"--upgrade-from {code_id}" in workspace.launch_run("kept", 1, "--from", "run")
@@ -112,6 +111,14 @@ def test_continued_run_changes_its_code_only_on_request(tmp_path: Path) -> None:
     assert [workspace.read_result(name)[0] for name in ("kept", "upgraded")] == [[1, 1], [1, 7]]
     first_line, _ = (tmp_path / "upgraded/results/code.txt").read_text().splitlines()
     assert code_id in first_line
+
+
+def test_upgrade_replaces_a_running_launch(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    with workspace.start_run("run") as launcher:
+        workspace.edit_model('f"hold-', 'f"unused-')
+        workspace.launch_run("run", 0, "--upgrade-from", workspace.read_code_id("run"))
+        assert launcher.wait(120) == 1
 
 
 def test_import_is_repeated_after_the_source_has_replaced_its_checkpoint(tmp_path: Path) -> None:

@@ -229,6 +229,17 @@ def test_status_is_stalled_while_the_run_directory_is_full(
     assert launcher.wait(120) == 0, workspace.read_log()
 
 
+def test_failing_export_leaves_one_checkpoint(tmp_path: Path, workspace: Workspace) -> None:
+    (tmp_path / "hold-1").touch()
+    launcher = workspace.start_launcher()
+    workspace.wait_for_file("waiting-1")
+    (tmp_path / "storage/run/results/export").touch()
+    (tmp_path / "hold-1").unlink()
+    assert launcher.wait(120) == 1
+    assert "cannot export the results" in workspace.read_log()
+    assert len(list((tmp_path / "storage/run/checkpoints").iterdir())) == 1
+
+
 def test_input_waits_in_the_same_driver_while_the_disk_is_full(
     tmp_path: Path, workspace: Workspace
 ) -> None:

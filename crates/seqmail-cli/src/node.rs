@@ -11,6 +11,7 @@ use crate::address_list::add_default_port;
 use crate::arguments::{ClusterPath, ConfigPath};
 use crate::config::parse_size;
 use crate::launch::check_own_code;
+use crate::process::detach_stdin;
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArguments {
@@ -56,9 +57,10 @@ impl NodeArguments {
     /// Signals keep their default action: everything that was confirmed is already on disk.
     pub(crate) fn run(self, app: &App) -> Result<()> {
         if self.exit_with_stdin {
-            thread::Builder::new().name("seqmail-stdin".to_owned()).spawn(|| {
+            let mut stdin = detach_stdin()?;
+            thread::Builder::new().name("seqmail-stdin".to_owned()).spawn(move || {
                 // A read error also means that the launcher is gone.
-                let _ = io::copy(&mut io::stdin(), &mut io::sink());
+                let _ = io::copy(&mut stdin, &mut io::sink());
                 process::exit(0)
             })?;
         }

@@ -12,6 +12,7 @@ use crate::address::Address;
 use crate::application::{ActorType, Registry};
 use crate::batch::BatchBuilder;
 use crate::context::{Context, Timer};
+use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::globals::{begin_turn, check_globals};
 use crate::interpreter::{attach_worker, import_cached};
@@ -243,11 +244,11 @@ impl<'py> Turn<'_, 'py> {
     ) -> Result<(), Failure> {
         static SHOULD_RECORD: LazyLock<bool> =
             LazyLock::new(|| std::env::var_os("SEQMAIL_CALL_RECORDING").is_some());
-        let result = match *SHOULD_RECORD {
+        let result = call_in_parent(name.py(), || match *SHOULD_RECORD {
             true => import_cached!(name.py(), "seqmail._call_records", "CallRecorder")
                 .and_then(|recorder| recorder.call1((self.object, name))?.call1(arguments)),
             false => self.object.call_method1(name, arguments),
-        };
+        });
         result.map(drop).map_err(|error| {
             let input = Some((input.clone().unbind(),));
             Failure { sender, input, ..Failure::new(&name.to_string(), error) }

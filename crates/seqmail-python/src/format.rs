@@ -83,6 +83,11 @@ impl Format {
         }
     }
 
+    /// Whether an encoding can have bytes that belong to no value: those of a record or a `longdouble`.
+    pub fn may_have_padding(&self, py: Python<'_>) -> bool {
+        matches!(self, Self::Array(format) if b"VgG".contains(&format.dtype.bind(py).char()))
+    }
+
     /// Returns one array for an array format, and otherwise a list.
     #[inline]
     pub fn decode_all<'py>(&self, py: Python<'py>, parts: &[&[u8]]) -> PyResult<Bound<'py, PyAny>> {

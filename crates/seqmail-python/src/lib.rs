@@ -10,6 +10,8 @@ mod change_detector;
 mod client;
 mod context;
 mod errors;
+mod fingerprint;
+mod forked_child;
 mod format;
 mod globals;
 mod interpreter;

@@ -16,6 +16,8 @@ use crate::address::Address;
 use crate::application::{Application, Registry};
 use crate::client::Client;
 use crate::errors::convert_error;
+use crate::fingerprint::compute_fingerprint;
+use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::interpreter::{import_cached, run_blocking};
 use crate::message::Header;
@@ -108,17 +110,26 @@ impl Run {
     /// The start hook runs again from its beginning after a failure or a checkpoint. It must send
     /// each recipient the same sequence every time, and those that were accepted before are skipped.
     fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
-        let group = recipient.0.group;
-        let payload = match self.registry.get_type(group) {
-            Ok(actor_type)
-                if actor_type.has_message_handler
-                    && matches!(actor_type.message_format, Format::Pickle) =>
-            {
-                Header::Message.build_message(dump_input(message)?.as_bytes())
+        let (Address(recipient), py) = (recipient, message.py());
+        let actor_type = self.registry.get_type(recipient.group).ok();
+        let actor_type = actor_type.filter(|actor_type| actor_type.has_message_handler);
+        let (payload, fingerprint) = match actor_type.map(|actor_type| &actor_type.message_format) {
+            Some(Format::Pickle) => {
+                let payload = Header::Message.build_message(dump_input(message)?.as_bytes());
+                (payload, Some(compute_fingerprint(message)?))
             }
-            _ => self.registry.encode_message(group, message)?,
+            Some(format) if format.may_have_padding(py) => {
+                let payload = self.registry.encode_message(recipient.group, message)?;
+                let array = format.decode(py, Header::split_message(&payload)?.1)?;
+                (payload, Some(compute_fingerprint(&array)?))
+            }
+            Some(_) => (self.registry.encode_message(recipient.group, message)?, None),
+            None => {
+                let payload = self.registry.encode_message(recipient.group, message)?;
+                (payload, Some(compute_fingerprint(message)?))
+            }
         };
-        run_blocking(message.py(), || self.run.send_to(recipient.0, &payload[..]))?
+        run_blocking(py, || self.run.send_with_fingerprint(recipient, &payload[..], fingerprint))?
             .map_err(convert_error)
     }
 
@@ -147,8 +158,10 @@ impl Run {
         self.registry.check_request_handler(recipient.group)?;
         let body = dump_input(message)?.as_bytes().to_vec();
         let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
-        let reply =
-            run_blocking(py, || self.run.request_to::<[u8], _, _>(recipient, build_message))?;
+        let fingerprint = Some(compute_fingerprint(message)?);
+        let reply = run_blocking(py, || {
+            self.run.request_with_fingerprint::<[u8], _, _>(recipient, build_message, fingerprint)
+        })?;
         Format::Pickle.decode(py, &reply.map_err(convert_error)?.payload)
     }
 
@@ -260,7 +273,7 @@ fn wrap_hook<T>(
         run.set_call_site_source(describe_call_site);
         Python::attach(|py| {
             let run = Run { run: run.clone(), registry: registry.clone() };
-            hook.bind(py).call1((run,)).and_then(convert).or_else(|error| {
+            call_in_parent(py, || hook.bind(py).call1((run,))).and_then(convert).or_else(|error| {
                 let format_traceback = import_cached!(py, "seqmail._failures", "format_traceback")?;
                 let error_number = find_error_number(py, &error);
                 let traceback = format_traceback.call1((error.into_value(py),))?.to_string();

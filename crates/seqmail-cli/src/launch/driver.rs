@@ -38,6 +38,7 @@ use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Statu
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
+use crate::process::detach_stdin;
 use crate::{Config, Program};
 
 #[derive(Debug, clap::Args)]
@@ -55,6 +56,7 @@ pub struct DriveArguments {
 
 impl DriveArguments {
     pub(crate) fn run(self, program: &Program) -> Result<()> {
+        detach_stdin()?;
         let driver = match self.connect_driver(program) {
             Err(error) if is_storage_error(&error) => exit_after_outage(&error),
             result => result?,

@@ -10,7 +10,7 @@ use std::sync::{LazyLock, mpsc};
 use anyhow::Context;
 use nix::sys::prctl::set_pdeathsig;
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
+use nix::unistd::{Pid, setsid};
 
 use super::lifeline::GroupLifeline;
 
@@ -38,11 +38,13 @@ impl ChildProcess {
 
     /// The process inherits standard output and error, unless `command` redirects them.
     pub fn spawn_with_own_output(mut command: Command) -> io::Result<Self> {
-        // Its own process group keeps Ctrl-C from reaching the node before the launcher.
-        command.stdin(Stdio::piped()).process_group(0);
+        command.stdin(Stdio::piped());
         #[allow(unsafe_code)]
-        // SAFETY: the closure makes one system call, and neither allocates nor takes a lock.
+        // SAFETY: each closure makes one system call, and neither allocates nor takes a lock.
         unsafe {
+            // Without a controlling terminal, it gets no Ctrl-C before the launcher does, and is not
+            // stopped as a background job for using the terminal.
+            command.pre_exec(|| Ok(setsid().map(drop)?));
             // A stopped process does not see its standard input close, but SIGKILL ends it.
             command.pre_exec(|| Ok(set_pdeathsig(Signal::SIGKILL)?));
         }

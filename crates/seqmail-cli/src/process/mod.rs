@@ -7,6 +7,7 @@ pub mod ports;
 
 use std::fs::File;
 use std::io::{self, Read, Seek, SeekFrom};
+use std::os::fd::AsFd;
 use std::path::Path;
 
 pub use self::child::ChildProcess;
@@ -14,6 +15,14 @@ pub use self::command_line::CommandLine;
 
 /// Enough for a panic message with its backtrace.
 pub const CRASH_LOG_LINES: usize = 100;
+
+/// Returns standard input, and leaves `/dev/null` in its place. A child that shared the launcher's
+/// pipe would wait on it without end, or could make it non-blocking.
+pub(crate) fn detach_stdin() -> io::Result<File> {
+    let original = io::stdin().as_fd().try_clone_to_owned()?;
+    nix::unistd::dup2_stdin(File::open("/dev/null")?)?;
+    Ok(original.into())
+}
 
 pub fn read_log_tail(path: &Path, line_count: usize) -> String {
     match read_last_bytes(path) {

@@ -103,8 +103,11 @@ impl Node {
     pub fn start(
         app: &App,
         cluster: &ClusterFile,
-        options: NodeOptions,
+        mut options: NodeOptions,
     ) -> Result<Self, NodeError> {
+        // A handler may change the working directory.
+        options.data_directory =
+            std::path::absolute(&options.data_directory).map_err(NodeError::Start)?;
         options.validate_limits()?;
         let machine = options.resolve_machine()?;
         let address = options.resolve_address(cluster)?;

@@ -40,6 +40,8 @@ pub struct EarlierInput {
     pub is_unverified: bool,
     /// The accepted messages from release `1e97fc6`, in which requests were not input.
     pub version_1_count: u64,
+    /// The accepted messages from files of version 1 or 2, whose digests have no fingerprints.
+    pub payload_digest_count: u64,
     /// Up to here, a wait has followed the messages, or their file does not record waits.
     pub awaited_count: u64,
     /// Above `accepted_count`, the messages that waited for room while later ones were accepted.
@@ -132,6 +134,7 @@ impl EarlierFiles {
         if count <= input.accepted_count {
             (input.version_1_count, input.awaited_count, input.digests) =
                 (count, count, Vec::new());
+            input.payload_digest_count = count;
         }
         if count == input.accepted_count {
             (input.is_unverified, input.last_digest) = (true, None);
@@ -216,8 +219,9 @@ impl EarlierFiles {
         }
         input.version_1_count =
             if scan.predecessor.is_none() { count } else { input.version_1_count.min(count - 1) };
-        input.awaited_count =
-            if scan.hook.is_none() { count } else { input.awaited_count.min(count - 1) };
+        for end in [&mut input.awaited_count, &mut input.payload_digest_count] {
+            *end = if scan.hook.is_none() { count } else { (*end).min(count - 1) };
+        }
         if !scan.unaccepted_counts.is_empty() {
             for (recipient, count) in mem::take(&mut scan.unaccepted_counts) {
                 self.recipients.entry(recipient).or_default().overtaken_count = count;

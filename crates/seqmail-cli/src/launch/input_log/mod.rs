@@ -60,6 +60,19 @@ pub struct Hook {
     pub has_changed_parameters: bool,
 }
 
+#[derive(Clone, Copy)]
+pub struct MessageContent<'a> {
+    pub payload: &'a [u8],
+    /// Replaces `payload` in the digest, except for a message that version 1 or 2 has stored.
+    pub fingerprint: Option<u64>,
+}
+
+impl<'a, T: AsRef<[u8]> + ?Sized> From<&'a T> for MessageContent<'a> {
+    fn from(payload: &'a T) -> Self {
+        Self { payload: payload.as_ref(), fingerprint: None }
+    }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum CallKind {
     Read,
@@ -159,13 +172,21 @@ impl InputLog {
     }
 
     /// Fails if the recipient's messages up to this one differ from those that were accepted.
-    pub fn verify_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
-        self.add_message(recipient, payload).map(drop)
+    pub fn verify_message<'a>(
+        &mut self,
+        recipient: ActorId,
+        content: impl Into<MessageContent<'a>>,
+    ) -> Result<()> {
+        self.add_message(recipient, content.into()).map(drop)
     }
 
     /// Call it, and then `sync_file`, before the message is sent.
-    pub fn record_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
-        let prefix = self.add_message(recipient, payload)?;
+    pub fn record_message<'a>(
+        &mut self,
+        recipient: ActorId,
+        content: impl Into<MessageContent<'a>>,
+    ) -> Result<()> {
+        let prefix = self.add_message(recipient, content.into())?;
         Entry::Digest(recipient, prefix).append_to(&mut self.unsynced);
         Ok(())
     }
@@ -286,8 +307,12 @@ impl InputLog {
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
     }
 
-    fn add_message(&mut self, recipient: ActorId, payload: &[u8]) -> Result<Prefix> {
-        let prefix = self.extend_prefix(recipient, payload)?;
+    fn add_message(&mut self, recipient: ActorId, content: MessageContent) -> Result<Prefix> {
+        let has_payload_digest = |replay: &Replay| replay.has_payload_digest(recipient);
+        let fingerprint = (content.fingerprint.map(u64::to_le_bytes))
+            .filter(|_| !self.replay.as_ref().is_some_and(has_payload_digest));
+        let bytes = fingerprint.as_ref().map_or(content.payload, |bytes| bytes);
+        let prefix = self.extend_prefix(recipient, bytes)?;
         let position = Position {
             message_count: self.position.message_count + 1,
             set_digest: self

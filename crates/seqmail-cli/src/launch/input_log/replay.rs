@@ -168,6 +168,14 @@ impl Replay {
         !is_unawaited || (id == self.main_thread && !self.has_other_order)
     }
 
+    /// Whether the next message to `recipient` was accepted before fingerprints were stored.
+    pub fn has_payload_digest(&self, recipient: ActorId) -> bool {
+        self.remaining_counts.get(&recipient).is_some_and(|remaining_count| {
+            let input = &self.earlier.recipients[&recipient];
+            input.accepted_count - remaining_count < input.payload_digest_count
+        })
+    }
+
     /// Whether a request at this point was not input in the release that has run it.
     pub fn is_version_1_request(&self, recipient: ActorId, sent_count: u64) -> bool {
         let input = self.earlier.recipients.get(&recipient);
@@ -180,7 +188,7 @@ impl Replay {
 
     pub fn build_order_error(&self, call_name: &str) -> anyhow::Error {
         let inserted = self.inserted_message.map(|(recipient, count)| {
-            format!(" and after the new message {count} to actor {recipient}")
+            format!(", and after the new message {count} to actor {recipient}")
         });
         anyhow!(
             "the input hook has reached {call_name} {}{}. {ORDER_ADVICE}",
@@ -194,7 +202,7 @@ impl Replay {
             return String::new();
         };
         let number = self.earlier.recipients[recipient].accepted_count - count + 1;
-        format!("before it has repeated the accepted message {number} to actor {recipient},")
+        format!("before it has repeated the accepted message {number} to actor {recipient}")
     }
 
     fn check_order(&self) -> Result<()> {

@@ -9,7 +9,7 @@ use seqmail::{ActorId, Client, PendingSend};
 
 use super::deferred::DeferredMessages;
 use super::recorder::Recorder;
-use crate::launch::input_log::InputLog;
+use crate::launch::input_log::{InputLog, MessageContent};
 
 pub struct Input {
     client: Arc<Client>,
@@ -50,16 +50,16 @@ impl Input {
         }
     }
 
-    pub fn send_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+    pub fn send_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
         self.settle_sends(PendingSend::is_resolved)?;
         let result = match self.skip_counts.get_mut(&recipient) {
-            None => self.send_new_payload(recipient, payload),
+            None => self.send_new_payload(recipient, content),
             Some(skip_count) => {
                 *skip_count -= 1;
                 if *skip_count == 0 {
                     self.skip_counts.remove(&recipient);
                 }
-                self.verify_payload(recipient, payload)
+                self.verify_payload(recipient, content)
             }
         };
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
@@ -104,9 +104,9 @@ impl Input {
         }
     }
 
-    fn verify_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
+    fn verify_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
         if let Some(log) = self.recorder.lock_log().as_mut() {
-            log.verify_message(recipient, payload)?;
+            log.verify_message(recipient, content)?;
         }
         if !self.skip_counts.is_empty() {
             return Ok(());
@@ -118,14 +118,14 @@ impl Input {
         })
     }
 
-    fn send_new_payload(&mut self, recipient: ActorId, payload: &[u8]) -> Result<()> {
-        let mut guard = self.recorder.lock_log();
+    fn send_new_payload(&mut self, recipient: ActorId, content: MessageContent) -> Result<()> {
+        let (mut guard, payload) = (self.recorder.lock_log(), content.payload);
         let Some(log) = guard.as_mut() else {
             drop(guard);
             self.start_send(recipient, payload);
             return Ok(());
         };
-        log.record_message(recipient, payload)?;
+        log.record_message(recipient, content)?;
         let log_bytes = log.get_unsynced_bytes();
         drop(guard);
         if self.skip_counts.is_empty() {

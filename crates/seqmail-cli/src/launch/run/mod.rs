@@ -23,7 +23,7 @@ use self::failure::{decode_failure, encode_failure};
 use self::inbox::Inbox;
 use self::input::Input;
 use self::recorder::{Recorder, check_not_skippable, run_skippable};
-use super::input_log::{CallKind, Hook, InputLog};
+use super::input_log::{CallKind, Hook, InputLog, MessageContent, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
 use super::parameters::record_input_config;
@@ -118,8 +118,21 @@ impl Run {
 
     /// Like [`Run::send`]. The message type is not checked.
     pub fn send_to<M: Payload + ?Sized>(&self, recipient: ActorId, message: &M) -> Result<()> {
+        self.send_with_fingerprint(recipient, message, None)
+    }
+
+    /// Like [`Run::send_to`], for a message whose encoding varies. The next driver compares
+    /// `fingerprint`, a hash of its value, instead of its bytes.
+    pub fn send_with_fingerprint<M: Payload + ?Sized>(
+        &self,
+        recipient: ActorId,
+        message: &M,
+        fingerprint: Option<u64>,
+    ) -> Result<()> {
         check_not_skippable()?;
-        message.encode_with(|payload| self.lock_input().send_payload(recipient, payload))?
+        message.encode_with(|payload| {
+            self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
+        })?
     }
 
     /// Like `Client::request`, as input: the actor handles the request exactly once, in order with
@@ -139,6 +152,16 @@ impl Run {
         recipient: ActorId,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<Received> {
+        self.request_with_fingerprint(recipient, build_message, None)
+    }
+
+    /// Like [`Run::request_to`], with the `fingerprint` of [`Run::send_with_fingerprint`].
+    pub fn request_with_fingerprint<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+        fingerprint: Option<u64>,
+    ) -> Result<Received> {
         check_not_skippable()?;
         self.wait_for_replay("run.request", false)?;
         let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
@@ -148,7 +171,9 @@ impl Run {
         };
         let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
         let is_skipped = self.lock_input().skip_counts.contains_key(&recipient);
-        self.send_to(recipient, build_message(reply_to).borrow())?;
+        let fingerprint = fingerprint
+            .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
+        self.send_with_fingerprint(recipient, build_message(reply_to).borrow(), fingerprint)?;
         self.wait_for_replay("run.request", !is_skipped)?;
         self.wait_for_message("run.request", |inbox| inbox.replies.remove(&number))
     }

@@ -1,0 +1,111 @@
+"""A new driver compares input by its value, and not by its bytes."""
+
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import networkx as nx
+import numpy as np
+import pandas as pd
+import scipy.spatial
+import scipy.stats
+
+import seqmail
+from seqmail import Address, Context, ReplyTo, Run
+
+app = seqmail.App("equal-input")
+RECORD = np.dtype([("id", "i1"), ("weights", np.longdouble, (2,))], align=True)
+
+
+class Label:
+    """Its hash is its address."""
+
+    def __init__(self, name: object) -> None:
+        self.name, self.root = name, self
+
+
+@app.actor(group=1)
+class Sink:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: Any) -> None:
+        pass
+
+    def handle_request(self, context: Context, reply_to: ReplyTo, message: Any) -> None:
+        context.reply(reply_to, None)
+
+
+@app.actor(group=2, message=seqmail.Array(RECORD, (None,)))
+class RecordSink(Sink):
+    pass
+
+
+def build_records(padding: int) -> Any:
+    records = np.full(3 * RECORD.itemsize, padding, np.uint8).view(RECORD)
+    records["id"], records["weights"] = 1, 0.5
+    return records
+
+
+def list_messages(driver_number: int) -> list[Any]:
+    """The values are equal for every `driver_number`, and their pickles are not."""
+    row, records = [1.5], build_records(driver_number)
+    labels = {Label(name) for name in sorted(range(50), reverse=driver_number > 0)}
+    return [
+        [row, row if driver_number else row.copy()],
+        [labels, 1 << 70, "\udc80", bytearray(2), range(2), len],
+        [records, records[0], records.view(np.recarray), np.ma.masked_array([1], [True])],
+        scipy.spatial.KDTree(np.arange(600.0).reshape(200, 3)),
+        scipy.stats.norm(0, 1),
+        [pd.DataFrame({"name": ["a", "b"], "count": [1, 2]}), nx.path_graph(5), Address(Sink, 1)],
+    ]
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    driver_number = int(Path("started").exists())
+    for message in list_messages(driver_number):
+        run.send(Address(Sink, 0), message)
+    run.send(Address(RecordSink, 0), build_records(driver_number))
+    run.send(Address(RecordSink, 0), [(index, (0.5, 1.5)) for index in range(50)])
+    run.wait_until(lambda: True)
+    records = build_records(driver_number)
+    records["weights"][2, 1] += Path("changed").exists()
+    run.request(Address(Sink, 1), {Label(records)})
+    if not driver_number:
+        Path("started").touch()
+        os.kill(os.getppid(), signal.SIGTERM)
+        signal.pause()
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    return True
+
+
+def test_run_resumes_with_equal_input_and_refuses_a_changed_value(tmp_path: Path) -> None:
+    def launch_run(expected_status: int) -> str:
+        command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
+        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
+        assert result.returncode == expected_status, result.stderr
+        return result.stderr
+
+    (tmp_path / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"')
+    launch_run(75)
+    (tmp_path / "changed").touch()
+    assert "the first 1 input messages to actor 1/1 differ" in launch_run(1)
+    (tmp_path / "changed").unlink()
+    launch_run(0)
+
+
+def test_converted_array_has_zeros_as_padding() -> None:
+    converted = seqmail.Array(RECORD, (None,)).convert_value(build_records(255)[::2])
+    assert converted.tobytes()[: RECORD.alignment] == b"\1".ljust(RECORD.alignment, b"\0")
+    assert converted["weights"].tolist() == [[0.5, 0.5]] * 2
+
+
+if __name__ == "__main__":
+    app.main()

@@ -1,0 +1,81 @@
+"""A run does not depend on its terminal, an edit during a job, or what a forked child does."""
+
+import contextlib
+import os
+import pty
+import shutil
+import signal
+import subprocess
+import termios
+from pathlib import Path
+
+from launch_support import Workspace, build_launch_arguments
+from process_support import wait_until
+
+HANDLER_LINE = "        kind, value = message\n"
+HOOK_LINE = "        self.sent_counts = [0] * CELL_COUNT\n"
+CHILD_CODE = """
+        assert os.readlink("/proc/self/fd/0") == "/dev/null"
+        if (child_id := os.fork()) == 0:
+            raise SystemExit(3)
+        assert os.waitstatus_to_exitcode(os.waitpid(child_id, 0)[1]) == 3
+"""
+SLURM_COMMANDS = {
+    "srun": 'while [[ $1 == --* ]]; do shift; done; unset SLURM_JOB_ID; exec "$@"',
+    "scancel": "touch cancelled",
+    "scontrol": "touch requeued",
+    "sleep": f"echo >>polls; exec {shutil.which('sleep')} 0.05",
+}
+
+
+def test_forked_child_exits_with_its_status_and_shares_no_input(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    for line in (HANDLER_LINE, HOOK_LINE):
+        workspace.edit_model(line, line + CHILD_CODE)
+    workspace.launch_run("run", 0)
+
+
+def test_terminal_does_not_stop_the_driver_for_its_output(tmp_path: Path) -> None:
+    workspace, (controller, terminal) = Workspace(tmp_path), pty.openpty()
+    attributes = termios.tcgetattr(terminal)
+    attributes[3] |= termios.TOSTOP
+    termios.tcsetattr(terminal, termios.TCSANOW, attributes)
+    command = ["setsid", "--ctty", *workspace.command, *build_launch_arguments("run")]
+    with os.fdopen(controller), os.fdopen(terminal):
+        subprocess.run(command, cwd=tmp_path, stdin=terminal, stderr=terminal, timeout=120)
+    assert workspace.read_result("run")[0] == [1]
+
+
+def test_slurm_template_does_not_depend_on_the_program_after_its_start(tmp_path: Path) -> None:
+    def count_polls() -> int:
+        return (tmp_path / "polls").stat().st_size
+
+    workspace = Workspace(tmp_path)
+    for name, source in SLURM_COMMANDS.items():
+        (tmp_path / name).write_text(f"#!/bin/bash\n{source}\n")
+        (tmp_path / name).chmod(0o755)
+    for name in ("hold-run", "polls"):
+        (tmp_path / name).touch()
+    template = Path(__file__).parents[2] / "scripts/launch.sbatch"
+    variables = {"PATH": f"{tmp_path}:{os.environ['PATH']}", "SLURMD_NODENAME": "a"}
+    job = subprocess.Popen(
+        ["bash", template, "run", "config.toml", *workspace.command],
+        cwd=tmp_path,
+        env=os.environ | variables | {"SLURM_JOB_ID": "1"},
+        start_new_session=True,
+    )
+    try:
+        wait_until((tmp_path / "held").exists)
+        workspace.edit_model("import seqmail", "import")
+        min_count = count_polls() + 4
+        wait_until(lambda: count_polls() >= min_count or (tmp_path / "cancelled").exists())
+        assert not (tmp_path / "cancelled").exists()
+        (tmp_path / "hold-run").unlink()
+        assert job.wait(120) == 0
+        # The standby ends a job that has outlasted its run.
+        wait_until((tmp_path / "cancelled").exists)
+        assert not (tmp_path / "requeued").exists()
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(job.pid, signal.SIGKILL)
+        job.wait()
