@@ -9,7 +9,7 @@ mod control;
 mod pacer;
 mod progress;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::mem;

@@ -8,18 +8,7 @@ const REPLACED: NodeId = NodeId(3);
 
 #[test]
 fn dial_for_a_replaced_node_neither_opens_nor_replaces_a_link() {
-    let config = NodeConfig {
-        cluster_id: 1,
-        node_id: LOCAL,
-        incarnation: Incarnation(1),
-        address: "local:1".into(),
-        machine: "local".into(),
-        seed_addresses: Vec::new(),
-        limits: Limits::default(),
-        timeouts: Timeouts::default(),
-        controller_timeouts: Default::default(),
-    };
-    let mut links = Links::new(build_hello(LOCAL, None), &config);
+    let (mut links, _) = build_links();
     let mut accept_dial = |expected_node_id| {
         let connection = links.accept_connection(Instant(0));
         let frame = build_hello(PEER, Some(expected_node_id)).encode();
@@ -45,4 +34,19 @@ fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> Hello {
         is_control: false,
         expected_node_id,
     }
+}
+
+pub(crate) fn build_links() -> (Links, NodeConfig) {
+    let config = NodeConfig {
+        cluster_id: 1,
+        node_id: LOCAL,
+        incarnation: Incarnation(1),
+        address: "local:1".into(),
+        machine: "local".into(),
+        seed_addresses: Vec::new(),
+        limits: Limits::default(),
+        timeouts: Timeouts::default(),
+        controller_timeouts: Default::default(),
+    };
+    (Links::new(build_hello(LOCAL, None), &config), config)
 }

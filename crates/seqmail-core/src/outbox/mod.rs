@@ -32,9 +32,13 @@ use crate::config::{Limits, NodeConfig, Timeouts};
 use crate::format::peer::{LaneId, PeerMessage};
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
+use crate::io::MAX_FRAME_BYTES;
 use crate::link::Links;
 use crate::placement::Table;
 use crate::time::Instant;
+
+/// A data message takes no further section from this length, so that the largest still fits a frame.
+const MAX_DATA_BYTES: usize = MAX_FRAME_BYTES / 8;
 
 /// A change to a shard's outbox chunks, for that shard's next record.
 pub(crate) struct ChunkChange {
@@ -216,7 +220,10 @@ impl Outbox {
     /// Sends the expanded deliveries of the peer's lanes in one data message, if there are any.
     fn transmit_deliveries(&mut self, index: PeerIndex, peer: NodeId, links: &mut Links) -> bool {
         self.writer.start_message();
-        for shard in mem::take(&mut self.peer_queues[index as usize].ready_lanes) {
+        let mut shards = mem::take(&mut self.peer_queues[index as usize].ready_lanes).into_iter();
+        while self.writer.get_length() < MAX_DATA_BYTES
+            && let Some(shard) = shards.next()
+        {
             let lane = &mut self.lanes[shard.to_index()];
             lane.is_ready = false;
             if !lane.can_send() {
@@ -229,6 +236,7 @@ impl Outbox {
             lane.write_section(shard, &mut self.writer, self.limits.part_bytes, &mut self.chunks);
             self.schedule_lane(shard);
         }
+        self.peer_queues[index as usize].ready_lanes.splice(..0, shards);
         self.send_message(peer, links)
     }
 

@@ -3,9 +3,11 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 
+use super::Outbox;
 use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use super::data_message::DataMessageWriter;
 use super::lane::Lane;
+use crate::config::MAX_MESSAGE_BYTES;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::data::RunForm;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
@@ -13,6 +15,8 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::{Frame, FramePart};
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
 use crate::image::ChunkId;
+use crate::io::MAX_FRAME_BYTES;
+use crate::link::tests::build_links;
 use crate::placement::ShardMap;
 use crate::time::Instant;
 
@@ -235,4 +239,33 @@ fn route_that_opens_or_closes_pairs_is_never_named() {
         });
         assert_eq!(chunks.get_route(repeated).name.is_some(), kind == DeliveryKind::Next);
     }
+}
+
+#[test]
+fn largest_messages_to_many_shards_of_a_node_fit_frames() {
+    const SHARD_COUNT: u16 = 17;
+    let (mut links, config) = build_links();
+    let (mut outbox, shard_map) = (Outbox::new(&config), Fixture::new(SHARD_COUNT).shard_map);
+    for shard in (0..SHARD_COUNT).map(ShardId) {
+        outbox.lanes.push(Lane::default());
+        outbox.retarget_lane(shard, Some((config.node_id, Epoch(1))));
+    }
+    let message = Message { actor: ActorId::default(), payload: &vec![0; MAX_MESSAGE_BYTES] };
+    for shard in (0..SHARD_COUNT).map(ShardId) {
+        let mut actors = (0..).map(|key| ActorId { group: 1, key });
+        let recipient = actors.find(|actor| shard_map.get_shard(*actor) == shard).unwrap();
+        let mut writer = ChunkWriter::default();
+        writer.write_message(message, [DeliveryTag::new(recipient, 1, DeliveryKind::Next)]);
+        let origin = (shard, ChunkId { index: 1, ordinal: 0 });
+        outbox.add_chunk(Instant(0), origin, &writer.finish().into(), &shard_map);
+    }
+    let mut message_count = 0;
+    while outbox.can_transmit(&links) {
+        outbox.transmit(&mut links, config.node_id);
+        for (_, body) in links.loopback.drain(..) {
+            assert!(body.len() < MAX_FRAME_BYTES / 2, "a data message has {} bytes", body.len());
+            message_count += body.len() / MAX_MESSAGE_BYTES;
+        }
+    }
+    assert_eq!(message_count, usize::from(SHARD_COUNT));
 }

@@ -52,7 +52,8 @@ impl FrameQueue {
             let free = &mut output[offset..];
             match piece {
                 &mut Piece::Header { frame_bytes } if free.len() >= HEADER_BYTES => {
-                    check_frame_length(frame_bytes)?;
+                    check_frame_length(frame_bytes)
+                        .inspect_err(|reason| tracing::error!(?reason, "cannot send a frame"))?;
                     free[..HEADER_BYTES].copy_from_slice(&(frame_bytes as u32).to_le_bytes());
                     offset += HEADER_BYTES;
                     self.pieces.pop_front();
