@@ -115,6 +115,32 @@ fn state_of_64_mib_survives_a_failover_and_a_restart() {
 }
 
 #[test]
+fn concurrent_reads_of_768_mib_from_one_node_complete() {
+    const LENGTH: u64 = 3 << 20;
+    let (_cluster, client) = start_cluster();
+    let table = client.get_status().unwrap().table.unwrap();
+    let shards =
+        table.iter_assignments().filter(|(_, it)| it.primary == table.assignments[0].primary);
+    let find_model = |(shard, _)| {
+        (0..).map(Address::<Model>::new).find(|it| table.shard_map.get_shard((*it).into()) == shard)
+    };
+    let models: Vec<_> = shards.filter_map(find_model).collect();
+    for model in &models {
+        client.send(*model, &Change::AddLayer { length: LENGTH }).unwrap();
+        client.receive().unwrap();
+    }
+    std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                for model in client.read_many(&models).unwrap() {
+                    assert_eq!(model.unwrap().layers[0].len() as u64, LENGTH);
+                }
+            });
+        }
+    });
+}
+
+#[test]
 fn messages_of_16_mib_keep_their_order_through_a_failover() {
     let (mut cluster, client) = start_cluster();
     let [first, second] = [0, 1].map(Address::<Relay>::new);

@@ -15,9 +15,6 @@ use crate::image::Slot;
 use crate::shard::Room;
 use crate::turn::Placement;
 
-/// A client that lets more responses than this pile up is disconnected.
-const MAX_CLIENT_BACKLOG_BYTES: usize = 512 << 20;
-
 impl Node {
     pub fn answer_query(&mut self, connection: ConnectionId, request_id: RequestId, body: Bytes) {
         self.respond(connection, &Response::Query { request_id, body });
@@ -28,9 +25,6 @@ impl Node {
         connection: ConnectionId,
         frame: &[u8],
     ) -> Result<(), DecodeError> {
-        if self.links.get_connection_backlog(connection) > MAX_CLIENT_BACKLOG_BYTES {
-            return Err(DecodeError("the client does not read its responses"));
-        }
         if let Some(client) = self.snapshots.get_mut(&connection) {
             client.last_request_at = self.now;
         }
@@ -68,7 +62,9 @@ impl Node {
                 let now = self.get_now();
                 match self.shards.get_host(shard).filter(|_| is_routed) {
                     Some((host, log)) => {
-                        host.read_actors(now, connection, request_id, &actors, kind, log)
+                        let byte_count =
+                            host.read_actors(now, connection, request_id, &actors, kind, log);
+                        self.count_copied_bytes(connection, byte_count);
                     }
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }

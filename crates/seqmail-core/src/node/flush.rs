@@ -22,6 +22,7 @@ impl Node {
             self.handle_tick();
         }
         self.deadline = self.last_tick_at + TICK_INTERVAL;
+        self.handle_deferred_requests();
         self.schedule.handle_flush(now, self.is_busy());
         loop {
             while let Some((message, body)) = self.links.loopback.pop_front() {
@@ -116,6 +117,7 @@ impl Node {
         self.measure_load();
         self.measure_backlog();
         self.expire_snapshots();
+        self.reset_copied_bytes();
         self.expire_pause();
         self.process_crashes();
     }

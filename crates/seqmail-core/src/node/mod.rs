@@ -3,6 +3,7 @@
 //! Inputs only update state. [`Node::flush`] does the work that benefits from batching, so the
 //! driver decides how much is batched by how often it flushes.
 
+mod client_pacing;
 mod clients;
 mod clocks;
 mod crashes;
@@ -50,6 +51,7 @@ use crate::checkpoint::RunDescription;
 use crate::config::NodeConfig;
 use crate::controller::Controller;
 use crate::controller::reporter::Reporter;
+use crate::format::DecodeError;
 use crate::format::client::RequestId;
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
@@ -131,6 +133,7 @@ pub struct Node {
     run: RunState,
     run_changed_at: Instant,
     description: RunDescription,
+    client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
     imports: BTreeMap<ShardId, ShardImport>,
     last_tick_at: Instant,
@@ -207,6 +210,7 @@ impl Node {
             run: RunState::default(),
             run_changed_at: now.monotonic,
             description: RunDescription::default(),
+            client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),
             imports: BTreeMap::new(),
             last_tick_at: now.monotonic,
@@ -252,12 +256,11 @@ impl Node {
                 ) {
                     Some(Origin::Peer(peer)) => self.handle_peer_frame(peer, &frame),
                     Some(Origin::Control(peer)) => self.handle_control_frame(peer, &frame),
-                    Some(Origin::Client) => self.handle_client_frame(connection, &frame),
+                    Some(Origin::Client) => self.receive_client_frame(connection, frame),
                     None => Ok(()),
                 };
                 if let Err(error) = result {
-                    tracing::warn!(%error, "closed a connection");
-                    self.links.close_connection(connection);
+                    self.reject_connection(connection, error);
                 }
             }
         }
@@ -366,6 +369,11 @@ impl Node {
         Now { monotonic: self.now, wall: self.wall_time }
     }
 
+    fn reject_connection(&mut self, connection: ConnectionId, error: DecodeError) {
+        tracing::warn!(%error, "closed a connection");
+        self.links.close_connection(connection);
+    }
+
     fn handle_link_events(&mut self) {
         while let Some(event) = self.links.events.pop_front() {
             match event {
@@ -392,6 +400,7 @@ impl Node {
                     }
                 }
                 LinkEvent::ClientClosed(connection) => {
+                    self.client_queues.remove(&connection);
                     self.close_session(connection);
                     self.discard_snapshots(|other, _| other == connection);
                 }

@@ -15,6 +15,8 @@ use crate::time::Instant;
 
 /// A client probes a quiet connection several times a second, so this one has lost its client.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// About what a snapshot copies of an actor with 25 neighbors.
+const ACTOR_RECORD_BYTES: usize = 2 << 10;
 
 /// The unread snapshots of one connection. They outlive a move of their shard.
 #[derive(Default)]
@@ -91,6 +93,8 @@ impl Node {
         let client = self.snapshots.entry(connection).or_default();
         client.last_request_at = now;
         client.snapshots.insert((snapshot_id, shard), ShardSnapshot::new(log, content));
+        let byte_count = log.image.actors.len() * ACTOR_RECORD_BYTES;
+        self.count_copied_bytes(connection, byte_count);
         let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
         Some(SnapshotReply::Taken { table_version: self.tables.get_version(), description })
     }

@@ -42,6 +42,7 @@ pub(crate) struct NameOwner<'a> {
 
 impl ShardHost {
     /// Reads the appended state and answers after a new commit, which a stale primary cannot make.
+    /// Returns the bytes read.
     pub fn read_actors(
         &mut self,
         now: Now,
@@ -50,7 +51,7 @@ impl ShardHost {
         actors: &[ActorId],
         kind: ReadKind,
         log: &mut ShardLog,
-    ) {
+    ) -> usize {
         let mut values = Vec::new();
         let mut byte_count = 0;
         for id in actors {
@@ -63,6 +64,7 @@ impl ShardHost {
         }
         log.request_commit();
         self.respond(log, connection, Response::Read { request_id, values });
+        byte_count
     }
 
     pub fn resume(
