@@ -187,10 +187,13 @@ impl SendQueue {
         }
         self.rewind();
         self.window_bytes = MIN_WINDOW_BYTES;
+        // Each retry that is refused takes a commit, so the recipients without one go first.
+        let retries = self.sends.iter().filter(|send| send.refusal_time.is_some());
+        let retried: FxHashSet<_> = retries.map(|send| send.recipient).collect();
+        self.sends.make_contiguous().sort_by_key(|send| retried.contains(&send.recipient));
     }
 
-    /// Queues the held sends again once they are due, oldest first and behind all others, which
-    /// therefore never wait for a recipient that has no room.
+    /// Queues the held sends again once they are due, oldest first and behind all others.
     pub fn release_held(&mut self, now: Instant) {
         if !self.held.sends.is_empty() && now >= self.held.retry_time {
             let mut held = mem::take(&mut self.held);

@@ -193,6 +193,23 @@ fn held_sends_are_refused_after_the_backpressure_timeout() {
 }
 
 #[test]
+fn new_send_waits_for_one_refusal_however_many_recipients_are_retried() {
+    let (mut script, connection) = Script::with_session(0);
+    script.client.set_backpressure_timeout(Duration::from_secs(60));
+    let refusal = || Response::Refused { number: 1, error: BACKLOGGED };
+    script.send_all(&[(1, 10), (2, 20), (3, 30)]);
+    for _ in 0..3 {
+        script.take_batches();
+        script.respond(connection, refusal());
+    }
+    script.advance(30);
+    script.send_all(&[(2, 21), (4, 40)]);
+    script.take_batches();
+    script.respond(connection, refusal());
+    assert_eq!(script.take_batches(), [(1, vec![40, 20, 30, 21])]);
+}
+
+#[test]
 fn refusal_shrinks_the_window() {
     let (mut script, connection) = Script::with_session(0);
     for key in 0..1000 {
