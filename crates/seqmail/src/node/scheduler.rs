@@ -17,7 +17,10 @@ use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
 /// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
-pub(super) const MAX_WORKER_COUNT: usize = 512;
+pub(super) const MAX_WORKER_COUNT: usize = 2048;
+
+/// Known slow actors wait while this many threads are busy, not counting the overdue ones.
+const MAX_ACTIVE_WORKER_COUNT: usize = 448;
 
 /// The longest that a loop thread runs turns between two I/O passes. A turn that takes less is quick.
 pub(super) const SLICE_DURATION: Duration = Duration::from_millis(1);
@@ -49,7 +52,7 @@ pub(super) struct Scheduler {
     /// Indexed by worker.
     roles: Vec<Option<Role>>,
     /// The dispatched and running tasks of each role.
-    role_counts: [usize; 5],
+    role_counts: [usize; 6],
     slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
     deferred_turns: [VecDeque<Box<TurnBatch>>; 2],
@@ -77,6 +80,8 @@ enum Role {
     Computing,
     /// Computing for so long that it may never return, so other turns do not wait for its core.
     Overdue,
+    /// Blocking for that long, so other turns do not wait for its thread.
+    OverdueBlocking,
 }
 
 impl Scheduler {
@@ -240,8 +245,10 @@ impl Scheduler {
 
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
-        if self.roles[worker] == Some(Role::Computing) {
-            self.set_role(worker, Some(Role::Overdue));
+        match self.roles[worker] {
+            Some(Role::Computing) => self.set_role(worker, Some(Role::Overdue)),
+            Some(Role::Blocking) => self.set_role(worker, Some(Role::OverdueBlocking)),
+            _ => {}
         }
     }
 
@@ -253,7 +260,7 @@ impl Scheduler {
             has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
-            role_counts: [0; 5],
+            role_counts: [0; 6],
             slow_actors: SlowActors::default(),
             deferred_turns: Default::default(),
         }
@@ -263,7 +270,8 @@ impl Scheduler {
         if self.slow_actors.len() >= MAX_SLOW_ACTOR_COUNT {
             self.slow_actors = SlowActors::default();
         }
-        let is_blocking = self.roles[worker] == Some(Role::Blocking);
+        let is_blocking =
+            matches!(self.roles[worker], Some(Role::Blocking | Role::OverdueBlocking));
         let workload = if is_blocking { Workload::Blocking } else { Workload::Computing };
         Arc::make_mut(&mut self.slow_actors).insert(actor, workload);
     }
@@ -301,7 +309,10 @@ impl Scheduler {
     }
 
     fn has_unreserved_worker(&self) -> bool {
-        self.get_busy_count() < MAX_WORKER_COUNT - RESERVED_WORKER_COUNT
+        let overdue_count = self.get_count(Role::Overdue) + self.get_count(Role::OverdueBlocking);
+        self.get_busy_count()
+            < (MAX_ACTIVE_WORKER_COUNT + overdue_count)
+                .min(MAX_WORKER_COUNT - RESERVED_WORKER_COUNT)
     }
 
     #[inline]
@@ -464,7 +475,37 @@ mod tests {
         for _ in 0..MAX_WORKER_COUNT {
             scheduler.defer_turn(Box::default(), Workload::Blocking);
         }
+        assert_eq!(scheduler.get_busy_count(), MAX_ACTIVE_WORKER_COUNT);
+        let mut worker = 1;
+        while scheduler.take_task(worker).is_some() {
+            scheduler.handle_overdue(worker);
+            worker += 1;
+        }
         assert_eq!(scheduler.get_busy_count(), MAX_WORKER_COUNT - RESERVED_WORKER_COUNT);
         assert!(scheduler.allows_loop_turns());
+    }
+
+    fn check_hung_turns(hung_count: usize) {
+        let mut scheduler = start_scheduler(2);
+        for worker in 0..hung_count {
+            scheduler.handle_stall(worker, Workload::Blocking);
+            scheduler.handle_overdue(worker);
+            take_loop_task(&mut scheduler, worker + 1);
+            assert!(scheduler.allows_loop_turns(), "hung turns have taken every thread");
+        }
+        scheduler.defer_turn(Box::default(), Workload::Computing);
+        assert!(matches!(scheduler.take_task(hung_count + 1), Some(Task::SlowTurn(..))));
+    }
+
+    #[test]
+    fn quick_and_slow_turns_run_beside_1500_hung_ones() {
+        check_hung_turns(1500);
+    }
+
+    /// An expected failure: each hung turn keeps a thread.
+    #[test]
+    #[should_panic(expected = "hung turns have taken every thread")]
+    fn turns_run_beside_any_number_of_hung_ones() {
+        check_hung_turns(10_000);
     }
 }
