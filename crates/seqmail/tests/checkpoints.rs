@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
@@ -253,6 +253,27 @@ fn stopped_cluster_does_nothing_until_it_is_continued_even_after_a_restart() {
     client.continue_run().unwrap();
     pending.wait().unwrap();
     wait_until("the timer continues", || (get_timer_count(&client) > final_count).then_some(()));
+}
+
+#[test]
+fn checkpoint_removes_only_the_old_partial_files_of_earlier_ones() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let files = [
+        ("000001.seqmail", 3600),
+        ("000002.partial", 3600),
+        ("000003.partial", 0),
+        ("000003.txt", 3600),
+    ];
+    for (name, age_seconds) in files {
+        let file = fs::File::create(directory.path().join(format!("checkpoint-{name}"))).unwrap();
+        file.set_modified(SystemTime::now() - Duration::from_secs(age_seconds)).unwrap();
+    }
+    cluster.connect("source").write_checkpoint(directory.path()).unwrap();
+    let expected = ["000001.seqmail", "000003.partial", "000003.txt", "000004.seqmail"];
+    assert_eq!(
+        list_file_names(directory.path()),
+        expected.map(|name| format!("checkpoint-{name}"))
+    );
 }
 
 #[test]

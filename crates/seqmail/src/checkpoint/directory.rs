@@ -3,6 +3,7 @@
 use std::fs;
 use std::io::{self, BufWriter, ErrorKind, IntoInnerError};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use seqmail_core::checkpoint::{CheckpointWriter, Manifest};
 use tempfile::NamedTempFile;
@@ -13,11 +14,14 @@ use crate::data_directory::{PathContext, create_directory, sync_path};
 const PREFIX: &str = "checkpoint-";
 const EXTENSION: &str = "seqmail";
 const PARTIAL_EXTENSION: &str = "partial";
+/// A partial file that has not changed for this long has lost its writer.
+const ABANDONED_FILE_AGE: Duration = Duration::from_secs(600);
 
 /// A checkpoint that is being written. Dropping it removes its file.
 pub(crate) struct PendingCheckpoint {
     writer: CheckpointWriter<BufWriter<NamedTempFile>>,
     checkpoint: Checkpoint,
+    number: u64,
 }
 
 impl PendingCheckpoint {
@@ -37,6 +41,7 @@ impl PendingCheckpoint {
         Ok(Self {
             writer: writer.with_path("write", &path)?,
             checkpoint: Checkpoint { path, manifest },
+            number,
         })
     }
 
@@ -53,7 +58,11 @@ impl PendingCheckpoint {
             Ok(file.persist_noclobber(path)?)
         });
         result.with_path("write", path)?;
-        sync_path(path.parent().expect("a file path has a parent"))?;
+        let directory = path.parent().expect("a file path has a parent");
+        sync_path(directory)?;
+        if let Err(error) = remove_abandoned_files(directory, self.number) {
+            tracing::warn!(%error, "cannot remove the partial file of an earlier checkpoint");
+        }
         Ok(self.checkpoint)
     }
 }
@@ -88,6 +97,20 @@ pub(super) fn find_newest_file(directory: &Path) -> io::Result<Option<PathBuf>> 
     let complete =
         files.into_iter().filter(|(_, path)| path.extension() == Some(EXTENSION.as_ref()));
     Ok(complete.max().map(|(_, path)| path))
+}
+
+/// Removes old partial files below `published_number`, which no later checkpoint can take.
+fn remove_abandoned_files(directory: &Path, published_number: u64) -> io::Result<()> {
+    for (number, path) in list_files(directory)? {
+        if number < published_number
+            && path == build_path(directory, number).with_extension(PARTIAL_EXTENSION)
+            && let Ok(modified_at) = fs::metadata(&path).and_then(|metadata| metadata.modified())
+            && modified_at.elapsed().is_ok_and(|age| age >= ABANDONED_FILE_AGE)
+        {
+            fs::remove_file(&path).with_path("remove", &path)?;
+        }
+    }
+    Ok(())
 }
 
 fn build_path(directory: &Path, number: u64) -> PathBuf {
