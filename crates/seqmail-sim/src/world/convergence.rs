@@ -24,7 +24,7 @@ impl World {
         self.set_load(false);
         self.lift_all()?;
         self.place_graph();
-        self.wait_until_none(|world| {
+        self.wait_for_streams(|world| {
             world.find_missing_redundancy().or_else(|| world.find_backlog())
         })?;
         self.probe_pairs();
@@ -106,26 +106,47 @@ impl World {
     pub fn wait_until_delivered(&mut self) -> Result<(), Violation> {
         self.set_load(false);
         self.place_graph();
-        self.wait_until_none(Self::find_client_work)?;
+        self.wait_for_streams(Self::find_client_work)?;
         self.read_until(|world| world.environment.workload.lock().history.check_all_handled())
     }
 
     /// Runs until `find_obstacle` returns `None`. On timeout, its last result is the violation.
+    pub(super) fn wait_until_none(
+        &mut self,
+        find_obstacle: impl Fn(&Self) -> Option<String>,
+    ) -> Result<(), Violation> {
+        self.wait_with_extension(find_obstacle, |_| Duration::ZERO)
+    }
+
+    /// Like `wait_until_none`, for an obstacle that includes the clients' streams.
     ///
     /// A tiny client backlog admits about one message for each acknowledgement, so a stream takes
-    /// time in proportion to its length. Each consumed message therefore extends the timeout.
-    pub(super) fn wait_until_none(
+    /// time in proportion to its length. Each consumed message therefore extends the timeout, but
+    /// only while every shard is active.
+    fn wait_for_streams(
         &mut self,
         find_obstacle: impl Fn(&Self) -> Option<String>,
     ) -> Result<(), Violation> {
         let count_consumed =
             |world: &Self| world.clients.iter().map(|client| client.consumed_count).sum::<u64>();
-        let (start, initial_count) = (self.get_time(), count_consumed(self));
+        let initial_count = count_consumed(self);
         let WorldConfig { network, process, .. } = self.get_config();
         let acknowledgement_time = 2 * network.max_delay + process.max_sync_time;
+        self.wait_with_extension(find_obstacle, |world| {
+            let is_active = world.get_table().assignments.iter().all(|it| it.is_active());
+            let count = if is_active { count_consumed(world) - initial_count } else { 0 };
+            (acknowledgement_time * count as u32).min(WAIT_TIMEOUT)
+        })
+    }
+
+    fn wait_with_extension(
+        &mut self,
+        find_obstacle: impl Fn(&Self) -> Option<String>,
+        get_extension: impl Fn(&Self) -> Duration,
+    ) -> Result<(), Violation> {
+        let start = self.get_time();
         while let Some(obstacle) = find_obstacle(self) {
-            let consumed_count = (count_consumed(self) - initial_count) as u32;
-            let timeout = WAIT_TIMEOUT + (acknowledgement_time * consumed_count).min(WAIT_TIMEOUT);
+            let timeout = WAIT_TIMEOUT + get_extension(self);
             ensure!(self.get_time() - start < timeout, Liveness, "after {timeout:?}, {obstacle}");
             self.run_for(SAMPLE_INTERVAL)?;
         }
