@@ -80,6 +80,7 @@ fn main() -> ExitCode {
         abort_suspends_only_its_actor,
         killing_handler_is_suspended_and_retried,
         innocent_actor_finishes_after_repeated_kills,
+        kills_from_outside_suspend_no_actor,
     ]
 }
 
@@ -160,6 +161,24 @@ fn innocent_actor_finishes_after_repeated_kills() {
     run.supervise_until("no actor is suspended", |run| run.get_errors().is_empty().then_some(()));
 }
 
+/// An expected failure: a node cannot tell these kills from those of `Action::Kill`.
+fn kills_from_outside_suspend_no_actor() {
+    const FAILURE: &str = "an innocent actor is suspended";
+    let result = std::panic::catch_unwind(|| {
+        let (mut run, mut process_id) = (Run::start(), None);
+        run.send(1, Action::Block);
+        for _ in 0..10 {
+            let id = run.supervise_until("a new process blocks", |run| {
+                assert!(run.get_errors().is_empty(), "{FAILURE}");
+                run.read_blocked_process().filter(|id| Some(*id) != process_id)
+            });
+            nix::sys::signal::kill(nix::unistd::Pid::from_raw(id), Signal::SIGKILL).unwrap();
+            process_id = Some(id);
+        }
+    });
+    assert_eq!(*result.unwrap_err().downcast::<String>().unwrap(), FAILURE);
+}
+
 struct Run {
     client: Client,
     /// Has a short timeout, since nodes are restarted only between its calls.
@@ -238,9 +257,12 @@ impl Run {
     #[track_caller]
     fn wait_for_blocked_handler(&mut self, old_id: Option<i32>) -> i32 {
         self.supervise_until("a new process blocks", |run| {
-            let text = fs::read_to_string(run.path.with_extension("running")).ok()?;
-            text.parse().ok().filter(|id| Some(*id) != old_id)
+            run.read_blocked_process().filter(|id| Some(*id) != old_id)
         })
+    }
+
+    fn read_blocked_process(&self) -> Option<i32> {
+        fs::read_to_string(self.path.with_extension("running")).ok()?.parse().ok()
     }
 
     /// Returns another key in the shard of `GUILTY_KEY`.

@@ -1,0 +1,153 @@
+//! Expected failures: bounds of time, memory and disk space that do not hold yet.
+
+use std::path::Path;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use seqmail::testing::{TestCluster, wait_until};
+use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
+use serde::{Deserialize, Serialize};
+
+const SUBJECT: Address<Cell> = Address::new(0);
+const STEP_COUNT: u64 = 50;
+const BURST_MIB: u64 = 24;
+
+static IS_HUNG: AtomicBool = AtomicBool::new(false);
+
+#[derive(Serialize, Deserialize)]
+struct Cell {
+    step_count: u64,
+}
+
+impl Actor for Cell {
+    const GROUP: u16 = 1;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self { step_count: 0 }
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, _: &()) {
+        context.set_voters([SUBJECT]);
+        context.send_vote([SUBJECT], &()).unwrap();
+    }
+}
+
+impl StepActor for Cell {
+    type Vote = ();
+
+    /// Has an edge to another cell in each step.
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
+        self.step_count += 1;
+        if self.step_count < STEP_COUNT {
+            context.send_vote([SUBJECT, Address::new(self.step_count)], &()).unwrap();
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Worker {
+    count: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Command {
+    CountAndHang,
+    Count,
+    Hang,
+    EmitBurst,
+}
+
+impl Actor for Worker {
+    const GROUP: u16 = 2;
+    type Message = Command;
+
+    fn create(_: u64) -> Self {
+        Self { count: 0 }
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, command: &Command) {
+        match command {
+            Command::CountAndHang => {
+                context.send_to(context.get_actor(), &Command::Count).unwrap();
+                context.send_to(context.get_actor(), &Command::Hang).unwrap();
+            }
+            Command::Count => self.count += 1,
+            Command::Hang => loop {
+                IS_HUNG.store(true, Relaxed);
+                std::thread::park();
+            },
+            Command::EmitBurst => {
+                (0..BURST_MIB).for_each(|_| context.send_to(sender, &vec![0; 1 << 20][..]).unwrap())
+            }
+        }
+    }
+
+    /// Takes one message in each turn.
+    fn handle_batch(&mut self, context: &mut Context, batch: &mut seqmail::Batch<'_, Command>) {
+        let (sender, command) = batch.next().unwrap();
+        self.handle(context, sender, &command);
+    }
+}
+
+fn start_cluster() -> (TestCluster, Client) {
+    let app = App::new("bounds", 1).register_step_actor::<Cell>().register::<Worker>();
+    let limits = Limits { journal_target_bytes: 2 << 20, ..Limits::default() };
+    let cluster = TestCluster::start_with_limits(app, limits);
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+#[track_caller]
+fn assert_within(seconds: u64, failure: &str, check: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(seconds);
+    while !check() {
+        assert!(Instant::now() < deadline, "{failure}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+fn measure_bytes(path: &Path) -> u64 {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| measure_bytes(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |metadata| metadata.len()),
+    }
+}
+
+#[test]
+#[should_panic(expected = "the finished turn is not recorded")]
+fn read_sees_a_finished_turn_while_the_next_one_hangs() {
+    let ((_cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
+    client.send(worker, &Command::CountAndHang).unwrap();
+    wait_until("the second turn hangs", || IS_HUNG.load(Relaxed).then_some(()));
+    assert_within(2, "the finished turn is not recorded", || {
+        client.read(worker).unwrap().unwrap().count == 1
+    });
+}
+
+#[test]
+#[should_panic(expected = "idle pairs are kept")]
+fn removed_edges_of_step_actors_are_forgotten() {
+    let (_cluster, client) = start_cluster();
+    client.send(SUBJECT, &()).unwrap();
+    wait_until("every step has run", || {
+        client.read(SUBJECT).unwrap().filter(|cell| cell.step_count == STEP_COUNT)
+    });
+    assert_within(16, "idle pairs are kept", || {
+        client.inspect(SUBJECT).unwrap().unwrap().recipients.len() <= 1
+    });
+}
+
+#[test]
+#[should_panic(expected = "the journal's files are kept")]
+fn journal_files_are_deleted_after_a_burst() {
+    let ((cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
+    client.send(worker, &Command::EmitBurst).unwrap();
+    (0..BURST_MIB).for_each(|_| client.acknowledge(client.receive().unwrap().number).unwrap());
+    assert_within(5, "the journal's files are kept", || {
+        let mut directories =
+            (0..cluster.nodes.len()).map(|index| cluster.get_data_directory(index));
+        directories.all(|directory| measure_bytes(&directory) < BURST_MIB << 20)
+    });
+}
