@@ -105,14 +105,14 @@ impl Interceptor {
                     encoded[1]
                 }
                 // Most kinds of Raft message have a length of their own.
-                PeerMessage::Consensus => (body.len().min(60) / 4) as u8,
+                PeerMessage::Consensus { .. } => (body.len().min(60) / 4) as u8,
                 _ => 0,
             };
             let tags = [encoded[0], variant];
             if is_general {
                 encoded = self.edit((Part::Message, tags), encoded);
             }
-            if !body.is_empty() && is_general != matches!(message, PeerMessage::Consensus) {
+            if !body.is_empty() && is_general != matches!(message, PeerMessage::Consensus { .. }) {
                 body = self.edit((Part::Body, tags), body);
             }
             edited.extend(encoded);

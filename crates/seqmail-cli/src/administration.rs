@@ -1,10 +1,12 @@
 //! The `drain`, `declare-lost` and `resume` subcommands.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use seqmail::{ActorFault, ActorId, App, ClusterStatus, Member, NodeId};
+use seqmail::{
+    ActorFault, ActorId, App, Client, ClusterStatus, Member, NodeFailure, NodeId, NodeReport,
+};
 
 use crate::address_list::add_default_port;
 use crate::arguments::{ClusterPath, NO_TABLE_ERROR, parse_timeout, resolve_address};
@@ -29,7 +31,7 @@ pub struct DrainArguments {
 pub struct DeclareLostArguments {
     #[command(flatten)]
     cluster: ClusterPath,
-    /// Each machine's name, or the address or id of one of its nodes, as `status` shows it
+    /// Each machine's name, or the address or id of a node, as `status` shows it
     #[arg(value_name = "MACHINE", required = true)]
     machines: Vec<String>,
     /// How long to wait until the cluster has recorded it
@@ -55,7 +57,7 @@ pub struct ResumeArguments {
 impl DrainArguments {
     pub(crate) fn run(self) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
-        let node_id = find_node(&client.get_status()?, self.node.trim())?;
+        let node_id = find_node(&wait_for_table(&client, self.timeout)?, self.node.trim())?;
         if self.cancel {
             client.undrain(node_id)?;
             write_output(format_args!("Node {node_id} can hold data again.\n"))
@@ -67,36 +69,52 @@ impl DrainArguments {
 }
 
 impl DeclareLostArguments {
-    /// Declares nothing unless every machine is known and silent.
+    /// Declares nothing unless every name is known and silent, and no other address may have newer data.
     pub(crate) fn run(self) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
-        let status = client.get_status()?;
+        let status = wait_for_table(&client, self.timeout)?;
         let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
-        let find_machine = |name: &String| {
-            let (name, mut machines) =
-                (name.trim(), members.values().map(|member| &member.machine));
-            (machines.find(|machine| **machine == name.to_lowercase()))
-                .or_else(|| Some(&members[&find_node(&status, name).ok()?].machine))
-                .with_context(|| format!("no member has the machine, address or id {name:?}"))
-        };
-        let machines = self.machines.iter().map(find_machine).collect::<Result<BTreeSet<_>>>()?;
-        let nodes = members.iter().filter(|(_, member)| machines.contains(&member.machine));
-        let mut answering = status.nodes.iter().flat_map(|node| &node.status);
-        let running = answering.find_map(|node| nodes.clone().find(|(id, _)| **id == node.node_id));
-        if let Some((_, Member { machine, address, .. })) = running {
-            anyhow::bail!("machine {machine} is not lost: its node {address} answers");
+        let mut awaited_addresses = status.list_awaited_addresses();
+        let (mut node_ids, mut addresses, mut subjects) =
+            (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        for name in self.machines.iter().map(|name| name.trim()) {
+            let address = add_default_port(name);
+            let is_named = |other: &&String| other.eq_ignore_ascii_case(&address);
+            match awaited_addresses.iter().find(is_named) {
+                Some(address) if members.values().all(|member| member.address != *address) => {
+                    addresses.push(address.clone());
+                    subjects.insert(format!("Address {address}"));
+                }
+                _ => {
+                    let (subject, nodes) = find_silent_nodes(&status, name)?;
+                    node_ids.extend(nodes);
+                    subjects.insert(subject);
+                }
+            }
         }
-        client.declare_lost(&nodes.map(|(node_id, _)| *node_id).collect::<Vec<_>>())?;
-        machines
+        for address in node_ids.iter().map(|id| &members[id].address).chain(&addresses) {
+            awaited_addresses.remove(address);
+        }
+        ensure!(
+            awaited_addresses.is_empty(),
+            "nothing is declared, because newer data than that of the running nodes may be at {}: \
+             start the nodes there, or if their disks are gone for good, name them too",
+            Vec::from_iter(awaited_addresses).join(", ")
+        );
+        if !addresses.is_empty() {
+            client.declare_addresses_lost(&addresses)?;
+        }
+        client.declare_lost(&Vec::from_iter(node_ids))?;
+        subjects
             .iter()
-            .try_for_each(|name| write_output(format_args!("Machine {name} is declared lost.\n")))
+            .try_for_each(|name| write_output(format_args!("{name} is declared lost.\n")))
     }
 }
 
 impl ResumeArguments {
     pub(crate) fn run(self, app: &App) -> Result<()> {
         let client = self.cluster.connect(self.timeout)?;
-        let status = client.get_status()?;
+        let status = wait_for_table(&client, self.timeout)?;
         let listed = self.actors.iter().map(|text| resolve_address(app, &status, text));
         let listed = listed.collect::<Result<Vec<_>>>()?;
         ensure!(status.table.is_some(), NO_TABLE_ERROR);
@@ -116,6 +134,50 @@ impl ResumeArguments {
             write_output(format_args!("Resumed actor {name}.\n"))?;
         }
         Ok(())
+    }
+}
+
+/// One poll waits only about a second, so it is repeated while a node may merely be slow.
+fn wait_for_table(client: &Client, timeout: Duration) -> Result<ClusterStatus> {
+    let start = Instant::now();
+    loop {
+        let status = client.get_status()?;
+        let is_pending = |node: &NodeReport| match &node.status {
+            Some(status) => status.table_version > 0,
+            None => node.failure == Some(NodeFailure::Silent),
+        };
+        if status.table.is_some()
+            || start.elapsed() >= timeout
+            || !status.nodes.iter().any(is_pending)
+        {
+            return Ok(status);
+        }
+    }
+}
+
+/// Returns the subject of a declaration, and its nodes. The address or id of a node stands for its
+/// whole machine, unless another node there answers.
+fn find_silent_nodes(status: &ClusterStatus, name: &str) -> Result<(String, Vec<NodeId>)> {
+    let members = &status.table.as_ref().context(NO_TABLE_ERROR)?.members;
+    let lowercase_name = name.to_lowercase();
+    let (machine, node_id) = match members.values().any(|member| member.machine == lowercase_name) {
+        true => (&lowercase_name, None),
+        false => {
+            let node_id = (find_node(status, name).ok())
+                .with_context(|| format!("no member has the machine, address or id {name:?}"))?;
+            (&members[&node_id].machine, Some(node_id))
+        }
+    };
+    let mut nodes = members.iter().filter(|(_, member)| member.machine == *machine);
+    let node_ids = nodes.clone().map(|(node_id, _)| *node_id).collect();
+    match (nodes.find(|(node_id, _)| status.has_answer_from(**node_id)), node_id) {
+        (None, _) => Ok((format!("Machine {machine}"), node_ids)),
+        (_, Some(node_id)) if !status.has_answer_from(node_id) => {
+            Ok((format!("Node {node_id}"), vec![node_id]))
+        }
+        (Some((_, Member { address, .. })), _) => {
+            anyhow::bail!("machine {machine} is not lost: its node {address} answers")
+        }
     }
 }
 

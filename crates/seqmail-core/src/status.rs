@@ -22,6 +22,9 @@ pub struct NodeStatus {
     pub controller_voters: Vec<NodeId>,
     /// The voters whose return or declared loss this member needs to elect a leader.
     pub awaited_voters: Vec<NodeId>,
+    /// The silent addresses that may have a newer table. Each must answer or be declared lost
+    /// before this member relies on the loss of a voter.
+    pub awaited_addresses: Vec<String>,
     /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.
     pub has_lost_writes: bool,
     /// 0 while the node has no table.

@@ -9,7 +9,8 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use rayon::prelude::*;
 use seqmail_sim::{
-    SeedReport, Totals, run_checkpoint_seed, run_long_form_seed, run_seed, run_step_seed,
+    SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_seed,
+    run_step_seed,
 };
 use tracing::Level;
 
@@ -30,6 +31,9 @@ struct Arguments {
     /// Uses keys above 31 bits and payloads above 32 KiB.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps"])]
     long_forms: bool,
+    /// Adds, retires, replaces and declares machines, and then starts some on old disks.
+    #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms"])]
+    histories: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -39,7 +43,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, checkpoints, steps, long_forms, jobs, trace } = Arguments::parse();
+    let Arguments { seeds, checkpoints, steps, long_forms, histories, jobs, trace } =
+        Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
         format.with_max_level(level).init();
@@ -53,6 +58,7 @@ fn main() -> ExitCode {
     let run_watched = |seed| {
         running.lock().unwrap().insert(seed, Instant::now());
         let report = match (checkpoints, steps, long_forms) {
+            _ if histories => run_history_seed(seed),
             (true, ..) => run_checkpoint_seed(seed),
             (_, true, _) => run_step_seed(seed),
             (.., true) => run_long_form_seed(seed),

@@ -107,16 +107,19 @@ fn check_run_phase(report: &Report, _: &ClusterStatus) -> Vec<Finding> {
 }
 
 fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
-    let divergences = cluster.table.iter().flat_map(|table| table.recovery.diverged_nodes.iter());
-    let findings = divergences.map(|(node_id, divergence)| {
+    let Some(table) = &cluster.table else { return Vec::new() };
+    let findings = table.recovery.diverged_nodes.iter().map(|(node_id, divergence)| {
         let finding = match divergence.has_lost_commit() {
             true => Finding::new(Health::Failed, format!("data is lost: {divergence}")),
             false => Finding::new(Health::Degraded, divergence.to_string()),
         };
-        let detail = format!(
-            "they stay in journal-{node_id} of its data directory; the node rejoins with an empty \
-             journal at its next start"
-        );
+        let detail = match table.is_excluded(*node_id) {
+            true => format!(
+                "they stay in journal-{node_id} of its data directory; the node rejoins with an \
+                 empty journal at its next start"
+            ),
+            false => "the node drops them when it rejoins, and keeps its other data".to_owned(),
+        };
         finding.with_location(None, [divergence.machine.clone()]).with_details([detail].into_iter())
     });
     findings.collect()
@@ -124,8 +127,25 @@ fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
 
 fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
     let Some(table) = &cluster.table else { return Vec::new() };
-    let members = cluster.list_awaited_nodes().into_iter().filter_map(|id| table.members.get(&id));
-    let machines: BTreeSet<_> = members.map(|member| member.machine.clone()).collect();
+    let members = || table.members.iter();
+    let answering = members().filter(|(node_id, _)| cluster.has_answer_from(**node_id));
+    let running_machines: BTreeSet<_> = answering.map(|(_, member)| &member.machine).collect();
+    // `declare-lost` refuses the name of a machine on which another node answers.
+    let get_name = |node_id| {
+        let machine = &table.members.get(&node_id)?.machine;
+        Some(if running_machines.contains(machine) {
+            format!("{node_id}")
+        } else {
+            machine.clone()
+        })
+    };
+    let mut names = cluster.list_awaited_addresses();
+    names.retain(|address| members().all(|(_, member)| member.address != *address));
+    let mut machines = names.clone();
+    for node_id in cluster.list_awaited_nodes() {
+        names.extend(get_name(node_id));
+        machines.extend(table.members.get(&node_id).map(|member| member.machine.clone()));
+    }
     let machines = Vec::from_iter(machines);
     let advice = match machines.len() {
         0 => return Vec::new(),
@@ -139,7 +159,7 @@ fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding>
     let text = format!(
         "the {subject} waits for {}: {advice}, run `declare-lost {}`",
         format_names(&machines),
-        machines.iter().map(|machine| quote_argument(machine)).collect::<Vec<_>>().join(" ")
+        names.iter().map(|name| quote_argument(name)).collect::<Vec<_>>().join(" ")
     );
     vec![Finding::new(state, text).with_location(None, machines)]
 }

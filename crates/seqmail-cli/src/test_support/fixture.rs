@@ -87,6 +87,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     });
     NodeStatus {
         awaited_voters: Vec::new(),
+        awaited_addresses: Vec::new(),
         has_lost_writes: false,
         node_id,
         incarnation: Incarnation(node_id.0),

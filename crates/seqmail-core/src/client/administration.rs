@@ -80,6 +80,7 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
         Administration::PlaceGraph { group, .. } => table.shard_map.graphs.contains_key(group),
         Administration::SetRunPhase { expected, .. } => table.run != *expected,
         Administration::DeclareLost { node_id } => table.is_lost(*node_id),
+        Administration::DeclareAddressLost { .. } => false,
         Administration::SetDraining { node_id, is_draining } => {
             table.members.get(node_id).is_none_or(|member| member.is_draining == *is_draining)
         }

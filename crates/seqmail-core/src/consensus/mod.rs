@@ -80,6 +80,8 @@ pub struct Consensus<S: StateMachine> {
     /// The lost voters without whose loss this leader could not have committed.
     overruled_voters: Vec<NodeId>,
     observed_version: u64,
+    /// Like `observed_version`, but it can fall, and so is not passed on to other members.
+    required_version: u64,
     /// Sorted. Empty until the caller sets it, which leaves the membership as it is.
     desired_voters: Vec<NodeId>,
     /// An entry that this leader has appended since `desired_voters` changed.
@@ -125,9 +127,9 @@ impl<S: StateMachine> Consensus<S> {
         self.is_recovering = true;
     }
 
-    /// Takes over the vote of `blank`, which this founder replaces. Call it before any other input.
-    pub fn inherit_vote(&mut self, blank: &Self) {
-        let (term, vote) = (blank.node.raft.term, blank.node.raft.vote);
+    /// Takes over the vote of `previous`, which this member replaces. Call it before any other input.
+    pub fn inherit_vote(&mut self, previous: &Self) {
+        let (term, vote) = (previous.node.raft.term, previous.node.raft.vote);
         if term > self.node.raft.term {
             self.node.raft.become_follower(term, INVALID_ID);
             self.node.raft.vote = vote;
@@ -210,6 +212,11 @@ impl<S: StateMachine> Consensus<S> {
         self.observed_version = self.observed_version.max(version);
     }
 
+    /// Until the next call, this member does not campaign with a log that ends before `version`.
+    pub fn set_required_version(&mut self, version: u64) {
+        self.required_version = version;
+    }
+
     /// Sets the voters that a leader converges to, starting at its next heartbeat. A leader that is
     /// not among `voters` hands over to one that is. An empty list leaves the membership as it is.
     pub fn set_desired_voters(&mut self, voters: &[NodeId]) {
@@ -277,7 +284,7 @@ impl<S: StateMachine> Consensus<S> {
 
     /// Returns whether applying the whole log would reach every observed version.
     pub fn has_current_log(&self) -> bool {
-        self.get_log().covers_version(self.observed_version)
+        self.get_log().covers_version(self.observed_version.max(self.required_version))
     }
 
     /// Emits a [`Output::Persist`] that is a checkpoint.
@@ -325,6 +332,7 @@ impl<S: StateMachine> Consensus<S> {
             lost_members: BTreeMap::new(),
             overruled_voters: Vec::new(),
             observed_version: 0,
+            required_version: 0,
             desired_voters: Vec::new(),
             removal_barrier_index: None,
             election: Election::default(),

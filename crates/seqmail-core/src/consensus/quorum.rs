@@ -6,7 +6,8 @@
 //! - a majority that is [`Support::Confirmed`]; or
 //! - `n - majority + 2` supporters, which overlap every majority in two members: 4 of 5, 3 of 4,
 //!   3 of 3 or 2 of 2; or
-//! - if a voter is lost, any majority, or the survivor of two. The lost disk is the faulty one.
+//! - if a voter is lost, any majority, or the survivor of two. The lost disk is the faulty one, which
+//!   the caller must have established (`controller/lost_nodes.rs`).
 //!
 //! No rule depends on time.
 

@@ -6,7 +6,7 @@
 //! depends on a commit that the replica lacks.
 //!
 //! All waiting replicas are confirmed together or not at all. An absent node that knows of a commit
-//! beyond a fork is never admitted again, so no shard may still need it by then.
+//! beyond a fork stays out, so no shard may still need it by then, unless it is declared lost.
 
 use super::eviction::is_admitted;
 use crate::format::peer::ControlReport;

@@ -1,26 +1,34 @@
-//! Separates the table's history from one that only a lost node may have.
+//! Separates the table's history from one that only other nodes may have.
 //!
-//! A quorum that relies on a declared loss is safe only if the declaration is right. If it is wrong
-//! and a survivor's disk is old, the lost node has table versions and epochs that the survivors have
-//! forgotten. The next table therefore skips past all of them, so that the node takes that table when
-//! it returns, and finds its own commits excluded.
+//! A quorum that relies on a declared loss is safe only if the declaration is right. If it is wrong,
+//! the lost node may have table versions and epochs that the survivors lack, or may start a generation
+//! of its own. Each generation therefore has a random number, from which its versions and epochs follow,
+//! and a fork in every shard says where it has branched off.
 
 use crate::id::{Epoch, NodeId, Position};
-use crate::placement::{Fork, Table};
+use crate::placement::{Fork, Table, get_first_version};
 
-/// More epochs than a shard can have had since any copy of a disk.
-const SKIPPED_EPOCH_COUNT: u64 = 1 << 20;
+/// A generation has room for more epochs than a shard can have in it.
+const EPOCH_SHIFT: u32 = 20;
+/// Two generations from one table are equal with the inverse of this probability.
+const MAX_GENERATION_STEP: u64 = 1 << 20;
 
-/// Returns the table that records the loss of `lost_voters`, and changes no replica.
-pub(super) fn start_generation(table: &Table, lost_voters: Vec<NodeId>) -> Table {
+/// Returns a generation above `previous`. `seed` differs for each run of each node.
+pub(super) fn draw_generation(previous: u64, seed: u64) -> u64 {
+    previous + fastrand::Rng::with_seed(seed ^ previous).u64(1..=MAX_GENERATION_STEP)
+}
+
+/// Returns the table that starts `generation` and records the loss of `lost_voters`. It changes no replica.
+pub fn start_generation(table: &Table, generation: u64, lost_voters: Vec<NodeId>) -> Table {
     let mut next = table.clone();
-    next.version = table.get_next_generation_version();
+    next.version = get_first_version(generation);
     for (_, member) in next.members.iter_mut().filter(|(id, _)| lost_voters.contains(id)) {
         (member.is_up, member.is_lost) = (false, true);
     }
     for assignment in &mut next.assignments {
-        let position = Position { epoch: assignment.epoch, index: u64::MAX };
-        assignment.epoch = Epoch(assignment.epoch.0 + SKIPPED_EPOCH_COUNT);
+        // Only another history can have a commit of a later epoch than the floor's.
+        let position = Position { epoch: assignment.floor.epoch, index: u64::MAX };
+        assignment.epoch = Epoch((generation << EPOCH_SHIFT).max(assignment.epoch.0 + 1));
         assignment.add_fork(Fork { position, epoch: assignment.epoch, declared_peer: None });
         // A forgotten table may have named another witness.
         (assignment.witness, assignment.witness_change_version) = (None, None);

@@ -1,15 +1,20 @@
-//! The disks that one controller member knows to be gone. An election may need this knowledge before
-//! there is a leader to record it in the table.
+//! The disks that one controller member knows to be gone, and when a quorum may rely on that.
+//!
+//! A quorum without a lost voter assumes that its disk is the one disk fault. But a member that has
+//! restarted may run on an old copy, which shows a voter that was replaced or retired long ago. The
+//! cluster has then moved to other machines, of which at least one has a newer table. So a loss counts
+//! only after a [`VersionSurvey`] has found no such machine.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
+use super::version_survey::{VersionSurvey, is_survey_required, list_surveyed_addresses};
 use crate::config::NodeConfig;
 use crate::consensus::Consensus;
 use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
-use crate::placement::{Member, Stored, Table, TableDelta};
+use crate::placement::gossip::TableCopy;
+use crate::placement::{Member, Table};
 use crate::time::Instant;
 
 #[derive(Default)]
@@ -17,8 +22,9 @@ pub(super) struct LostNodes {
     /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
     /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
-    /// This run has seen the table version of a node on another machine.
-    has_heard_other_machine: bool,
+    /// The lost voters for whose addresses the survey does not wait.
+    settled_voters: Vec<NodeId>,
+    pub survey: VersionSurvey,
 }
 
 impl LostNodes {
@@ -26,59 +32,74 @@ impl LostNodes {
         self.declared.insert(node_id);
     }
 
-    /// Declares the members that the node of `hello` replaces, if the table does not list that node.
+    /// Declares the members that the node of `hello` replaces.
     pub fn declare_replaced(&mut self, table: &Table, hello: &NodeHello) {
-        if !table.members.contains_key(&hello.node_id) {
+        if table.is_lost(hello.node_id) {
             let replaced = table.members.iter().filter(|(_, member)| is_replaced_by(member, hello));
             self.declared.extend(replaced.map(|(node_id, _)| *node_id));
         }
     }
 
-    pub fn observe_links(&mut self, now: Instant, config: &NodeConfig, links: &Links) {
-        self.has_heard_other_machine = self.has_heard_other_machine
-            || links.iter_links().any(|(_, link)| {
-                link.is_working(now, Duration::MAX)
-                    && link.get_hello().is_some_and(|hello| hello.machine != config.machine)
-            });
+    /// Whether an operator has nothing left to do about the voter.
+    pub fn is_settled(&self, voter: NodeId) -> bool {
+        self.settled_voters.contains(&voter)
     }
 
-    pub fn list_lost_nodes(
+    /// Advances the survey, and returns the nodes on whose loss a quorum may rely.
+    /// `is_awaiting_voters` starts the survey early, so that an operator learns of every silent address.
+    pub fn update(
         &mut self,
-        table: &Table,
+        now: Instant,
+        tables: &TableCopy,
         consensus: &Consensus<Table>,
-        links: &Links,
+        is_awaiting_voters: bool,
+        config: &NodeConfig,
+        links: &mut Links,
     ) -> Vec<NodeId> {
-        let get_hello = |node_id| links.get_link(node_id).and_then(|link| link.get_hello());
+        let Some(table) = &tables.table else { return Vec::new() };
         let hellos = links.iter_links().filter_map(|(_, link)| link.get_hello());
         hellos.for_each(|hello| self.declare_replaced(table, hello));
-        self.declared.retain(|node_id| !table.is_lost(*node_id) && get_hello(*node_id).is_none());
-        let declared = self.declared.iter().copied();
-        // An old disk can show a loss that has long been repaired, and its member would then elect
-        // itself as the survivor of two. A frame from another machine tells it of newer tables.
-        if consensus.is_recovering() && !self.has_heard_other_machine {
-            return declared.collect();
+        // A node of a rejected generation takes no part in this one until it is superseded.
+        let is_foreign = |version| tables.is_generation_rejected(version);
+        let foreign = links.iter_links().filter(|(_, link)| is_foreign(link.table_version));
+        self.declared.extend(foreign.map(|(node_id, _)| node_id));
+        self.declared.retain(|node_id| {
+            let link = links.get_link(*node_id).filter(|link| link.get_hello().is_some());
+            !table.is_lost(*node_id) && link.is_none_or(|link| is_foreign(link.table_version))
+        });
+        let voters = consensus.list_quorum_voters();
+        // This includes a replaced disk that the table has forgotten before Raft has removed it.
+        let is_lost = |voter: &NodeId| self.declared.contains(voter) || table.is_lost(*voter);
+        let lost_voters: Vec<_> = voters.iter().copied().filter(is_lost).collect();
+        let is_follower = consensus.get_leader().is_some() && !consensus.is_leader();
+        let is_required =
+            is_survey_required(config.node_id, consensus.is_recovering(), consensus.get_voters());
+        if is_required && !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
+            for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
+                self.survey.declare_address(&member.address);
+            }
+            let addresses = list_surveyed_addresses(table, &voters, &config.seed_addresses);
+            self.survey.advance(now, addresses, config, links);
+        } else if consensus.get_leader().is_some() {
+            self.survey = VersionSurvey::default();
+        } else {
+            self.survey.pause();
         }
-        let lost = table.members.iter().filter(|(_, member)| member.is_lost).map(|(id, _)| id);
-        // The table forgets a replaced disk before Raft has removed it.
-        let is_forgotten = |id: &&NodeId| {
-            consensus.get_state().is_some_and(|state| !state.members.contains_key(id))
+        let silent_addresses = self.survey.get_silent_addresses();
+        let is_silent = |voter: &NodeId| {
+            table
+                .members
+                .get(voter)
+                .is_some_and(|member| silent_addresses.contains(&member.address))
         };
-        let recorded = lost.chain(consensus.get_voters().iter().filter(is_forgotten)).copied();
-        declared.chain(recorded).chain(iter_logged_losses(consensus)).collect()
+        self.settled_voters = lost_voters.iter().copied().filter(|id| !is_silent(id)).collect();
+        let is_usable = !is_required || (!is_follower && silent_addresses.is_empty());
+        if is_usable { lost_voters } else { Vec::new() }
     }
 }
 
-/// A client is told of a loss once its entry commits. A restart can undo the commit index and the
-/// table, and then only that entry remains of the declaration.
-fn iter_logged_losses(consensus: &Consensus<Table>) -> impl Iterator<Item = NodeId> {
-    (consensus.iter_unapplied_commands())
-        .filter_map(|command| TableDelta::decode_stored(&command).ok())
-        .flat_map(|delta| delta.members)
-        .filter_map(|(node_id, member)| member?.is_lost.then_some(node_id))
-}
-
-/// Whether a node that the table does not list runs where `member` did, whose disk was then wiped
-/// or found damaged.
+/// Whether a node that the table does not list, or lists as lost, runs where `member` did, whose disk
+/// was then wiped, exchanged or found damaged.
 pub(super) fn is_replaced_by(member: &Member, new_disk: &NodeHello) -> bool {
     member.address == new_disk.address && member.machine == new_disk.machine
 }

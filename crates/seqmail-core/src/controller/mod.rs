@@ -6,11 +6,13 @@
 mod confirmation;
 pub(crate) mod dry_run;
 mod eviction;
-mod generation;
+pub(crate) mod generation;
 mod lost_nodes;
 mod plan;
 mod rebalance;
 pub(crate) mod reporter;
+pub(crate) mod version_survey;
+mod voter_recovery;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -25,7 +27,6 @@ use crate::consensus::{Consensus, Output, StateMachine};
 use crate::failure_detector::NON_PARTNER_TIMEOUT_FACTOR;
 use crate::format::DecodeError;
 use crate::format::client::Administration;
-use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, PeerMessage};
 use crate::id::NodeId;
 use crate::journal::Lsn;
@@ -70,6 +71,11 @@ pub(crate) struct Controller {
     administration: Vec<Administration>,
     evictions: Evictions,
     lost_nodes: LostNodes,
+    /// The highest version of a later generation that a peer has shown, until the node has adopted
+    /// or rejected it.
+    unresolved_version: u64,
+    /// The last generation that this run has proposed.
+    proposed_generation: Option<u64>,
     last_new_join_at: Instant,
     last_membership_change_at: Instant,
     last_change_at: Instant,
@@ -129,13 +135,6 @@ impl Controller {
         consensus.map_or_else(Vec::new, |consensus| consensus.get_voters().to_vec())
     }
 
-    /// A member that has missed its removal polls former voters, for which nothing waits.
-    pub fn list_awaited_voters(&self) -> Vec<NodeId> {
-        let consensus = self.consensus.as_ref();
-        let member = consensus.filter(|member| self.is_listed || member.has_current_log());
-        member.map_or_else(Vec::new, Consensus::list_awaited_members)
-    }
-
     pub fn get_deadline(&self) -> Instant {
         let Some(consensus) = &self.consensus else { return Instant::NEVER };
         let is_waiting = self.is_plan_due && consensus.can_propose();
@@ -151,15 +150,7 @@ impl Controller {
         is_joined: bool,
         config: &NodeConfig,
     ) {
-        let state = self.consensus.as_ref().and_then(Consensus::get_state);
-        if state.is_some_and(|state| state.get_generation() < table.get_generation())
-            && table.recovery.excluded_voters.contains(&config.node_id)
-        {
-            let mut blank =
-                recover_consensus(now, &[], table.version, config).expect("no entry is malformed");
-            blank.request_checkpoint();
-            (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
-        }
+        self.discard_superseded_log(now, table, config);
         self.is_listed = table.controllers.contains(&config.node_id);
         let is_blank = self.consensus.as_ref().is_none_or(|member| member.get_state().is_none());
         if table.version == 1 && is_blank && self.is_listed {
@@ -199,21 +190,6 @@ impl Controller {
         }
     }
 
-    /// Each dial of a replaced disk displaces the new disk's own link, so no tick may ever see that
-    /// link. `hello` has answered such a dial.
-    pub fn handle_peer_replacement(&mut self, table: &Table, peer: NodeId, hello: &NodeHello) {
-        tracing::debug!(%peer, answering_node = %hello.node_id, "another node has answered a dial");
-        if self.consensus.is_some() {
-            self.lost_nodes.declare_replaced(table, hello);
-        }
-    }
-
-    pub fn observe_version(&mut self, version: u64) {
-        if let Some(consensus) = &mut self.consensus {
-            consensus.observe_version(version);
-        }
-    }
-
     /// Forwards the report if the leader is not among its `recipients`: the reporter's link to the
     /// leader has failed, or its table does not list the leader.
     pub fn handle_report(
@@ -241,10 +217,13 @@ impl Controller {
     }
 
     pub fn handle_administration(&mut self, request: Administration) {
-        if let Administration::DeclareLost { node_id } = request
-            && self.consensus.is_some()
-        {
-            self.lost_nodes.declare(node_id);
+        match &request {
+            _ if self.consensus.is_none() => {}
+            Administration::DeclareLost { node_id } => self.lost_nodes.declare(*node_id),
+            Administration::DeclareAddressLost { address } => {
+                return self.lost_nodes.survey.declare_address(address);
+            }
+            _ => {}
         }
         if self.is_leader() && self.administration.len() < MAX_ADMINISTRATION_REQUESTS {
             self.administration.push(request);
@@ -260,12 +239,15 @@ impl Controller {
         }
     }
 
-    pub fn handle_tick(&mut self, now: Instant, table: Option<&Table>, links: &Links) {
-        if let Some((consensus, table)) = self.consensus.as_mut().zip(table) {
-            consensus.handle_time(now);
-            let lost_nodes = self.lost_nodes.list_lost_nodes(table, consensus, links);
-            consensus.set_lost_members(&lost_nodes);
-        }
+    pub fn handle_tick(
+        &mut self,
+        now: Instant,
+        tables: &TableCopy,
+        config: &NodeConfig,
+        links: &mut Links,
+    ) {
+        tables.report_rejection(links);
+        self.update_lost_voters(now, tables, config, links);
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
         let max_interval =
             REPORT_INTERVAL_PER_NODE * table.map_or(0, |table| table.members.len() as u32);
@@ -287,15 +269,15 @@ impl Controller {
         links: &mut Links,
         storage: &mut Storage,
     ) {
+        self.observe_version(tables.get_version(), tables);
         let Some(consensus) = &mut self.consensus else { return };
         while self.unsynced.front().is_some_and(|lsn| storage.is_durable(*lsn)) {
             self.unsynced.pop_front();
             consensus.handle_persisted();
         }
-        consensus.observe_version(tables.get_version());
-        self.lost_nodes.observe_links(now, config, links);
         consensus.handle_time(now);
         self.process_outputs(now, config, tables, links, storage);
+        self.propose_generation(config, tables);
         self.propose_change(now, config, links);
         self.process_outputs(now, config, tables, links, storage);
     }
@@ -314,7 +296,12 @@ impl Controller {
             is_state_changed |= matches!(output, Output::Applied { .. } | Output::Restored);
             match output {
                 Output::Send { recipient, message } => {
-                    links.send(recipient, PeerMessage::Consensus, vec![message.into()])
+                    let generation = tables.get_generation();
+                    links.send(
+                        recipient,
+                        PeerMessage::Consensus { generation },
+                        vec![message.into()],
+                    )
                 }
                 Output::Persist { bytes, is_checkpoint } => {
                     self.unsynced.push_back(storage.append_consensus(bytes, is_checkpoint));
@@ -357,17 +344,9 @@ impl Controller {
         } else if now < self.next_plan_at {
             return;
         }
-        let mut lost_voters = consensus.take_overruled_voters();
-        self.is_plan_due |= !lost_voters.is_empty();
         let Some(table) = consensus.get_state().filter(|_| mem::take(&mut self.is_plan_due)) else {
             return;
         };
-        lost_voters.retain(|node_id| !table.is_lost(*node_id));
-        if !lost_voters.is_empty() {
-            let next = generation::start_generation(table, lost_voters);
-            let delta = table.compute_delta(&next).expect("a generation changes the table");
-            return consensus.propose(delta.encode_stored());
-        }
         let reports: Vec<_> = self.reports.values().map(|(report, _)| report).collect();
         self.is_settled = false;
         let is_bulk = reports.len() > MAX_DIRECT_RECIPIENTS

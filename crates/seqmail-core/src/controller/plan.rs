@@ -16,7 +16,7 @@ use crate::id::{Epoch, NodeId, ShardId};
 use crate::placement::ring::Ring;
 use crate::placement::{Assignment, Divergence, Member, Table};
 
-/// The table keeps no more reports of diverged nodes than this. Later ones are not admitted either.
+/// The table keeps no more reports of diverged nodes than this. Later ones are treated alike.
 const MAX_DIVERGED_NODE_COUNT: usize = 256;
 
 pub(super) fn plan_table(
@@ -50,17 +50,12 @@ pub(super) fn plan_table(
     }
     let mut joined = BTreeSet::new();
     for report in reports.iter().filter(|report| !is_admitted(table, report)) {
-        let Some(JoinRequest { hello, fork_version, lost_records }) = &report.join else {
-            continue;
-        };
-        let diverged_nodes = &mut next.recovery.diverged_nodes;
-        if hello.node_id == NodeId(0) || *fork_version != table.recovery.fork_version {
-            continue;
-        } else if lost_records.is_empty() && !diverged_nodes.contains_key(&hello.node_id) {
-            joined.insert(admit_node(&mut next, hello));
-        } else if diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT {
-            let (machine, records) = (hello.machine.clone(), lost_records.clone());
-            diverged_nodes.entry(hello.node_id).or_insert(Divergence { machine, records });
+        let Some(request) = &report.join else { continue };
+        if request.hello.node_id != NodeId(0)
+            && request.fork_version == table.recovery.fork_version
+            && check_lost_records(table, &mut next, request)
+        {
+            joined.insert(admit_node(&mut next, &request.hello));
         }
     }
     administration.iter().for_each(|request| apply_administration(&mut next, request));
@@ -128,8 +123,26 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
     }
 }
 
+/// Records what the node has beyond the forks of `table`, and returns whether it is admitted.
+///
+/// Records that may never have committed are dropped like any such tail. A known commit keeps the
+/// node out, so that its journal is preserved, unless a shard cannot continue without its copy.
+fn check_lost_records(table: &Table, next: &mut Table, request: &JoinRequest) -> bool {
+    let JoinRequest { hello, lost_records, .. } = request;
+    let has_lost_commit = lost_records.iter().any(|records| records.is_committed);
+    let diverged_nodes = &mut next.recovery.diverged_nodes;
+    let is_recorded = diverged_nodes
+        .get(&hello.node_id)
+        .is_some_and(|previous| previous.has_lost_commit() || !has_lost_commit);
+    if !lost_records.is_empty() && !is_recorded && diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT {
+        let (machine, records) = (hello.machine.clone(), lost_records.clone());
+        diverged_nodes.insert(hello.node_id, Divergence { machine, records });
+    }
+    !table.is_excluded(hello.node_id) && (!has_lost_commit || table.is_copy_needed(hello.node_id))
+}
+
 fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
-    let is_new_disk = !table.members.contains_key(&hello.node_id);
+    let is_new_disk = table.is_lost(hello.node_id);
     let mut member = Member::new(hello, table.version + 1);
     member.is_draining =
         table.members.get(&hello.node_id).is_some_and(|previous| previous.is_draining);
@@ -167,6 +180,7 @@ fn apply_administration(table: &mut Table, request: &Administration) {
                 member.is_lost |= !member.is_up;
             }
         }
+        Administration::DeclareAddressLost { .. } => {}
         Administration::SetDraining { node_id, is_draining } => {
             if let Some(member) = table.members.get_mut(node_id) {
                 member.is_draining = *is_draining;

@@ -38,7 +38,7 @@ pub(crate) struct Reporter {
     evicted_at: Instant,
     /// Evictions in quick succession. Each doubles the delay before the node asks to rejoin.
     eviction_count: u32,
-    /// What this node knows of beyond the table's forks. It is not admitted unless there is none.
+    /// What this node knows of beyond the table's forks.
     lost_records: Vec<LostRecords>,
 }
 
@@ -68,11 +68,7 @@ impl Reporter {
 
     pub fn set_lost_records(&mut self, lost_records: Vec<LostRecords>) {
         for records in lost_records.iter().filter(|_| self.lost_records.is_empty()) {
-            tracing::error!(
-                ?records,
-                "this node has records that the cluster's history lacks, so it keeps its journal \
-                 and does not rejoin"
-            );
+            tracing::error!(?records, "this node has records that the cluster's history lacks");
         }
         self.lost_records = lost_records;
     }
@@ -124,8 +120,7 @@ impl Reporter {
             let is_ready = self.eviction_count == 0
                 || !self.lost_records.is_empty()
                 || (is_table_durable && self.may_rejoin(now, table, !suspects.is_empty(), config));
-            let is_diverged = table.recovery.diverged_nodes.contains_key(&config.node_id);
-            join = (is_ready && !is_diverged).then(|| JoinRequest {
+            join = (is_ready && !table.is_excluded(config.node_id)).then(|| JoinRequest {
                 hello: NodeHello { table_version: 0, ..links.get_node_hello().clone() },
                 fork_version: table.recovery.fork_version,
                 lost_records: self.lost_records.clone(),

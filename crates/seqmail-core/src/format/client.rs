@@ -149,6 +149,9 @@ pub enum Administration {
     SetRunPhase { expected: RunState, phase: RunPhase },
     /// Says that the node's disk is gone, so that nothing waits for it. Ignored while it is up.
     DeclareLost { node_id: NodeId },
+    /// Says that no intact disk is at an address in `NodeStatus::awaited_addresses`. No table records
+    /// it, so it is repeated until it is cancelled.
+    DeclareAddressLost { address: String },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

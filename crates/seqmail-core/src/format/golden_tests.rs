@@ -158,7 +158,7 @@ impl Listing {
             PeerMessage::Lane(LaneMessage::Data { table_version: 1 }),
             PeerMessage::Replication { shard, epoch: EPOCH, message: ReplicationMessage::Mismatch },
             PeerMessage::Table(TableMessage::Request { known_version: 1 }),
-            PeerMessage::Consensus,
+            PeerMessage::Consensus { generation: 7 },
             PeerMessage::Report { report: report.into(), recipients: vec![OTHER_NODE] },
             PeerMessage::Administer(Administration::SetDraining {
                 node_id: NODE,
@@ -322,6 +322,7 @@ impl Listing {
             set_draining,
             Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
             Administration::DeclareLost { node_id: NODE },
+            Administration::DeclareAddressLost { address: "host:7400".to_owned() },
         ]);
         self.add_enum(&[
             RunPhase::Running,
@@ -548,6 +549,7 @@ fn build_status() -> NodeStatus {
     };
     NodeStatus {
         awaited_voters: vec![OTHER_NODE],
+        awaited_addresses: vec!["host:7400".to_owned()],
         has_lost_writes: true,
         node_id: NODE,
         incarnation: INCARNATION,

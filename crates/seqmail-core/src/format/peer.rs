@@ -52,8 +52,11 @@ pub enum PeerMessage {
         message: ReplicationMessage,
     },
     Table(TableMessage),
-    /// The body is a Raft message.
-    Consensus,
+    /// The body is a Raft message. Ignored unless the recipient's table is of `generation`, because
+    /// the logs of two generations may conflict.
+    Consensus {
+        generation: u64,
+    },
     /// `recipients` got the report over links that work. It is forwarded to any other leader.
     Report {
         report: Box<ControlReport>,
@@ -75,7 +78,10 @@ pub enum ClockMessage {
 impl PeerMessage {
     /// Whether the message is for the controller or about its table, and so may overtake others.
     pub(crate) fn is_control(&self) -> bool {
-        matches!(self, Self::Table(_) | Self::Consensus | Self::Report { .. } | Self::Administer(_))
+        matches!(
+            self,
+            Self::Table(_) | Self::Consensus { .. } | Self::Report { .. } | Self::Administer(_)
+        )
     }
 }
 
@@ -213,9 +219,15 @@ impl FragmentId {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum TableMessage {
-    Request { known_version: u64 },
+    Request {
+        known_version: u64,
+    },
     Delta(Box<TableDelta>),
     Full(Box<Table>),
+    /// The sender has met a table of `version` that lacks commits of its own history.
+    Rejected {
+        version: u64,
+    },
 }
 
 /// Everything that a node currently needs from the controller. It replaces the node's previous
@@ -363,7 +375,7 @@ mod tests {
     #[test]
     fn messages_are_decoded_one_at_a_time_up_to_the_first_error() {
         let mut builder = FrameBuilder::default();
-        builder.push(&PeerMessage::Consensus, vec![]);
+        builder.push(&PeerMessage::Consensus { generation: 0 }, vec![]);
         let valid = builder.finish(&FrameHeader::default(), &[]).into_bytes();
         let frame = Bytes::from([&valid[..], &[0xff; 100]].concat());
         let (.., messages) = decode_frame(&frame).unwrap();

@@ -129,6 +129,11 @@ impl Links {
             State::DialingControl { peer, .. } => (true, Some(peer), true),
         };
         let hello = self.hello.accept_peer(frame);
+        if let State::Handshaking { address: Some(address), .. } = state
+            && let Ok(Hello { node: Some(node), .. }) = &hello
+        {
+            self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
+        }
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
         let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
         let expected_node_id = hello.as_ref().ok().and_then(|hello| hello.expected_node_id);
@@ -143,7 +148,7 @@ impl Links {
             Ok(Some(hello)) if dialed_peer.is_some_and(|peer| peer != hello.node_id) => {
                 self.close_connection(connection);
                 self.mark_exited(dialed_peer?);
-                self.events.push_back(LinkEvent::PeerReplaced(dialed_peer?, Box::new(hello)));
+                tracing::debug!(answering_node = %hello.node_id, "another node has answered a dial");
             }
             Ok(Some(hello)) if hello.node_id != self.node_id => {
                 *state = State::Peer(hello.node_id);

@@ -44,8 +44,8 @@ pub(crate) enum LinkEvent {
     Reset(NodeId),
     /// Nothing listens at the peer's address, or another run of the node or another node does.
     PeerExited(NodeId),
-    /// Another node has answered a dial of the peer.
-    PeerReplaced(NodeId, Box<NodeHello>),
+    /// A node has answered a dial of the address. If it is not the expected one, no frame follows.
+    DialAnswered(String, Box<NodeHello>),
     ClientClosed(ConnectionId),
 }
 

@@ -92,7 +92,7 @@ impl Node {
         if !self.is_joined {
             self.reporter.contact_seed(now, &self.config, &mut self.links);
         }
-        self.controller.handle_tick(now, self.tables.table.as_ref(), &self.links);
+        self.controller.handle_tick(now, &self.tables, &self.config, &mut self.links);
         let delivery_count = self.received_count + self.outbox.routed_count;
         self.schedule.handle_tick(now, delivery_count, &self.config.limits);
         self.links.max_deferred_bytes =

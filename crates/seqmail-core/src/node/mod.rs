@@ -344,6 +344,7 @@ impl Node {
             is_controller_leader: self.controller.is_leader(),
             controller_voters: self.controller.get_durable_voters(),
             awaited_voters: self.controller.list_awaited_voters(),
+            awaited_addresses: self.controller.list_awaited_addresses(),
             has_lost_writes: self.evidence.has_lost_writes(),
             table_version: self.tables.get_version(),
             journal_bytes: self.storage.get_retained_bytes(),
@@ -394,10 +395,8 @@ impl Node {
                     self.controller.handle_peer_exit(self.now, peer);
                     self.is_report_due = true;
                 }
-                LinkEvent::PeerReplaced(peer, hello) => {
-                    if let Some(table) = &self.tables.table {
-                        self.controller.handle_peer_replacement(table, peer, &hello);
-                    }
+                LinkEvent::DialAnswered(address, hello) => {
+                    self.controller.handle_dial_answer(&self.tables, address, &hello)
                 }
                 LinkEvent::ClientClosed(connection) => {
                     self.client_queues.remove(&connection);

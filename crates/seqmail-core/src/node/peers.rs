@@ -94,7 +94,7 @@ impl Node {
         messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
         is_fenced: bool,
     ) -> Result<(), DecodeError> {
-        self.controller.observe_version(header.table_version);
+        self.controller.observe_version(header.table_version, &self.tables);
         if usize::from(header.graph_count) > self.known_graph_count {
             self.known_graph_count = header.graph_count.into();
             self.update_admission();
@@ -157,7 +157,9 @@ impl Node {
             PeerMessage::Table(message) => {
                 self.tables.handle_message(peer, message, &mut self.links, &mut self.storage);
             }
-            PeerMessage::Consensus => {
+            PeerMessage::Consensus { generation } if generation != self.tables.get_generation() => {
+            }
+            PeerMessage::Consensus { .. } => {
                 self.controller.handle_consensus_message(self.now, peer, &body, &self.config)?
             }
             PeerMessage::Report { report, recipients } => self.controller.handle_report(

@@ -2,12 +2,15 @@
 //!
 //! Deltas are pushed down a tree. Every frame names its sender's version, so a node that the tree
 //! misses pulls what it lacks. No change waits for any node.
+//!
+//! A higher version alone does not make a table right. A node rejects a later generation that only
+//! lacks commits of its own history, and its controller then starts a generation above that one.
 
-use std::collections::VecDeque;
 use std::collections::vec_deque::Iter;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Table, TableDelta};
+use super::{Table, TableDelta, get_generation};
 use crate::config::NodeConfig;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
@@ -37,6 +40,8 @@ pub(crate) struct TableCopy {
     pull: Option<(u64, Instant)>,
     /// When a controller member first showed a version after this one.
     behind_since: Option<Instant>,
+    /// The highest rejected version of each generation above the table's.
+    rejected_versions: BTreeMap<u64, u64>,
     /// The table has changed since the node last acted on it.
     pub is_changed: bool,
 }
@@ -50,6 +55,32 @@ impl TableCopy {
         self.table.as_ref().map_or(0, |table| table.version)
     }
 
+    pub fn get_generation(&self) -> u64 {
+        get_generation(self.get_version())
+    }
+
+    /// Returns the generation above which the controller must start one, if there is any.
+    pub fn get_rejected_generation(&self) -> Option<u64> {
+        self.rejected_versions.keys().next_back().copied()
+    }
+
+    pub fn is_generation_rejected(&self, version: u64) -> bool {
+        self.rejected_versions.contains_key(&get_generation(version))
+    }
+
+    /// A later version of a rejected generation may have commits, so it is compared again.
+    pub fn is_rejected(&self, version: u64) -> bool {
+        self.rejected_versions.get(&get_generation(version)).is_some_and(|max| version <= *max)
+    }
+
+    /// Tells the controller members of a rejected generation, which they may never meet.
+    pub fn report_rejection(&self, links: &mut Links) {
+        let Some(&version) = self.rejected_versions.values().next_back() else { return };
+        for &controller in self.table.iter().flat_map(|table| &table.controllers) {
+            links.send(controller, PeerMessage::Table(TableMessage::Rejected { version }), vec![]);
+        }
+    }
+
     /// Adopts `table` if it is a newer one of the same creation.
     pub fn install_table(&mut self, table: Table, storage: &mut Storage) {
         let get_identity = |table: &Table| (table.creation_id, table.assignments.len());
@@ -60,10 +91,13 @@ impl TableCopy {
                 .as_ref()
                 .is_none_or(|current| get_identity(current) == get_identity(&table))
         {
+            if self.table.as_ref().is_some_and(|current| current.is_ahead_of(&table)) {
+                return self.reject_version(table.version);
+            }
             storage.append_table(&table);
             self.table = Some(table);
             self.deltas.clear();
-            (self.is_changed, self.behind_since) = (true, None);
+            self.record_change();
         }
     }
 
@@ -80,7 +114,7 @@ impl TableCopy {
             } else {
                 self.deltas.push_back(delta);
             }
-            (self.is_changed, self.behind_since) = (true, None);
+            self.record_change();
         }
     }
 
@@ -96,10 +130,14 @@ impl TableCopy {
         let known_version = self.get_version();
         let is_waiting =
             self.pull.is_some_and(|(version, timeout)| version > known_version && now < timeout);
-        if peer_version <= known_version || is_waiting {
+        if peer_version <= known_version || is_waiting || self.is_rejected(peer_version) {
             return;
         }
-        if let Some(table) = self.table.as_ref().filter(|table| table.controllers.contains(&peer)) {
+        // A controller member takes no Raft message of a later generation, so it cannot wait.
+        let is_new_generation = get_generation(peer_version) > self.get_generation();
+        if let Some(table) = self.table.as_ref().filter(|table| table.controllers.contains(&peer))
+            && !(is_new_generation && table.controllers.contains(&config.node_id))
+        {
             let excess_count = table.members.len().saturating_sub(MAX_UNDELAYED_MEMBER_COUNT);
             if now - *self.behind_since.get_or_insert(now)
                 < TREE_DELAY_PER_MEMBER * excess_count as u32
@@ -122,6 +160,7 @@ impl TableCopy {
         match message {
             TableMessage::Delta(delta) => self.install_delta(*delta, storage),
             TableMessage::Full(table) => self.install_table(*table, storage),
+            TableMessage::Rejected { version } => self.reject_version(version),
             TableMessage::Request { known_version } => {
                 if !self.send_deltas(peer, known_version, usize::MAX, links)
                     && let Some(table) = &self.table
@@ -171,6 +210,19 @@ impl TableCopy {
         let deltas = self.deltas.range(start as usize..);
         let shard_count = self.table.as_ref().map_or(0, |table| table.assignments.len());
         (count_entries(deltas.clone()) <= 2 * shard_count).then_some(deltas)
+    }
+
+    fn reject_version(&mut self, version: u64) {
+        let generation = get_generation(version);
+        if generation > self.get_generation() && !self.is_rejected(version) {
+            tracing::warn!(version, "rejected a table that lacks commits of this node's history");
+            self.rejected_versions.insert(generation, version);
+        }
+    }
+
+    fn record_change(&mut self) {
+        (self.is_changed, self.behind_since) = (true, None);
+        self.rejected_versions = self.rejected_versions.split_off(&(self.get_generation() + 1));
     }
 
     /// Returns false if the deltas from `known_version` onward are not available, or change more

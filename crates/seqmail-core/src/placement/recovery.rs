@@ -20,16 +20,16 @@ pub struct RecoveryState {
     /// The table version that last added a [`Fork`]. A node is admitted only once it has checked
     /// its data against that version.
     pub fork_version: u64,
-    /// The nodes that returned with records beyond a fork. They are never admitted again.
+    /// The nodes that returned with records beyond a fork. See [`Table::is_excluded`].
     pub diverged_nodes: BTreeMap<NodeId, Divergence>,
-    /// The lost voters without which the current generation began. Their Raft logs may conflict.
+    /// The lost voters without which the current generation began.
     pub excluded_voters: Vec<NodeId>,
 }
 
 /// A shard continued without a node that may have had more of its history.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fork {
-    /// The end of the restarted replica's copy, or of the last epoch before a new generation.
+    /// The end of the restarted replica's copy, or of the last epoch with commits before a new generation.
     pub position: Position,
     /// The first epoch of the continued history.
     pub epoch: Epoch,
@@ -52,6 +52,14 @@ pub struct LostRecords {
     pub is_committed: bool,
 }
 
+pub fn get_generation(version: u64) -> u64 {
+    version >> GENERATION_SHIFT
+}
+
+pub(crate) fn get_first_version(generation: u64) -> u64 {
+    generation << GENERATION_SHIFT
+}
+
 impl Divergence {
     pub fn has_lost_commit(&self) -> bool {
         self.records.iter().any(|records| records.is_committed)
@@ -71,18 +79,50 @@ impl fmt::Display for Divergence {
 }
 
 impl Table {
-    /// Rises after an election that relied on a declared loss.
+    /// Rises by a random amount after a commit that relied on a lost voter.
     pub fn get_generation(&self) -> u64 {
-        self.version >> GENERATION_SHIFT
+        get_generation(self.version)
     }
 
     /// Returns the number of changes since table `version`, or since the generation began.
     pub fn count_changes_since(&self, version: u64) -> u64 {
-        self.version - version.max(self.get_generation() << GENERATION_SHIFT)
+        self.version - version.max(get_first_version(self.get_generation()))
     }
 
-    pub(crate) fn get_next_generation_version(&self) -> u64 {
-        (self.get_generation() + 1) << GENERATION_SHIFT
+    /// Whether a node keeps this table although `other` is of a later generation: `other` has branched
+    /// off before some commits of this history, and has none of its own.
+    pub fn is_ahead_of(&self, other: &Table) -> bool {
+        other.get_generation() > self.get_generation()
+            && other.lacks_commits_of(self)
+            && !self.lacks_commits_of(other)
+    }
+
+    /// Whether `other` has recorded a pair of replicas or a graph that this table's history has not.
+    fn lacks_commits_of(&self, other: &Table) -> bool {
+        let mut assignments = self.assignments.iter().zip(&other.assignments);
+        // No actor has used a graph while no shard commits.
+        let is_committing = other.assignments.iter().any(Assignment::is_active);
+        let mut graphs = other.shard_map.graphs.iter().filter(|_| is_committing);
+        assignments.any(|(own, other)| {
+            other.floor.epoch > own.epoch || own.find_excluding_fork(other.floor).is_some()
+        }) || graphs.any(|(group, graph)| self.shard_map.graphs.get(group) != Some(graph))
+    }
+
+    /// Whether the node stays out, and sets its journal aside at its next start. It knows of a commit
+    /// beyond a fork, and no shard has its copy as a complete replica.
+    pub fn is_excluded(&self, node_id: NodeId) -> bool {
+        let divergence = self.recovery.diverged_nodes.get(&node_id);
+        divergence.is_some_and(Divergence::has_lost_commit)
+            && !self.is_up(node_id)
+            && !self.assignments.iter().any(|entry| entry.complete.contains(&node_id))
+    }
+
+    /// Whether a shard cannot commit without the node's copy.
+    pub(crate) fn is_copy_needed(&self, node_id: NodeId) -> bool {
+        self.assignments.iter().any(|entry| {
+            let is_stopped = entry.primary.is_none() || entry.backup.is_none() || entry.is_halted;
+            is_stopped && entry.complete.contains(&node_id)
+        })
     }
 
     /// Whether a restarted replica waits for the floors of all nodes.

@@ -99,6 +99,7 @@ pub struct ShardMap {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableDelta {
     pub base_version: u64,
+    /// The next version is then the `fork_version` of `recovery`.
     pub is_new_generation: bool,
     /// `None` removes the member.
     pub members: Vec<(NodeId, Option<Member>)>,
@@ -150,19 +151,19 @@ impl Table {
 
     /// Applies `delta` if it follows this version and refers to existing shards.
     pub fn apply_delta(&mut self, delta: &TableDelta) -> bool {
+        let version = match delta.recovery.as_ref().filter(|_| delta.is_new_generation) {
+            Some(recovery) => recovery.fork_version,
+            None => self.version.saturating_add(1),
+        };
         if delta.base_version != self.version
-            || self.version >= u64::MAX / 2
+            || !(self.version.saturating_add(1)..=u64::MAX / 2).contains(&version)
             || delta.controllers.as_deref().is_some_and(|list| !is_valid_controller_list(list))
             || delta.assignments.iter().any(|(shard, _)| self.get_assignment(*shard).is_none())
             || !delta.graphs.iter().all(|(_, graph)| self.shard_map.is_valid_graph(graph))
         {
             return false;
         }
-        self.version = if delta.is_new_generation {
-            self.get_next_generation_version()
-        } else {
-            self.version + 1
-        };
+        self.version = version;
         for (node_id, member) in &delta.members {
             match member {
                 Some(member) => self.members.insert(*node_id, member.clone()),

@@ -136,8 +136,7 @@ impl Storage {
                 }
             }
         }
-        let diverged_nodes = recovered.table.as_ref().map(|table| &table.recovery.diverged_nodes);
-        if diverged_nodes.is_some_and(|nodes| nodes.contains_key(&config.node_id)) {
+        if recovered.table.as_ref().is_some_and(|table| table.is_excluded(config.node_id)) {
             return Err(RecoveryError::Diverged);
         }
         for (shard, history) in histories {

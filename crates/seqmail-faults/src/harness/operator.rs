@@ -77,6 +77,7 @@ fn restart_diverged_nodes(testbed: &mut Testbed, status: &ClusterStatus) -> Resu
             let node = report.status.as_ref();
             node.is_some_and(|node| node.node_id == *node_id && node.table_version == table.version)
         });
+        let report = report.filter(|_| table.is_excluded(*node_id));
         if let Some(machine) = report.and_then(|node| testbed.cluster.find_machine(&node.address)) {
             testbed.log(format_args!("  restarting the diverged machine {machine}"));
             testbed.operator.wiped_machines.insert(machine);

@@ -12,8 +12,8 @@ pub(crate) struct TableChecker {
     tables: BTreeMap<u64, Table>,
     /// Outlives membership, because a table can name a replica that is no longer a member.
     machines: BTreeMap<NodeId, String>,
-    /// A generation need not continue from the last table of the previous one.
-    pub may_forget_tables: bool,
+    /// An operator has declared the newest table lost, so a generation may start from an earlier one.
+    pub may_branch: bool,
 }
 
 impl TableChecker {
@@ -40,12 +40,14 @@ impl TableChecker {
         );
         let older = self.tables.range(..version).next_back().map(|(_, older)| older);
         trace_changes(older, table);
-        let is_predecessor = |older: &&Table| {
-            !self.may_forget_tables || older.get_generation() == table.get_generation()
-        };
-        older.filter(is_predecessor).map_or(Ok(()), |older| check_succession(older, table))?;
-        let newer = self.tables.range(version..).next();
-        newer.map_or(Ok(()), |(_, newer)| check_succession(table, newer))?;
+        let newer = self.tables.range(version..).next().map(|(_, newer)| newer);
+        for (older, newer) in older.zip(Some(table)).into_iter().chain(Some(table).zip(newer)) {
+            if self.may_branch && older.get_generation() != newer.get_generation() {
+                check_succession(older, newer).or_else(|_| check_branch(older, newer))?;
+            } else {
+                check_succession(older, newer)?;
+            }
+        }
         self.tables.insert(version, table.clone());
         Ok(())
     }
@@ -110,6 +112,25 @@ fn check_succession(older: &Table, newer: &Table) -> Result<(), Violation> {
             is_valid,
             Placement,
             "versions {versions:?}, shard {shard}: {}, then {}",
+            describe_assignment(old),
+            describe_assignment(new)
+        );
+    }
+    Ok(())
+}
+
+/// A generation that does not continue from `older` shares no new epoch with it, and has a fork that
+/// leaves out each of its later commits.
+fn check_branch(older: &Table, newer: &Table) -> Result<(), Violation> {
+    for ((shard, old), new) in older.iter_assignments().zip(&newer.assignments) {
+        let is_valid = old.epoch < new.epoch
+            && (old.floor.epoch <= new.floor.epoch || new.find_excluding_fork(old.floor).is_some());
+        ensure!(
+            is_valid,
+            Placement,
+            "version {} hides its branch from version {} in shard {shard}: {}, then {}",
+            newer.version,
+            older.version,
             describe_assignment(old),
             describe_assignment(new)
         );

@@ -46,8 +46,22 @@ impl World {
 
     /// Returns a node, replica or controller member that is not repaired yet, if there is one.
     pub fn find_missing_redundancy(&self) -> Option<String> {
+        self.find_missing_redundancy_without(&BTreeSet::new())
+    }
+
+    /// The same for a cluster that continues while `absent_machines` are off.
+    pub(crate) fn find_missing_redundancy_without(
+        &self,
+        absent_machines: &BTreeSet<usize>,
+    ) -> Option<String> {
         let table = self.get_table();
         for index in self.iter_surviving_nodes() {
+            if absent_machines.contains(&self.get_machine(index)) {
+                if table.is_up(self.get_node_id(index)) {
+                    return Some(format!("absent node {index} is up"));
+                }
+                continue;
+            }
             let status = self.get_status(index);
             let is_current = |(is_joined, version)| is_joined && version == table.version;
             let progress = status.map(|status| (status.is_joined, status.table_version));

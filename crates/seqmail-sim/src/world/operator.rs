@@ -21,11 +21,14 @@ pub(super) struct Operator {
     is_enabled: bool,
     awaited_since: BTreeMap<NodeId, Instant>,
     declarations: BTreeMap<NodeId, OperationId>,
+    addresses_awaited_since: BTreeMap<String, Instant>,
+    /// No table ends these, so each is cancelled once it has taken effect.
+    address_declarations: BTreeMap<String, OperationId>,
 }
 
 impl World {
     /// With an operator, each destroyed machine that the cluster waits for is declared lost, and
-    /// each diverged node is restarted.
+    /// each excluded node is restarted.
     pub fn set_operator(&mut self, is_enabled: bool) {
         self.operator.is_enabled = is_enabled;
     }
@@ -43,9 +46,35 @@ impl World {
         }
     }
 
-    /// Call before a wrong declaration beside an old disk, which is beyond the guarantee.
-    pub fn allow_forgotten_tables(&mut self) {
-        self.environment.tables.may_forget_tables = true;
+    /// Declares the node's address lost, rightly or not, for as long as a controller member waits for it.
+    pub fn declare_address_lost(&mut self, node_index: usize) {
+        let address = self.nodes[node_index].address.clone();
+        if !self.operator.address_declarations.contains_key(&address) {
+            tracing::info!(us = self.get_time().0, "declares {address} lost");
+            let request = Administration::DeclareAddressLost { address: address.clone() };
+            let operation = (self.administrator)
+                .start_operation(&mut self.environment, |core| core.administer(request));
+            self.operator.address_declarations.insert(address, operation);
+        }
+    }
+
+    /// Returns the indexes of the nodes whose address a controller member waits for.
+    pub fn list_awaited_addresses(&self) -> BTreeSet<usize> {
+        let statuses = (0..self.nodes.len()).filter_map(|index| self.get_status(index));
+        let addresses: BTreeSet<_> = statuses.flat_map(|status| status.awaited_addresses).collect();
+        let nodes = self.nodes.iter().filter(|node| addresses.contains(&node.address));
+        nodes.map(|node| node.index).collect()
+    }
+
+    /// Processes that start later no longer have the node in their cluster file.
+    pub fn unlist_node(&mut self, node_index: usize) {
+        let address = &self.nodes[node_index].address;
+        self.environment.seed_addresses.retain(|other| other != address);
+    }
+
+    /// Call before a declaration of every machine that has the newest table.
+    pub fn allow_branches(&mut self) {
+        self.environment.tables.may_branch = true;
     }
 
     /// Stops repeating the declarations that the table does not show yet.
@@ -71,6 +100,7 @@ impl World {
 
     pub(super) fn run_operator(&mut self) -> Result<(), Violation> {
         self.check_disk_reports()?;
+        self.update_address_declarations();
         if !self.operator.is_enabled || self.environment.tables.get_newest().is_none() {
             return Ok(());
         }
@@ -86,12 +116,39 @@ impl World {
                 self.declare_lost(node_id);
             }
         }
-        let diverged = self.get_table().recovery.diverged_nodes.keys();
-        for node in diverged.filter_map(|node_id| self.find_node(*node_id)).collect::<Vec<_>>() {
+        let table = self.get_table();
+        let excluded = table.recovery.diverged_nodes.keys().filter(|id| table.is_excluded(**id));
+        for node in excluded.filter_map(|node_id| self.find_node(*node_id)).collect::<Vec<_>>() {
             self.inject(Fault::Kill(node))?;
             self.lift(&Fault::Kill(node))?;
         }
         Ok(())
+    }
+
+    fn update_address_declarations(&mut self) {
+        if self.destroyed_machines.is_empty() && self.operator.address_declarations.is_empty() {
+            return;
+        }
+        let (now, awaited) = (self.get_time(), self.list_awaited_addresses());
+        let is_awaited =
+            |address: &String| awaited.iter().any(|node| self.nodes[*node].address == *address);
+        self.operator.addresses_awaited_since.retain(|address, _| is_awaited(address));
+        self.operator.address_declarations.retain(|address, operation| {
+            if !is_awaited(address) {
+                self.administrator.cancel_operation(*operation);
+            }
+            is_awaited(address)
+        });
+        for node in awaited {
+            let address = self.nodes[node].address.clone();
+            if self.operator.is_enabled
+                && self.destroyed_machines.contains(&self.get_machine(node))
+                && now - *self.operator.addresses_awaited_since.entry(address).or_insert(now)
+                    >= REACTION_TIME
+            {
+                self.declare_address_lost(node);
+            }
+        }
     }
 
     /// Only a disk that has lost synced writes may be reported, and one alone costs no commit.

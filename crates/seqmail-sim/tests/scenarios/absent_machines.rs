@@ -331,7 +331,7 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
                 world.lift(&Fault::Kill(subject.primary))?;
                 world.lift(&Fault::Kill(subject.standby))?;
                 let backup_id = world.get_node_id(subject.backup);
-                world.allow_forgotten_tables();
+                world.allow_branches();
                 world.declare_lost(backup_id);
                 world.run_until("the shard continues", |world| {
                     let assignment = world.get_assignment(subject.shard);
@@ -412,9 +412,9 @@ fn partners_report_a_disk_that_has_lost_synced_writes() {
     }
 }
 
-/// The administrator has seen the loss in a table, and so does not declare it again.
+/// The lost machine is still a voter, and restarted members cannot tell how old their record of it is.
 #[test]
-fn declaration_survives_a_power_loss_just_after_its_commit() {
+fn declaration_is_requested_again_after_a_power_loss_just_after_its_commit() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 3),
         |world| {
@@ -426,6 +426,11 @@ fn declaration_survives_a_power_loss_just_after_its_commit() {
             world.run_until("the loss commits", |world| world.get_table().get_generation() > 0)?;
             world.cancel_declarations();
             world.inject_all([1, 2].map(Fault::PowerLoss))?;
+            world.lift_all()?;
+            assert_waits_for(world, 0)?;
+            assert_eq!(world.list_awaited_addresses(), [0].into());
+            world.declare_address_lost(0);
+            world.declare_lost(world.get_node_id(0));
             world.check_convergence()
         },
     );

@@ -6,6 +6,7 @@ mod clocks;
 mod disks;
 mod flow_control;
 mod forks;
+mod generations;
 mod handler_crashes;
 mod interleavings;
 mod isolation;

@@ -237,7 +237,16 @@ fn bit_flip_in_the_last_commit_before_a_total_power_loss_is_not_taken_for_a_torn
         world.run_for(millis(200))?;
         world.inject_all((0..5).map(Fault::PowerLoss))?;
         assert_eq!(world.corrupt_pattern(subject.backup, &STATE_PATTERN), 1);
-        assert_stopped_until_primary_returns(world, subject)
+        let backup_id = world.get_node_id(subject.backup);
+        let mut returning = (0..5).filter(|machine| *machine != subject.primary);
+        returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        assert_ne!(world.get_node_id(subject.backup), backup_id, "the damage is not detected");
+        // Three restarted voters of five wait for the primary, which may have a newer table.
+        world.start_read(0, subject.actor);
+        world.run_for(seconds(25))?;
+        assert!(!world.is_client_idle(0));
+        assert_eq!(world.list_awaited_nodes(), [world.get_node_id(subject.primary)].into());
+        world.check_convergence()
     });
 }
 

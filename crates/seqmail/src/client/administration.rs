@@ -16,9 +16,39 @@ impl ClusterStatus {
     /// [`Client::declare_lost`].
     pub fn list_awaited_nodes(&self) -> BTreeSet<NodeId> {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
-        let voters = statuses.clone().flat_map(|status| status.awaited_voters.iter().copied());
+        let voters = statuses.flat_map(|status| status.awaited_voters.iter().copied());
         let awaited = self.table.iter().flat_map(Table::list_awaited_nodes).chain(voters);
-        awaited.filter(|id| !statuses.clone().any(|status| status.node_id == *id)).collect()
+        let addresses = self.list_awaited_addresses();
+        let members = self.table.iter().flat_map(|table| &table.members);
+        let surveyed = members.filter(|(_, member)| addresses.contains(&member.address));
+        (awaited.chain(surveyed.map(|(node_id, _)| *node_id)))
+            .filter(|node_id| !self.has_answer_from(*node_id))
+            .collect()
+    }
+
+    pub fn has_answer_from(&self, node_id: NodeId) -> bool {
+        self.nodes.iter().flat_map(|node| &node.status).any(|status| status.node_id == node_id)
+    }
+
+    /// Returns the silent addresses that may have a newer table, while the controller waits for a
+    /// voter. Each must answer or be declared lost before it continues without that voter. One that
+    /// belongs to no member is passed to [`Client::declare_addresses_lost`].
+    pub fn list_awaited_addresses(&self) -> BTreeSet<String> {
+        let statuses = self.nodes.iter().flat_map(|node| &node.status);
+        let mut addresses: BTreeSet<_> =
+            statuses.flat_map(|status| status.awaited_addresses.iter().cloned()).collect();
+        let is_waiting = !addresses.is_empty();
+        let members = self.table.iter().flat_map(|table| table.members.values());
+        let member_addresses: BTreeSet<_> = members.map(|member| &member.address).collect();
+        for node in &self.nodes {
+            if node.status.is_some() {
+                addresses.remove(&node.address);
+            } else if is_waiting && !member_addresses.contains(&node.address) {
+                // The nodes may have started with an older cluster file than this client.
+                addresses.insert(node.address.clone());
+            }
+        }
+        addresses
     }
 
     /// Whether the node holds no replica and no controller vote, so that it can be stopped.
@@ -61,7 +91,8 @@ impl Client {
     }
 
     /// Says that the node's disk is gone for good, so that no shard and no election waits for it.
-    /// Returns once the table has recorded that, which it does only while the node is down.
+    /// Returns once the table has recorded that, which it does only while the node is down. An election
+    /// also waits for each of [`ClusterStatus::list_awaited_addresses`].
     ///
     /// If that is wrong and another disk is old, commits can be lost. The node then keeps them when
     /// it returns, and [`Client::audit`] reports them.
@@ -71,17 +102,15 @@ impl Client {
         if let Some(node_id) = node_ids.iter().find(|id| !table.members.contains_key(id)) {
             return Err(ClientError::UnknownNode(*node_id));
         }
-        // An election may need any one of them, so none waits for another.
-        let start = |&node_id| {
-            self.shared
-                .start_operation(|core| core.administer(Administration::DeclareLost { node_id }))
-        };
-        for operation in node_ids.iter().map(start).collect::<Vec<_>>() {
-            operation.wait_with(deadline, |core| {
-                describe_controller(core, &self.shared.seed_addresses)
-            })?;
-        }
-        Ok(())
+        // A restarted controller member does not rely on a loss that its own disk records.
+        let addresses = node_ids.iter().map(|node_id| table.members[node_id].address.clone());
+        self.declare_losses(node_ids, &addresses.collect::<Vec<_>>(), deadline)
+    }
+
+    /// Says that no intact disk is at these of [`ClusterStatus::list_awaited_addresses`]. Returns once
+    /// no controller member waits for them. Call it before [`Client::declare_lost`], which may need it.
+    pub fn declare_addresses_lost(&self, addresses: &[String]) -> Result<(), ClientError> {
+        self.declare_losses(&[], addresses, self.shared.start_deadline("declare_addresses_lost"))
     }
 
     /// Lets a drained node take replicas again.
@@ -107,6 +136,34 @@ impl Client {
             }
         })?;
         Ok(())
+    }
+
+    fn declare_losses(
+        &self,
+        node_ids: &[NodeId],
+        addresses: &[String],
+        deadline: Deadline,
+    ) -> Result<(), ClientError> {
+        // An election may need any one of them, so none waits for another.
+        let start = |request| self.shared.start_operation(|core| core.administer(request));
+        let _address_operations: Vec<_> = (addresses.iter().cloned())
+            .map(|address| start(Administration::DeclareAddressLost { address }))
+            .collect();
+        let node_operations: Vec<_> = node_ids
+            .iter()
+            .map(|&node_id| start(Administration::DeclareLost { node_id }))
+            .collect();
+        for operation in node_operations {
+            operation.wait_with(deadline, |core| {
+                describe_controller(core, &self.shared.seed_addresses)
+            })?;
+        }
+        self.poll_nodes(deadline, |_, answers| {
+            let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+            let mut awaited = statuses.flat_map(|status| &status.awaited_addresses);
+            let address = awaited.find(|address| addresses.contains(address))?;
+            Some(format!("a controller member still waits for {address}"))
+        })
     }
 
     /// Waits until the table shows the change.

@@ -49,6 +49,7 @@ impl Script {
             let voters = (index < durable_count).then(|| self.get_table().controllers.clone());
             let status = NodeStatus {
                 awaited_voters: Vec::new(),
+                awaited_addresses: Vec::new(),
                 has_lost_writes: false,
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,

@@ -1,0 +1,135 @@
+//! How a controller member continues without a lost voter, and what it does about other generations.
+
+use std::collections::VecDeque;
+
+use super::generation::{draw_generation, start_generation};
+use super::{Controller, recover_consensus};
+use crate::config::NodeConfig;
+use crate::consensus::Consensus;
+use crate::format::handshake::NodeHello;
+use crate::id::NodeId;
+use crate::link::Links;
+use crate::placement::gossip::TableCopy;
+use crate::placement::{Stored, Table, TableDelta, get_generation};
+use crate::time::Instant;
+
+impl Controller {
+    /// Omits the lost voters while the member waits only for other addresses.
+    pub fn list_awaited_voters(&self) -> Vec<NodeId> {
+        let mut voters = self.list_missing_voters();
+        if !self.list_awaited_addresses().is_empty() {
+            voters.retain(|voter| !self.lost_nodes.is_settled(*voter));
+        }
+        voters
+    }
+
+    pub fn list_awaited_addresses(&self) -> Vec<String> {
+        let addresses = self.lost_nodes.survey.get_silent_addresses();
+        if self.list_missing_voters().is_empty() { Vec::new() } else { addresses.to_vec() }
+    }
+
+    /// A dial of a replaced disk opens no link, so only its answer shows the new disk and its version.
+    pub fn handle_dial_answer(&mut self, tables: &TableCopy, address: String, hello: &NodeHello) {
+        if let Some(table) = tables.table.as_ref().filter(|_| self.consensus.is_some()) {
+            self.observe_version(hello.table_version, tables);
+            self.lost_nodes.declare_replaced(table, hello);
+            self.lost_nodes.survey.record_answer(address);
+        }
+    }
+
+    /// Keeps the member from campaigning behind `version`, unless the node rejects that table.
+    pub fn observe_version(&mut self, version: u64, tables: &TableCopy) {
+        let Some(consensus) = &mut self.consensus else { return };
+        let is_later = |version| get_generation(version) > tables.get_generation();
+        if !is_later(version) {
+            consensus.observe_version(version);
+        }
+        let versions = [self.unresolved_version, version].into_iter();
+        let unresolved = versions.filter(|&it| is_later(it) && !tables.is_rejected(it));
+        self.unresolved_version = unresolved.max().unwrap_or(0);
+        consensus.set_required_version(self.unresolved_version);
+    }
+
+    pub(super) fn update_lost_voters(
+        &mut self,
+        now: Instant,
+        tables: &TableCopy,
+        config: &NodeConfig,
+        links: &mut Links,
+    ) {
+        if self.consensus.is_none() {
+            return;
+        }
+        links.iter_links().for_each(|(_, link)| self.observe_version(link.table_version, tables));
+        let is_awaiting_voters = !self.list_missing_voters().is_empty();
+        let is_member = self.is_current_member();
+        let Some(consensus) = &mut self.consensus else { return };
+        consensus.handle_time(now);
+        let lost_voters = match is_member {
+            true => {
+                self.lost_nodes.update(now, tables, consensus, is_awaiting_voters, config, links)
+            }
+            false => Vec::new(),
+        };
+        consensus.set_lost_members(&lost_voters);
+    }
+
+    /// Makes the member blank if its log does not lead to the generation of `table`. That log may
+    /// conflict with the generation's, and a quorum has committed the generation without it.
+    pub(super) fn discard_superseded_log(
+        &mut self,
+        now: Instant,
+        table: &Table,
+        config: &NodeConfig,
+    ) {
+        let Some(consensus) = &self.consensus else { return };
+        let generation = table.get_generation();
+        let starts_generation = |delta: TableDelta| {
+            let version = delta.recovery.map_or(0, |recovery| recovery.fork_version);
+            delta.is_new_generation && get_generation(version) == generation
+        };
+        if consensus.get_state().is_some_and(|state| state.get_generation() < generation)
+            && !(consensus.iter_unapplied_commands())
+                .any(|command| TableDelta::decode_stored(&command).is_ok_and(starts_generation))
+        {
+            let mut blank =
+                recover_consensus(now, &[], table.version, config).expect("no entry is malformed");
+            blank.inherit_vote(consensus);
+            blank.request_checkpoint();
+            (self.consensus, self.unsynced) = (Some(blank), VecDeque::new());
+        }
+    }
+
+    /// Starts a generation after a commit that has relied on a lost voter, or above a rejected one.
+    pub(super) fn propose_generation(&mut self, config: &NodeConfig, tables: &TableCopy) {
+        let Some(consensus) = self.consensus.as_mut().filter(|member| member.can_propose()) else {
+            return;
+        };
+        let mut lost_voters = consensus.take_overruled_voters();
+        let Some(table) = consensus.get_state() else { return };
+        // A generation that an earlier run has started may have versions that this disk lacks.
+        if self.proposed_generation == Some(table.get_generation()) {
+            lost_voters.retain(|node_id| !table.is_lost(*node_id));
+        }
+        let rejected_generation = tables.get_rejected_generation();
+        if lost_voters.is_empty() && rejected_generation.is_none() {
+            return;
+        }
+        let previous = table.get_generation().max(rejected_generation.unwrap_or(0));
+        let generation = draw_generation(previous, config.incarnation.0);
+        let next = start_generation(table, generation, lost_voters);
+        let delta = table.compute_delta(&next).expect("a generation changes the table");
+        self.proposed_generation = Some(generation);
+        consensus.propose(delta.encode_stored());
+    }
+
+    /// A member that has missed its removal polls former voters, for which nothing waits.
+    fn is_current_member(&self) -> bool {
+        self.consensus.as_ref().is_some_and(|member| self.is_listed || member.has_current_log())
+    }
+
+    fn list_missing_voters(&self) -> Vec<NodeId> {
+        let member = self.consensus.as_ref().filter(|_| self.is_current_member());
+        member.map_or_else(Vec::new, Consensus::list_awaited_members)
+    }
+}

@@ -1,0 +1,254 @@
+//! Disks that return after the cluster has replaced, retired or declared machines.
+
+use seqmail_core::id::{ActorId, ShardId};
+use seqmail_core::placement::ShardHealth;
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+/// Has a client see a commit in every shard, so that the checkers notice any rollback.
+fn commit_to_every_shard(world: &mut World) -> Outcome {
+    let shards = (0..world.get_table().shard_map.shard_count).map(ShardId);
+    let mut route: Vec<ActorId> = shards.map(|shard| world.add_actor(shard)).collect();
+    route.push(world.get_client_actor(0));
+    let message = world.send(0, &route);
+    world.run_until("the first actor commits", |world| is_confirmed(world, message))?;
+    world.wait_until_delivered()
+}
+
+fn replace_disk(world: &mut World, node: usize) -> Outcome {
+    world.inject(Fault::PowerLoss(node))?;
+    world.wipe_disk(node);
+    world.lift(&Fault::PowerLoss(node))?;
+    world.wait_until_redundant()
+}
+
+fn declare_and_wait(world: &mut World, node: usize) -> Outcome {
+    let node_id = world.get_node_id(node);
+    world.declare_lost(node_id);
+    world.run_until("the loss is recorded", |world| world.get_table().is_lost(node_id))?;
+    world.run_for(seconds(1))
+}
+
+/// Node 0 has the old disk. A paused node may still believe that it leads.
+fn assert_no_election(world: &mut World) -> Outcome {
+    let has_elected = |world: &World| world.find_leader() == Some(0);
+    assert!(!world.run_for_at_most(seconds(8), has_elected)?);
+    Ok(())
+}
+
+#[test]
+fn old_disk_does_not_rely_on_a_loss_that_it_has_recorded() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 3),
+        |world| {
+            world.create_cluster()?;
+            world.inject(Fault::PowerLoss(2))?;
+            world.run_for(seconds(4))?;
+            world.inject(Fault::PowerLoss(1))?;
+            declare_and_wait(world, 1)?;
+            let copy = world.copy_disk(0);
+            world.wipe_disk(1);
+            world.lift(&Fault::PowerLoss(1))?;
+            commit_to_every_shard(world)?;
+            world.inject_all([0, 1].map(Fault::PowerLoss))?;
+            world.restore_disk(0, copy);
+            [0, 2].into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+            assert_no_election(world)?;
+            assert_eq!(world.list_awaited_addresses(), [1].into());
+            world.check_convergence()
+        },
+    );
+}
+
+/// Node 1 answers the old disk's dials under a new id, and then pauses.
+#[test]
+fn old_disk_does_not_take_a_repaired_peer_for_a_new_loss() {
+    for machine_count in [2, 3] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                world.create_cluster()?;
+                let copy = world.copy_disk(0);
+                if machine_count == 3 {
+                    world.add_node(2)?;
+                    world.wait_until_redundant()?;
+                }
+                replace_disk(world, 1)?;
+                replace_disk(world, 0)?;
+                commit_to_every_shard(world)?;
+                world.inject_all((2..machine_count).map(Fault::Pause))?;
+                world.inject(Fault::Kill(0))?;
+                world.restore_disk(0, copy);
+                world.lift(&Fault::Kill(0))?;
+                world.run_for(millis(5 + 5 * world.get_config().seed))?;
+                world.inject(Fault::Pause(1))?;
+                assert_no_election(world)?;
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+#[test]
+fn declaration_of_a_retired_voter_waits_for_the_machines_that_replaced_it() {
+    for is_drained in [true, false] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                world.create_cluster()?;
+                let (copy, retired_id) = (world.copy_disk(0), world.get_node_id(1));
+                if !is_drained {
+                    world.destroy_machine(1)?;
+                    declare_and_wait(world, 1)?;
+                }
+                (2..4).try_for_each(|machine| world.add_node(machine).map(drop))?;
+                world.wait_until_redundant()?;
+                if is_drained {
+                    world.inject(Fault::Drain(1))?;
+                    world.run_for(seconds(10))?;
+                    world.destroy_machine(1)?;
+                    world.wait_until_redundant()?;
+                }
+                commit_to_every_shard(world)?;
+                world.inject_all([0, 2, 3].map(Fault::PowerLoss))?;
+                world.restore_disk(0, copy);
+                world.lift(&Fault::PowerLoss(0))?;
+                world.run_for(seconds(2))?;
+                world.declare_lost(retired_id);
+                world.declare_address_lost(1);
+                assert_no_election(world)?;
+                assert_eq!(world.list_awaited_addresses(), [2, 3].into());
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+#[test]
+fn two_machines_that_were_each_declared_lost_continue_together() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            commit_to_every_shard(world)?;
+            world.allow_branches();
+            world.inject(Fault::PowerLoss(1))?;
+            declare_and_wait(world, 1)?;
+            world.inject(Fault::PowerLoss(0))?;
+            world.lift(&Fault::PowerLoss(1))?;
+            world.declare_lost(world.get_node_id(0));
+            world.run_until("node 1 has a generation too", |world| {
+                world.get_status(1).is_some_and(|status| status.table_version >= 1 << 32)
+            })?;
+            world.cancel_declarations();
+            world.check_convergence()?;
+            world.inject_all([0, 1].map(Fault::PowerLoss))?;
+            world.check_convergence()
+        },
+    );
+}
+
+/// Node 0 starts a generation on an old disk, after a wrong declaration. Alone it commits nothing.
+#[test]
+fn generation_without_commits_does_not_replace_a_history_with_commits() {
+    for machine_count in [2, 4] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                world.create_cluster()?;
+                let copy = world.copy_disk(0);
+                (2..machine_count).try_for_each(|machine| world.add_node(machine).map(drop))?;
+                world.restart_machine(1)?;
+                world.wait_until_redundant()?;
+                commit_to_every_shard(world)?;
+                world.inject_all((0..machine_count).map(Fault::PowerLoss))?;
+                world.restore_disk(0, copy);
+                world.lift(&Fault::PowerLoss(0))?;
+                world.run_for(seconds(2))?;
+                world.allow_branches();
+                world.declare_lost(world.get_node_id(1));
+                (2..machine_count).for_each(|node| world.declare_address_lost(node));
+                world.run_until("node 0 starts a generation", |world| {
+                    world.get_table().get_generation() > 0
+                })?;
+                let generation = world.get_table().get_generation();
+                world.run_for(seconds(1))?;
+                world.cancel_declarations();
+                world.check_convergence()?;
+                assert!(world.get_table().get_generation() > generation);
+                assert_eq!(world.get_table().recovery.diverged_nodes, [].into());
+                Ok(())
+            },
+        );
+    }
+}
+
+/// Nodes 1 and 2 lose power last, so they have uncommitted records of shards that continue without them.
+#[test]
+fn disks_that_return_after_a_declaration_or_an_empty_mount_resume_their_shards() {
+    for is_mount_empty in [false, true] {
+        assert_scenario(build_five_machines, |world| {
+            world.create_cluster()?;
+            let stopped = world.add_subject(|[primary, backup, _]| [primary, backup] == [1, 2]);
+            let continued = world.add_subject(|[primary, backup, _]| [primary, backup] == [2, 3]);
+            world.call_actor(stopped.actor)?;
+            world.call_actor(continued.actor)?;
+            world.inject(Fault::Pause(continued.backup))?;
+            let message = world.send(0, &[continued.actor, stopped.actor]);
+            world.run_load(millis(200))?;
+            world.inject_all((0..5).map(Fault::PowerLoss))?;
+            world.lift(&Fault::Pause(continued.backup))?;
+            [0, 3, 4].into_iter().try_for_each(|node| world.lift(&Fault::PowerLoss(node)))?;
+            let disks = [1, 2].map(|node| (node, world.get_node_id(node), world.copy_disk(node)));
+            for (node, node_id, _) in &disks {
+                if is_mount_empty {
+                    world.wipe_disk(*node);
+                    world.lift(&Fault::PowerLoss(*node))?;
+                } else {
+                    world.declare_lost(*node_id);
+                }
+            }
+            world.run_until("the other shards continue", |world| {
+                world.get_assignment(continued.shard).forks.len() > 1
+            })?;
+            world.run_for(seconds(3))?;
+            assert_eq!(world.get_assignment(stopped.shard).get_health(), ShardHealth::Stopped);
+            for (node, _, disk) in disks.clone() {
+                if is_mount_empty {
+                    world.inject(Fault::PowerLoss(node))?;
+                    world.restore_disk(node, disk);
+                }
+                world.lift(&Fault::PowerLoss(node))?;
+                world.run_for(seconds(5))?;
+            }
+            world.check_convergence()?;
+            assert!(is_confirmed(world, message) || world.list_attempts(message).is_empty());
+            assert!(!world.get_table().recovery.diverged_nodes.is_empty(), "no node had a tail");
+            assert!(disks.iter().all(|(node, node_id, _)| world.get_node_id(*node) == *node_id));
+            Ok(())
+        });
+    }
+}
+
+/// The table still lists the first disk, as lost, when that returns in place of the second.
+#[test]
+fn disk_that_is_mounted_late_replaces_the_empty_one_of_two_machines() {
+    for delay in [50, 400, 1000, 5000].map(millis) {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                world.create_cluster()?;
+                world.run_load(seconds(1))?;
+                world.inject_all([0, 1].map(Fault::PowerLoss))?;
+                let disk = world.copy_disk(1);
+                world.wipe_disk(1);
+                world.lift_all()?;
+                world.run_for(delay)?;
+                world.inject(Fault::PowerLoss(1))?;
+                world.restore_disk(1, disk);
+                world.check_convergence()
+            },
+        );
+    }
+}
