@@ -3,6 +3,7 @@
 //! Nodes form a ring in which neighbors are on different machines. A shard prefers its home, then
 //! the nodes in a short window after it, starting at an offset that differs from shard to shard.
 //! A lost node's shards therefore go to different successors, while each node has few partners.
+//! Where several neighbors are gone, as with a lost rack, their shards spread over the whole ring.
 
 use std::collections::BTreeMap;
 
@@ -82,8 +83,26 @@ impl Ring {
         get_machine(left) == get_machine(right)
     }
 
-    /// Iterates over all nodes in the shard's order of preference.
+    /// Iterates over all nodes in the shard's order of preference. A node can appear several times.
+    ///
+    /// The order is pseudorandom from the second ineligible machine on. Otherwise the first nodes
+    /// after a gap in the ring would get all of the gap's shards.
     pub fn iter_preferences(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
+        let mut first_ineligible = None;
+        let is_within_window = self.nodes.len() <= SCATTER_WIDTH + 1;
+        let nearby = self.iter_successors(shard, home).take_while(move |&node_id| {
+            is_within_window
+                || self.is_eligible(node_id)
+                || self.is_same_machine(*first_ineligible.get_or_insert(node_id), node_id)
+        });
+        let mut random = fastrand::Rng::with_seed(shard.0.into());
+        let node_count = self.nodes.len() as u32;
+        let scattered = (0..node_count).map(move |_| self.nodes[random.u32(..node_count) as usize]);
+        nearby.chain(scattered).chain(self.iter_successors(shard, home))
+    }
+
+    /// Iterates over the home, its window, and the rest of the ring.
+    fn iter_successors(&self, shard: ShardId, home: NodeId) -> impl Iterator<Item = NodeId> {
         let start = self.get_index(home).unwrap_or_default();
         let node_count = self.nodes.len();
         let width = SCATTER_WIDTH.min(node_count.saturating_sub(1));
@@ -177,6 +196,26 @@ mod tests {
         table.members.get_mut(&NodeId(id)).unwrap().is_up = is_up;
         table.controllers = Ring::new(table).choose_controllers(&table.controllers);
         table.controllers.iter().map(|node_id| node_id.0).collect()
+    }
+
+    #[test]
+    fn shards_of_a_lost_rack_spread_over_the_remaining_nodes() {
+        for (machine_count, lost_count) in [(12, 6), (32, 16), (40, 19), (200, 40)] {
+            let names: Vec<_> = (0..machine_count).map(|index| format!("m{index:03}")).collect();
+            let mut table = build_table(&Vec::from_iter(names.iter().map(String::as_str)));
+            table.members.values_mut().take(lost_count).for_each(|member| member.is_up = false);
+            let ring = Ring::new(&table);
+            let mut role_counts = BTreeMap::<_, usize>::new();
+            for (shard, assignment) in table.iter_assignments() {
+                for entry in ring.choose_replicas(shard, assignment.home, None).into_iter().zip(0..)
+                {
+                    *role_counts.entry(entry).or_default() += 1;
+                }
+            }
+            let mean_count = table.assignments.len() / (machine_count - lost_count);
+            let max_count = role_counts.into_values().max().unwrap();
+            assert!(max_count <= 2 * mean_count, "{max_count} on one of {machine_count} machines");
+        }
     }
 
     #[test]
