@@ -3,4 +3,5 @@
 //! A model has no clock: any enabled action may come next, which covers every value of every timeout.
 
 pub mod election;
+pub mod generations;
 pub mod recovery;

@@ -9,7 +9,7 @@
 mod controller;
 mod replication;
 mod state;
-mod tables;
+pub(crate) mod tables;
 #[cfg(test)]
 mod tests;
 
