@@ -18,7 +18,11 @@ two machines, so one of them stops the old disk. Only one of two voters that has
 committed without it. As a second defense, a generation without commits no longer replaces a history that has some
 (`bug-two-declarations-stop-cluster.md`).
 
+**Failed attempt.** The exemption first counted the voters. It ended during the joint membership that replaces the lost one, which has three, and the
+repair then waited for an unrelated absent machine. It now asks whether any quorum exists without the member.
+
 **Cost.** If members restart beside a lost disk while yet another machine is away, the cluster waits for that machine or its declaration.
 A power loss between a declaration and the voter's removal needs the declaration again. Nothing changes on the data path.
 
 **Test.** `old_disk_does_not_rely_on_a_loss_that_it_has_recorded` in `crates/seqmail-sim/tests/scenarios/generations.rs`, and the simulator's `--histories`.
+The `generations` model finds this loss without the survey, and two more faults with the earlier rules for generations.

@@ -42,12 +42,16 @@ impl HistorySchedule<'_> {
     fn run(&mut self) -> Result<(), Violation> {
         self.world.set_operator(true);
         self.world.create_cluster()?;
+        self.world.start_steps();
         self.world.set_load(true);
         for _ in 0..self.rng.usize(1..=2) {
             for _ in 0..self.rng.usize(1..=5) {
                 self.copy_disks();
                 self.inject_event()?;
                 self.wait_until_repaired()?;
+                // This bounds the backlog, and its reads tell the administrator of added machines.
+                self.world.wait_until_delivered()?;
+                self.world.set_load(true);
             }
             self.restore_old_disks()?;
             self.wait_until_repaired()?;

@@ -2,8 +2,8 @@
 
 use rayon::prelude::*;
 use seqmail_sim::{
-    Fault, Property, SeedReport, Violation, World, WorldConfig, run_long_form_seed, run_scenario,
-    run_seed, run_step_seed,
+    Fault, Property, SeedReport, Violation, World, WorldConfig, run_history_seed,
+    run_long_form_seed, run_scenario, run_seed, run_step_seed,
 };
 
 #[test]
@@ -19,6 +19,11 @@ fn step_actors_that_return_early_votes_keep_every_promise() {
 #[test]
 fn long_keys_and_payloads_keep_every_promise() {
     assert_seeds_pass(60, run_long_form_seed);
+}
+
+#[test]
+fn old_disks_after_long_histories_keep_every_promise() {
+    assert_seeds_pass(200, run_history_seed);
 }
 
 /// In this seed, the survivor's dials displace the new disk's link before each of its ticks.

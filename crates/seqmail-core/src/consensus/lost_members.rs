@@ -1,7 +1,5 @@
 //! Members whose disks are known to be gone, and the members that an election waits for.
 
-use std::collections::BTreeSet;
-
 use super::quorum::{Quorum, Support};
 use super::{Consensus, StateMachine};
 use crate::id::NodeId;
@@ -40,13 +38,12 @@ impl<S: StateMachine> Consensus<S> {
         std::mem::take(&mut self.overruled_voters)
     }
 
-    /// Returns the voters before and after any membership change that is in the log.
-    pub fn list_quorum_voters(&self) -> BTreeSet<NodeId> {
-        self.get_log().build_quorum([]).list_voters()
+    pub fn build_quorum_without_losses(&self) -> Quorum {
+        self.get_log().build_quorum([])
     }
 
     pub(super) fn list_silent_lost_voters(&self) -> Vec<NodeId> {
-        let voters = self.list_quorum_voters();
+        let voters = self.build_quorum_without_losses().list_voters();
         self.iter_silent_lost_members().filter(|member| voters.contains(member)).collect()
     }
 

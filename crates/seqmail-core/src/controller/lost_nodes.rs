@@ -67,13 +67,16 @@ impl LostNodes {
             let link = links.get_link(*node_id).filter(|link| link.get_hello().is_some());
             !table.is_lost(*node_id) && link.is_none_or(|link| is_foreign(link.table_version))
         });
-        let voters = consensus.list_quorum_voters();
+        let quorum = consensus.build_quorum_without_losses();
+        let voters = quorum.list_voters();
         // This includes a replaced disk that the table has forgotten before Raft has removed it.
         let is_lost = |voter: &NodeId| self.declared.contains(voter) || table.is_lost(*voter);
         let lost_voters: Vec<_> = voters.iter().copied().filter(is_lost).collect();
         let is_follower = consensus.get_leader().is_some() && !consensus.is_leader();
-        let is_required =
-            is_survey_required(config.node_id, consensus.is_recovering(), consensus.get_voters());
+        // Only the leader knows that no other member has applied a pending promotion.
+        let may_lack_voter = !consensus.is_leader() && voters.len() > consensus.get_voters().len();
+        let is_required = may_lack_voter
+            || is_survey_required(config.node_id, consensus.is_recovering(), &quorum);
         if is_required && !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
             for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
                 self.survey.declare_address(&member.address);

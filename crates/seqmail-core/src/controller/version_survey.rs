@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::config::NodeConfig;
+use crate::consensus::quorum::{Quorum, Support};
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::Table;
@@ -26,9 +27,11 @@ pub(super) struct VersionSurvey {
     next_contact_at: Instant,
 }
 
-/// Only one of two voters that has kept running knows by itself that nothing has committed without it.
-pub fn is_survey_required(node_id: NodeId, is_recovering: bool, voters: &[NodeId]) -> bool {
-    is_recovering || voters.len() != 2 || !voters.contains(&node_id)
+/// Only a member that has kept running, and that every quorum needs, knows by itself that nothing has
+/// committed without it. `quorum` has no lost voters.
+pub fn is_survey_required(node_id: NodeId, is_recovering: bool, quorum: &Quorum) -> bool {
+    let get_support = |voter| if voter == node_id { Support::Absent } else { Support::Confirmed };
+    is_recovering || quorum.is_reached(get_support)
 }
 
 /// Returns the addresses of the cluster file, of `voters`, and of all members that are neither lost

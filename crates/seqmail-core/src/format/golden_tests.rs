@@ -228,6 +228,7 @@ impl Listing {
             TableMessage::Request { known_version: 1 },
             TableMessage::Delta(build_delta().into()),
             TableMessage::Full(build_table().into()),
+            TableMessage::Rejected { version: 7 },
         ]);
         self.add_enum(&[
             ShardReport::Complete { position: END },

@@ -50,6 +50,10 @@ fn old_disk_does_not_rely_on_a_loss_that_it_has_recorded() {
             let copy = world.copy_disk(0);
             world.wipe_disk(1);
             world.lift(&Fault::PowerLoss(1))?;
+            world.run_until("the new disk has replaced the lost voter", |world| {
+                let voters = world.get_status(1).unwrap().controller_voters;
+                voters.len() == 2 && voters.contains(&world.get_node_id(1))
+            })?;
             commit_to_every_shard(world)?;
             world.inject_all([0, 1].map(Fault::PowerLoss))?;
             world.restore_disk(0, copy);
