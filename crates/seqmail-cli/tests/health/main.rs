@@ -30,6 +30,8 @@ fn main() -> ExitCode {
         recovery::awaited_machine_is_named_and_can_be_declared_lost,
         recovery::returned_machine_with_lost_commits_fails_the_cluster,
         recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
+        recovery::declaration_needs_every_silent_address_of_the_cluster_file,
+        recovery::one_node_of_a_running_machine_can_be_declared_lost,
         recovery::old_disk_is_reported_and_repaired,
     ]
 }

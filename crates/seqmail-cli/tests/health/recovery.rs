@@ -5,7 +5,7 @@ use std::process::Command;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use seqmail::testing::wait_until;
+use seqmail::testing::{allocate_address, wait_until};
 use seqmail::{Address, Client, ClusterFile};
 
 use crate::application::Module;
@@ -39,6 +39,48 @@ pub fn awaited_machine_is_named_and_can_be_declared_lost() {
     dashboard.wait_for_element("#events", &["host2", "declared lost"]);
     assert!(get_handled_count(&client) >= handled_count);
     assert!(client.audit().unwrap().is_balanced());
+}
+
+pub fn declaration_needs_every_silent_address_of_the_cluster_file() {
+    let mut workspace = Workspace::new(2);
+    drop(workspace.create_cluster());
+    workspace.nodes.fill_with(|| None);
+    let (path, added_address) = (workspace.get_path(workspace.cluster_path), allocate_address());
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(path, text.replace("addresses = [", &format!("addresses = [{added_address:?}, ")))
+        .unwrap();
+    workspace.start_node(0);
+    let command = format!("declare-lost {added_address} host1");
+    wait_until("status names both", || {
+        let output = workspace.run_command("status --json");
+        String::from_utf8_lossy(&output.stdout).contains(&command).then_some(())
+    });
+    wait_until("a declaration of one is refused", || {
+        let output = workspace.run_command("declare-lost host1 --timeout 5");
+        assert_eq!(output.status.code(), Some(1));
+        let expected = format!("may be at {added_address}");
+        String::from_utf8_lossy(&output.stderr).contains(&expected).then_some(())
+    });
+    wait_until("both are declared", || {
+        workspace.run_command(&command).status.success().then_some(())
+    });
+}
+
+pub fn one_node_of_a_running_machine_can_be_declared_lost() {
+    let mut workspace = Workspace::new(3);
+    let (client, address) = (workspace.create_cluster(), allocate_address());
+    let node = workspace.start_command(&format!(
+        "node --config config.toml --data-dir added --machine host0 --address {address}"
+    ));
+    let find_member = || {
+        let table = client.get_status().ok()?.table?;
+        table.members.values().find(|member| member.address == address).cloned()
+    };
+    wait_until("the node joins", find_member);
+    drop(node);
+    let output = workspace.run_command(&format!("declare-lost {address}"));
+    assert!(output.status.success(), "{output:?}");
+    wait_until("the table records the loss", || find_member().filter(|member| member.is_lost));
 }
 
 pub fn old_disk_is_reported_and_repaired() {

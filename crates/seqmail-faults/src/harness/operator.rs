@@ -89,10 +89,13 @@ fn restart_diverged_nodes(testbed: &mut Testbed, status: &ClusterStatus) -> Resu
 }
 
 fn declare_awaited_machine(testbed: &mut Testbed, status: &ClusterStatus) -> Result<()> {
-    let Some(machine) = testbed.operator.declarable_machine else { return Ok(()) };
-    let awaited = status.list_awaited_nodes().into_iter();
-    let node_ids: Vec<_> =
-        awaited.filter(|node_id| testbed.find_machine(*node_id) == Some(machine)).collect();
+    let is_declarable = |node_id: &NodeId| {
+        // A survey also waits for the machines that were lost before the last recovery.
+        testbed.table.members.get(node_id).is_some_and(|member| !member.is_up)
+            || (testbed.operator.declarable_machine)
+                .is_some_and(|machine| testbed.find_machine(*node_id) == Some(machine))
+    };
+    let node_ids: Vec<_> = status.list_awaited_nodes().into_iter().filter(is_declarable).collect();
     if node_ids.is_empty() {
         testbed.operator.awaited_since = None;
         return Ok(());
@@ -100,7 +103,7 @@ fn declare_awaited_machine(testbed: &mut Testbed, status: &ClusterStatus) -> Res
     if testbed.operator.awaited_since.get_or_insert_with(Instant::now).elapsed() < REACTION_TIME {
         return Ok(());
     }
-    testbed.log(format_args!("  declaring machine {machine} lost"));
+    testbed.log(format_args!("  declaring the nodes {node_ids:?} lost"));
     testbed.operator.declaration_count += 1;
     testbed.operator.awaited_since = None;
     match testbed.client.declare_lost(&node_ids) {
