@@ -195,13 +195,15 @@ impl GenerationModel {
             table = start_generation(&table, highest + step, lost_voters);
         }
         let mut commits = own.commits;
+        // A machine joins a history before it commits there.
+        let base = History::new(table.clone(), commits);
+        histories().all(|it| *it == base || self.accepts_table(Some(it), &base)).then_some(())?;
         if machines.len() >= 2 {
             set_voters(&mut table, machines.iter().map(|(_, it)| it.disk.node_id).collect());
             record_pair(&mut table);
             commits |= 1 << state.change_count;
         }
         let history = History::new(table, commits);
-        histories().all(|other| self.accepts_table(Some(other), &history)).then_some(())?;
         state.has_lost_commit |= commits != own.commits && own.commits != state.commits;
         state.commits |= commits;
         state.change_count += 1;

@@ -35,12 +35,10 @@ fn old_disk_after_replaced_and_retired_machines_loses_no_commit() {
     assert_safe(GenerationModel { max_change_count: 3, ..build_model(2, 4) });
 }
 
+/// With a third machine, a wrongly declared one can miss commits, which no rule can prevent.
 #[test]
-fn wrong_declarations_to_single_machines_lose_no_commit() {
-    for machine_count in [2, 3] {
-        let model = build_model(2, machine_count);
-        assert_safe(GenerationModel { has_wrong_declarations: true, ..model });
-    }
+fn wrong_declarations_on_two_machines_lose_no_commit() {
+    assert_safe(GenerationModel { has_wrong_declarations: true, ..build_model(2, 2) });
 }
 
 #[test]

@@ -25,6 +25,7 @@ pub const CLIENT_RESULTS_SURVIVE: &str = "a shard commits only with what a clien
 pub const CLIENT_RESULTS_ARE_STORED: &str = "a disk has what a client has seen";
 pub const DEPENDENCIES_SURVIVE: &str = "the recipient commits only what the sender's history has";
 pub const SHARDS_CONTINUE: &str = "every shard commits once nothing else can happen";
+pub const NO_DIVERGED_NODE_IS_NEEDED: &str = "no shard needs a node that has a lost commit";
 pub const DIVERGENCE_NEEDS_OLD_DISK: &str = "only an old disk makes a node diverge";
 pub const FORK_COMMITS: &str = "a shard commits its record after a fork";
 
@@ -293,6 +294,11 @@ impl Model for RecoveryModel {
             Property::always(DIVERGENCE_NEEDS_OLD_DISK, |_, state: &State| {
                 state.table.recovery.diverged_nodes.is_empty()
                     || state.disk_fault == DiskFault::Restored
+            }),
+            Property::always(NO_DIVERGED_NODE_IS_NEEDED, |_, state: &State| {
+                let mut divergences = state.table.recovery.diverged_nodes.iter();
+                !divergences
+                    .any(|(id, records)| records.has_lost_commit() && state.table.is_up(*id))
             }),
             // This shows that the bounds leave room for what is being checked.
             Property::sometimes(FORK_COMMITS, |_, state: &State| {

@@ -239,5 +239,5 @@ fn shard_whose_replicas_are_both_away_blocks_a_fork() {
     let before_evictions = [handle_message(3), Action::Replicate { node: 3, shard: RECIPIENT }];
     let before_rollback = [&before_evictions[..], &evict_node(4), &evict_node(3)].concat();
     let model = build_rollback_model([3, 4, 2], &before_rollback);
-    assert_rules_needed(&model, &[Defect::ShardsConfirmedSeparately], SHARDS_CONTINUE);
+    assert_rules_needed(&model, &[Defect::ShardsConfirmedSeparately], NO_DIVERGED_NODE_IS_NEEDED);
 }
