@@ -3,7 +3,7 @@
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
-    from seqmail._native import Address, PendingSend
+    from seqmail._native import Address, PendingRequest, PendingSend
 
 
 class SeqmailError(Exception):
@@ -49,13 +49,17 @@ class FencedError(ClientError):
 class UnknownOutcomeError(ClientError):
     """A message may have been accepted, or may still be, so do not send it again.
 
-    After a timeout, call `pending.wait()`. After another cause, connect again and call
-    `Client.get_accepted_count`.
+    After a timeout, call `pending.wait()`, which for a request returns the reply. After another
+    cause, connect again and call `Client.get_accepted_count`.
     """
 
-    def __init__(self, message: str, pending: "PendingSend") -> None:
+    def __init__(self, message: str, pending: "PendingSend | PendingRequest") -> None:
         super().__init__(message)
         self.pending = pending
+
+
+class MissingReplyError(UnknownOutcomeError):
+    """A request was accepted and is handled exactly once, but its reply has not arrived."""
 
 
 def build_refused_error(refusals: "list[tuple[Address, str, bool]]") -> RefusedError:

@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, PoisonError};
+use std::time::{Duration, Instant};
 
+use pyo3::PyClass;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
-use seqmail::{ActorFault, ActorId, ClientError, ClusterFile};
+use seqmail::{ActorFault, ActorId, ClientError, ClusterFile, SendMode};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
@@ -14,7 +16,8 @@ use crate::errors::{SeqmailError, convert_client_error, convert_error};
 use crate::format::Format;
 use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
-use crate::pending::{PendingRequest, PendingSend, Received};
+use crate::pending::{PendingRequest, PendingSend, Received, check_signals};
+use crate::process_local::ProcessLocal;
 use crate::state::ActorState;
 use crate::topology::Graph;
 
@@ -25,7 +28,9 @@ use crate::topology::Graph;
 #[pyclass(module = "seqmail", frozen)]
 pub struct Client {
     /// `None` once it is closed.
-    client: Mutex<Option<Arc<seqmail::Client>>>,
+    client: ProcessLocal<Mutex<Option<Arc<seqmail::Client>>>>,
+    /// False for `Run.client`, whose connection the launch keeps using.
+    is_owner: bool,
     registry: Arc<Registry>,
 }
 
@@ -49,7 +54,7 @@ impl Client {
         })?;
         let client = client.map_err(convert_client_error)?;
         client.set_timeout(timeout);
-        Ok(Self::new(Arc::new(client), registry.clone()))
+        Ok(Self { is_owner: true, ..Self::new(Arc::new(client), registry.clone()) })
     }
 
     /// The address that handlers see as the sender, or `None` without a name.
@@ -73,18 +78,16 @@ impl Client {
     /// Returns once `message` is accepted: durable on two machines, and certain to be handled
     /// exactly once, after this client's earlier messages to `recipient`.
     fn send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<()> {
-        self.start_send(recipient, message)?.wait(message.py(), None)
+        PendingSend::wait(&self.queue_send(recipient, message, SendMode::Blocking)?, None)
     }
 
     /// Queues `message` without waiting for its outcome. Blocks while 8 MiB are unresolved.
-    fn start_send(&self, recipient: Address, message: &Bound<'_, PyAny>) -> PyResult<PendingSend> {
-        let (Address(recipient), py) = (recipient, message.py());
-        let payload = self.registry.encode_message(recipient.group, message)?;
-        let send = self.call(py, |client| {
-            client.check_sends_enabled()?;
-            Ok(client.start_send_to(recipient, &payload[..]))
-        })?;
-        Ok(PendingSend { send, recipient })
+    fn start_send<'py>(
+        &self,
+        recipient: Address,
+        message: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PendingSend>> {
+        self.queue_send(recipient, message, SendMode::Pipelined)
     }
 
     /// Sends `message` to the recipient's `handle_request`, and returns the reply.
@@ -93,36 +96,32 @@ impl Client {
         recipient: Address,
         message: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
-        self.start_request(recipient, message)?.wait(message.py())
+        PendingRequest::wait(&self.queue_request(recipient, message, SendMode::Blocking)?)
     }
 
     /// Like `request`, without waiting.
-    fn start_request(
+    fn start_request<'py>(
         &self,
         recipient: Address,
-        message: &Bound<'_, PyAny>,
-    ) -> PyResult<PendingRequest> {
-        let Address(recipient) = recipient;
-        self.registry.check_request_handler(recipient.group)?;
-        let body = Format::Pickle.encode(message)?.read(<[u8]>::to_vec);
-        let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
-        let request = self.call(message.py(), |client| {
-            Ok(client.start_request_to::<[u8], _, _>(recipient, build_message))
-        })?;
-        Ok(PendingRequest { request, recipient })
+        message: &Bound<'py, PyAny>,
+    ) -> PyResult<Bound<'py, PendingRequest>> {
+        self.queue_request(recipient, message, SendMode::Pipelined)
     }
 
     /// Returns the next message to this client's name, such as an output of `Context.emit`. The
     /// name's next client gets it again unless it was acknowledged.
     fn receive(&self, py: Python<'_>) -> PyResult<Received> {
-        self.call(py, seqmail::Client::receive).map(Received)
+        self.take_message(py, None)?.map_err(convert_client_error)
     }
 
     /// Like `receive`, but returns `None` after `timeout` seconds.
     #[pyo3(signature = (timeout = 0.0))]
     fn poll(&self, py: Python<'_>, timeout: f64) -> PyResult<Option<Received>> {
         let timeout = convert_seconds("timeout", timeout)?;
-        Ok(self.call(py, |client| client.receive_timeout(timeout))?.map(Received))
+        match self.take_message(py, Some(timeout))? {
+            Err(ClientError::Timeout { .. }) => Ok(None),
+            result => result.map(Some).map_err(convert_client_error),
+        }
     }
 
     /// Removes the received messages up to `number` from the durable inbox. Without `wait`, they
@@ -149,7 +148,7 @@ impl Client {
         self.read_actors(keys.py(), extract_group(actor_type)?, &extract_keys(keys)?)
     }
 
-    /// Returns how many messages to `recipient` this name has ever had accepted.
+    /// Returns how many sends and requests to `recipient` this name has ever had accepted.
     fn get_accepted_count(&self, py: Python<'_>, recipient: Address) -> PyResult<u64> {
         self.call(py, |client| client.get_accepted_count(recipient.0))
     }
@@ -169,12 +168,13 @@ impl Client {
         let sends: Vec<_> = self.call(reduction.py(), |client| {
             client.check_sends_enabled()?;
             let start_send = |(recipient, payload): (_, &[u8])| PendingSend {
-                send: client.start_send_to(recipient, payload),
+                send: ProcessLocal::new(client.start_send_to(recipient, payload)),
                 recipient,
             };
             Ok(plan.iter_messages().map(start_send).collect())
         })?;
-        sends.iter().try_for_each(|send| send.wait(reduction.py(), None))
+        (sends.into_iter())
+            .try_for_each(|send| PendingSend::wait(&Bound::new(reduction.py(), send)?, None))
     }
 
     /// Places the actors of `actor_type` so that neighbors share a node. `edges` is a
@@ -283,8 +283,13 @@ impl Client {
 
     /// Waits up to a second for unresolved sends and acknowledgements, and disconnects.
     fn close(&self, py: Python<'_>) {
-        let client = self.client.lock().unwrap_or_else(PoisonError::into_inner).take();
-        py.detach(|| drop(client));
+        let Ok(client) = self.client.get() else { return };
+        let client = client.lock().unwrap_or_else(PoisonError::into_inner).take();
+        py.detach(|| {
+            if let Some(client) = client.filter(|_| self.is_owner) {
+                client.close();
+            }
+        });
     }
 
     fn __enter__(this: Py<Self>) -> Py<Self> {
@@ -299,11 +304,11 @@ impl Client {
 
 impl Client {
     pub fn new(client: Arc<seqmail::Client>, registry: Arc<Registry>) -> Self {
-        Self { client: Mutex::new(Some(client)), registry }
+        Self { client: ProcessLocal::new(Mutex::new(Some(client))), is_owner: false, registry }
     }
 
     fn get_client(&self) -> PyResult<Arc<seqmail::Client>> {
-        let client = self.client.lock().unwrap_or_else(PoisonError::into_inner).clone();
+        let client = self.client.get()?.lock().unwrap_or_else(PoisonError::into_inner).clone();
         client.ok_or(ClientError::Closed).map_err(convert_client_error)
     }
 
@@ -314,6 +319,67 @@ impl Client {
     ) -> PyResult<R> {
         let client = self.get_client()?;
         run_blocking(py, move || call(&client))?.map_err(convert_client_error)
+    }
+
+    fn queue_send<'py>(
+        &self,
+        Address(recipient): Address,
+        message: &Bound<'py, PyAny>,
+        mode: SendMode,
+    ) -> PyResult<Bound<'py, PendingSend>> {
+        let payload = self.registry.encode_message(recipient.group, message)?;
+        self.start_pending_call(message.py(), |client| {
+            client.check_sends_enabled()?;
+            let send = client.start_send_with_mode(recipient, &payload[..], mode);
+            Ok(PendingSend { send: ProcessLocal::new(send), recipient })
+        })
+    }
+
+    fn queue_request<'py>(
+        &self,
+        Address(recipient): Address,
+        message: &Bound<'py, PyAny>,
+        mode: SendMode,
+    ) -> PyResult<Bound<'py, PendingRequest>> {
+        self.registry.check_request_handler(recipient.group)?;
+        let body = Format::Pickle.encode(message)?.read(<[u8]>::to_vec);
+        let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
+        self.start_pending_call(message.py(), |client| {
+            let request =
+                client.start_request_with_mode::<[u8], _, _>(recipient, build_message, mode);
+            Ok(PendingRequest { request: ProcessLocal::new(request), recipient })
+        })
+    }
+
+    /// An interrupt gets the result of `start` as `pending`, which tells whether it was sent.
+    fn start_pending_call<'py, P: PyClass + Into<PyClassInitializer<P>> + Send>(
+        &self,
+        py: Python<'py>,
+        start: impl FnOnce(&seqmail::Client) -> Result<P, ClientError> + Send,
+    ) -> PyResult<Bound<'py, P>> {
+        let (client, mut pending) = (self.get_client()?, Err(ClientError::Interrupted));
+        let signal_result = run_blocking(py, || pending = start(&client));
+        let pending = Bound::new(py, pending.map_err(convert_client_error)?)?;
+        check_signals(pending.as_any(), signal_result).map(|()| pending)
+    }
+
+    /// Takes the message only after the signal handlers have run, and keeps the interpreter's lock
+    /// from then on. Their exception would otherwise replace it.
+    fn take_message(
+        &self,
+        py: Python<'_>,
+        timeout: Option<Duration>,
+    ) -> PyResult<Result<Received, ClientError>> {
+        let (client, start) = (self.get_client()?, Instant::now());
+        loop {
+            if let Err(error) = run_blocking(py, || client.wait_until_receivable(start, timeout))? {
+                return Ok(Err(error));
+            }
+            py.check_signals()?;
+            if let Some(message) = client.try_receive() {
+                return Ok(Ok(Received(message)));
+            }
+        }
     }
 
     fn read_actors(

@@ -11,11 +11,16 @@ mod exceptions {
     pyo3::import_exception!(seqmail._errors, ClientError);
     pyo3::import_exception!(seqmail._errors, ClientTimeoutError);
     pyo3::import_exception!(seqmail._errors, FencedError);
+    pyo3::import_exception!(seqmail._errors, MissingReplyError);
+    pyo3::import_exception!(seqmail._errors, RefusedError);
     pyo3::import_exception!(seqmail._errors, StateError);
     pyo3::import_exception!(seqmail._errors, UnknownOutcomeError);
 }
 
-pub use exceptions::{SeqmailError, StateError, UnknownOutcomeError};
+pub use exceptions::{
+    ClientError as ClientException, MissingReplyError, RefusedError, SeqmailError, StateError,
+    UnknownOutcomeError,
+};
 
 pub fn convert_client_error(error: ClientError) -> PyErr {
     let message = error.to_string();

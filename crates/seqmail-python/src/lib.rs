@@ -19,6 +19,7 @@ mod local_cluster;
 mod message;
 mod pause_hook;
 mod pending;
+mod process_local;
 mod reduction;
 mod run;
 mod state;

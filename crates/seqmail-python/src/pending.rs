@@ -1,17 +1,21 @@
 //! The results of client calls that complete later.
 
 use pyo3::prelude::*;
-use seqmail::{ActorId, RequestError, SendFailure};
+use seqmail::{ActorId, ClientError, RequestError, SendFailure};
 
 use crate::address::Address;
-use crate::errors::{UnknownOutcomeError, convert_client_error, convert_refusals};
+use crate::errors::{
+    ClientException, MissingReplyError, RefusedError, UnknownOutcomeError, convert_client_error,
+    convert_refusals,
+};
 use crate::format::Format;
 use crate::interpreter::{convert_seconds, run_blocking};
+use crate::process_local::ProcessLocal;
 
 /// A send that has been started. Dropping it does not cancel the send.
 #[pyclass(module = "seqmail", frozen)]
 pub struct PendingSend {
-    pub send: seqmail::PendingSend,
+    pub send: ProcessLocal<seqmail::PendingSend>,
     pub recipient: ActorId,
 }
 
@@ -19,36 +23,43 @@ pub struct PendingSend {
 impl PendingSend {
     /// Returns once the message is accepted. It can be called again.
     #[pyo3(signature = (timeout = None))]
-    pub fn wait(&self, py: Python<'_>, timeout: Option<f64>) -> PyResult<()> {
+    pub fn wait(this: &Bound<'_, Self>, timeout: Option<f64>) -> PyResult<()> {
         let timeout = timeout.map(|seconds| convert_seconds("timeout", seconds)).transpose()?;
-        let wait =
-            || timeout.map_or_else(|| self.send.wait(), |limit| self.send.wait_timeout(limit));
-        run_blocking(py, wait)?.map_err(|failure| convert_failure(py, self.recipient, failure))
+        let (send, recipient) = (this.get().send.get()?, this.get().recipient);
+        let result = run_blocking(this.py(), || send.peek_outcome(timeout)).and_then(|outcome| {
+            outcome.map_err(|failure| convert_failure(this, recipient, failure))
+        });
+        deliver_outcome(this, send, result)
     }
 
     /// Whether the outcome has arrived, so that `wait` does not block.
     #[getter]
-    fn is_resolved(&self) -> bool {
-        self.send.is_resolved()
+    fn is_resolved(&self) -> PyResult<bool> {
+        Ok(self.send.get()?.is_resolved())
     }
 }
 
 /// A request that has been started. Dropping it discards the reply.
 #[pyclass(module = "seqmail", frozen)]
 pub struct PendingRequest {
-    pub request: seqmail::PendingRequest<[u8]>,
+    pub request: ProcessLocal<seqmail::PendingRequest<[u8]>>,
     pub recipient: ActorId,
 }
 
 #[pymethods]
 impl PendingRequest {
     /// Returns the reply. It can be called again after a timeout.
-    pub fn wait<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyAny>> {
-        match run_blocking(py, || self.request.wait_for_message())? {
+    pub fn wait<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let (py, request, recipient) = (this.py(), this.get().request.get()?, this.get().recipient);
+        let result = run_blocking(py, || request.peek_reply()).and_then(|reply| match reply {
             Ok(reply) => Format::Pickle.decode(py, &reply.payload),
-            Err(RequestError::Send(failure)) => Err(convert_failure(py, self.recipient, failure)),
-            Err(RequestError::Reply(error)) => Err(convert_client_error(error)),
-        }
+            Err(RequestError::Send(failure)) => Err(convert_failure(this, recipient, failure)),
+            Err(ref error @ RequestError::Reply(ref cause)) => {
+                let error = MissingReplyError::new_err((error.to_string(), this.clone().unbind()));
+                Err(add_cause(py, error, cause.clone()))
+            }
+        });
+        deliver_outcome(this, request.get_send(), result)
     }
 }
 
@@ -76,15 +87,45 @@ impl Received {
     }
 }
 
-fn convert_failure(py: Python<'_>, recipient: ActorId, failure: SendFailure) -> PyErr {
-    let message = failure.to_string();
+/// Runs the handlers of the signals that are due, and gives their exception the attribute
+/// `pending`. The interpreter would run them right after the call, and discard its result.
+pub fn check_signals<T>(pending: &Bound<'_, PyAny>, result: PyResult<T>) -> PyResult<T> {
+    let py = pending.py();
+    py.check_signals().and(result).inspect_err(|error| {
+        if !error.is_instance_of::<ClientException>(py) && !error.is_instance_of::<RefusedError>(py)
+        {
+            // An immutable exception is still better than the error of this assignment.
+            let _ = error.value(py).setattr("pending", pending);
+        }
+    })
+}
+
+/// A refusal counts as seen only if it is the exception that the caller gets.
+fn deliver_outcome<T>(
+    pending: &Bound<'_, PyAny>,
+    send: &seqmail::PendingSend,
+    result: PyResult<T>,
+) -> PyResult<T> {
+    check_signals(pending, result).inspect_err(|error| {
+        if error.is_instance_of::<RefusedError>(pending.py()) {
+            send.acknowledge_refusal();
+        }
+    })
+}
+
+fn convert_failure(pending: &Bound<'_, PyAny>, recipient: ActorId, failure: SendFailure) -> PyErr {
+    let (py, message) = (pending.py(), failure.to_string());
     match failure {
         SendFailure::Refused(error) => convert_refusals(py, &[(recipient, error)]),
+        SendFailure::NotSent(ClientError::Interrupted) => ClientException::new_err(message),
         SendFailure::NotSent(error) => convert_client_error(error),
-        SendFailure::Unknown(send, cause) => {
-            let error = UnknownOutcomeError::new_err((message, PendingSend { send, recipient }));
-            error.set_cause(py, Some(convert_client_error(cause)));
-            error
+        SendFailure::Unknown(_, cause) => {
+            add_cause(py, UnknownOutcomeError::new_err((message, pending.clone().unbind())), cause)
         }
     }
+}
+
+fn add_cause(py: Python<'_>, error: PyErr, cause: ClientError) -> PyErr {
+    error.set_cause(py, Some(convert_client_error(cause)));
+    error
 }

@@ -58,7 +58,7 @@ pub use app::{App, RegistrationError};
 pub use checkpoint::{Checkpoint, CheckpointError};
 pub use client::{
     CallRecorder, Client, ClientError, ClusterStatus, GraphError, NodeReport, PendingRequest,
-    PendingSend, Received, RequestError, SendFailure, run_interruptibly,
+    PendingSend, Received, RequestError, SendFailure, SendMode, run_interruptibly,
 };
 pub use cluster_file::{ClusterFile, ClusterFileError};
 pub use code::{Code, CodeUpgrade};

@@ -128,6 +128,10 @@ impl SendQueue {
         send_id
     }
 
+    pub fn get_unseen_refusal(&self, recipient: ActorId) -> Option<SendError> {
+        self.unseen_refusals.get(&recipient).map(|(_, error)| *error)
+    }
+
     pub fn acknowledge_refusal(&mut self, recipient: ActorId, send_id: SendId) {
         if self.unseen_refusals.get(&recipient).is_some_and(|(first, _)| *first <= send_id) {
             self.unseen_refusals.remove(&recipient);

@@ -65,6 +65,12 @@ impl ClientCore {
         self.session.as_ref().is_some_and(|session| session.unapproved_predecessor.is_some())
     }
 
+    /// Returns the error with which a send to `recipient` is refused at once, because the
+    /// application has not seen an earlier refusal.
+    pub fn get_unseen_refusal(&self, recipient: ActorId) -> Option<SendError> {
+        self.session.as_ref()?.sends.get_unseen_refusal(recipient)
+    }
+
     /// Applies only to the session that held the name before this call.
     pub fn approve_takeover(&mut self) {
         self.session.iter_mut().for_each(Session::approve_takeover);

@@ -3,7 +3,7 @@
 use std::io;
 use std::mem;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, PoisonError, TryLockError};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -18,6 +18,7 @@ use seqmail_core::time;
 use super::diagnosis::describe_shards;
 use super::fence::{Fence, find_fence};
 use super::inbox::Inbox;
+use super::refusals::UnseenRefusals;
 use super::request::Replies;
 use super::send::SendSlot;
 use super::{Client, ClientError, interrupt};
@@ -41,6 +42,8 @@ pub(super) struct State {
     pub timeout: Duration,
     pub backpressure_timeout: Duration,
     pub pending_sends: FxHashMap<SendId, Arc<SendSlot>>,
+    pub started_send_count: u64,
+    pub unseen_refusals: UnseenRefusals,
     pub inbox: Inbox,
     pub replies: Replies,
     /// Whether the session has ever been opened.
@@ -91,6 +94,8 @@ pub(super) fn start_driver(
         timeout: Client::DEFAULT_TIMEOUT,
         backpressure_timeout: Client::DEFAULT_BACKPRESSURE_TIMEOUT,
         pending_sends: FxHashMap::default(),
+        started_send_count: 0,
+        unseen_refusals: UnseenRefusals::default(),
         inbox: Inbox::default(),
         replies: Replies::new(RequestId::generate()?),
         is_open: false,
@@ -123,6 +128,14 @@ impl Shared {
     /// Ignores poisoning, so that callers can read `stop_reason` after a panic of the thread.
     pub fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn try_lock(&self) -> Option<MutexGuard<'_, State>> {
+        match self.state.try_lock() {
+            Ok(state) => Some(state),
+            Err(TryLockError::Poisoned(error)) => Some(error.into_inner()),
+            Err(TryLockError::WouldBlock) => None,
+        }
     }
 
     pub fn start_deadline(&self, operation: &'static str) -> Deadline {
@@ -201,12 +214,7 @@ impl Shared {
         let mut state = self.lock();
         let mut deadline = None;
         loop {
-            if let Some(error) = state.session_error.clone().map(ClientError::from) {
-                return Err(error);
-            }
-            if let Some(reason) = &state.stop_reason {
-                return Err(reason.clone());
-            }
+            state.check_session()?;
             if state.core.has_send_capacity() {
                 return Ok(state);
             }
@@ -299,11 +307,17 @@ impl State {
         self.core.set_backpressure_timeout(self.backpressure_timeout.min(self.timeout / 2));
     }
 
+    /// Fails once the client can no longer send or receive.
+    pub fn check_session(&self) -> Result<(), ClientError> {
+        let session_error = self.session_error.clone().map(ClientError::from);
+        session_error.or_else(|| self.stop_reason.clone()).map_or(Ok(()), Err)
+    }
+
     fn handle_event(&mut self, event: Event) {
         match event {
             Event::SendResolved { send_id, outcome, .. } => {
                 let slot = self.pending_sends.remove(&send_id).expect("each send has a slot");
-                slot.outcome.set(outcome).expect("a send is resolved once");
+                self.resolve_send(&slot, send_id, outcome);
             }
             Event::Completed { operation_id, result } => {
                 self.results.insert(operation_id, result);
@@ -326,6 +340,10 @@ impl State {
 impl Deadline {
     pub fn new(operation: &'static str, timeout: Duration) -> Self {
         Self { operation, timeout, start: Instant::now() }
+    }
+
+    pub fn with_start(self, start: Instant) -> Self {
+        Self { start, ..self }
     }
 
     pub fn get_remaining(&self) -> Duration {

@@ -10,7 +10,8 @@ use crate::{ActorId, CodecError, NodeId, SendError};
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[non_exhaustive]
 pub enum ClientError {
-    /// `cause` names the shards or nodes that the call was waiting for. The call can be repeated.
+    /// `cause` names the shards or nodes that the call was waiting for. The call can be repeated,
+    /// unless this is inside a [`SendFailure`] or a [`RequestError`].
     #[error("{operation} timed out after {timeout:?}: {cause}")]
     Timeout { operation: &'static str, timeout: Duration, cause: String },
     /// The node has another key, cluster id, format or application. Retrying does not help.
@@ -51,7 +52,7 @@ pub enum ClientError {
         required_count: usize,
         purpose: &'static str,
     },
-    /// See [`run_interruptibly`](crate::run_interruptibly). The call can be repeated.
+    /// See [`run_interruptibly`](crate::run_interruptibly). It has the consequences of a timeout.
     #[error("the call was interrupted")]
     Interrupted,
     #[error("the client is closed")]
@@ -80,7 +81,9 @@ pub enum SendFailure {
 pub enum RequestError {
     #[error(transparent)]
     Send(#[from] SendFailure),
-    #[error("the request was accepted, and has no usable reply: {0}")]
+    /// The request is handled exactly once, so a new one would be handled too. After a timeout,
+    /// [`PendingRequest::wait`](crate::PendingRequest::wait) can be called again.
+    #[error("the request was accepted, so do not send it again, and has no usable reply: {0}")]
     Reply(ClientError),
 }
 

@@ -1,7 +1,7 @@
 //! Incoming messages: replies and the outputs of `Context::emit`.
 
 use std::collections::VecDeque;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use seqmail_core::client::IncomingMessage;
@@ -42,18 +42,40 @@ impl Client {
     /// acknowledged. Delivery pauses while several MiB are unacknowledged.
     pub fn receive(&self) -> Result<Received, ClientError> {
         let deadline = self.shared.start_deadline("receive");
-        let result = self.shared.wait_on_session(deadline, |state| state.inbox.queue.pop_front());
-        let actor = self.get_id().ok_or(ClientError::Anonymous)?;
-        result.map_err(|error| self.shared.explain_missing_message(error, actor))
+        (self.wait_on_queue(deadline, VecDeque::pop_front))
+            .map_err(|error| self.explain_empty_queue(error))
     }
 
     /// Like [`Client::receive`], but returns `None` after `timeout`, which can be zero.
     pub fn receive_timeout(&self, timeout: Duration) -> Result<Option<Received>, ClientError> {
         let deadline = Deadline::new("receive", timeout);
-        match self.shared.wait_on_session(deadline, |state| state.inbox.queue.pop_front()) {
+        match self.wait_on_queue(deadline, VecDeque::pop_front) {
             Err(ClientError::Timeout { .. }) => Ok(None),
             result => result.map(Some),
         }
+    }
+
+    /// Waits as [`Client::receive`] does, and leaves the message for [`Client::try_receive`]. A
+    /// language binding handles its interrupts in between, so that they lose no message.
+    ///
+    /// `timeout`, by default the client's, counts from `start`.
+    pub fn wait_until_receivable(
+        &self,
+        start: Instant,
+        timeout: Option<Duration>,
+    ) -> Result<(), ClientError> {
+        let timeout = timeout.unwrap_or_else(|| self.shared.lock().timeout);
+        let deadline = Deadline::new("receive", timeout).with_start(start);
+        (self.wait_on_queue(deadline, |queue| (!queue.is_empty()).then_some(())))
+            .map_err(|error| self.explain_empty_queue(error))
+    }
+
+    /// Takes the next message without blocking, so it also returns `None` while another thread
+    /// holds the client's lock.
+    pub fn try_receive(&self) -> Option<Received> {
+        let mut state = self.shared.try_lock()?;
+        state.check_session().ok()?;
+        state.inbox.queue.pop_front()
     }
 
     /// Removes the received messages up to `number` from the durable inbox, and waits for that
@@ -69,10 +91,29 @@ impl Client {
     pub fn start_acknowledge(&self, number: u64) -> Result<(), ClientError> {
         self.get_id().ok_or(ClientError::Anonymous)?;
         self.shared.update(self.shared.lock(), |state| {
+            state.check_session()?;
             state.inbox.acknowledge(number)?;
             state.core.consume(state.inbox.get_consumable_count());
             Ok(())
         })
+    }
+
+    /// The queued messages of a fenced or closed client belong to the name's next one.
+    fn wait_on_queue<T>(
+        &self,
+        deadline: Deadline,
+        check: impl Fn(&mut VecDeque<Received>) -> Option<T>,
+    ) -> Result<T, ClientError> {
+        self.shared.wait_on_session(deadline, |state| {
+            state.check_session().ok().and_then(|()| check(&mut state.inbox.queue))
+        })
+    }
+
+    fn explain_empty_queue(&self, error: ClientError) -> ClientError {
+        match self.get_id() {
+            Some(actor) => self.shared.explain_missing_message(error, actor),
+            None => error,
+        }
     }
 }
 

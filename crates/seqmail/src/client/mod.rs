@@ -13,6 +13,7 @@ mod interrupt;
 mod metis;
 mod partition;
 mod recorder;
+mod refusals;
 mod request;
 mod restore;
 mod send;
@@ -36,7 +37,7 @@ pub use self::inbox::Received;
 pub use self::interrupt::run_interruptibly;
 pub use self::recorder::CallRecorder;
 pub use self::request::PendingRequest;
-pub use self::send::PendingSend;
+pub use self::send::{PendingSend, SendMode};
 pub use self::status::{ClusterStatus, NodeReport};
 use crate::state::load_state;
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, GroupInfo};
@@ -167,14 +168,26 @@ impl Client {
         actors.iter().zip(values).map(decode).collect()
     }
 
-    /// Returns how many messages to `recipient` this name has ever had accepted.
+    /// Returns how many sends and requests to `recipient` this name has ever had accepted.
     ///
     /// After a restart, this resolves the unknown sends of the name's earlier clients: those up to
     /// the count were accepted, and the rest never will be.
     pub fn get_accepted_count(&self, recipient: impl Into<ActorId>) -> Result<u64, ClientError> {
         let recipient = recipient.into();
         let counts = self.get_pair_counts(self.get_id().ok_or(ClientError::Anonymous)?)?;
+        self.shared.lock().unseen_refusals.acknowledge_accepted_count(recipient);
         Ok(counts.accepted.iter().find(|(peer, _)| *peer == recipient).map_or(0, |entry| entry.1))
+    }
+
+    /// Disconnects as dropping does, while other threads still hold the client. Their calls fail
+    /// with [`ClientError::Closed`].
+    pub fn close(&self) {
+        let deadline = Deadline::new("close", CLOSE_TIMEOUT);
+        // Whatever stays unresolved is reported through its `PendingSend`.
+        let _ = self.shared.wait_on_session(deadline, |state| {
+            (state.pending_sends.is_empty() && state.inbox.is_settled()).then_some(())
+        });
+        self.shared.stop(ClientError::Closed);
     }
 
     fn start(
@@ -208,12 +221,7 @@ impl Client {
 
 impl Drop for Client {
     fn drop(&mut self) {
-        let deadline = Deadline::new("close", CLOSE_TIMEOUT);
-        // Whatever stays unresolved is reported through its `PendingSend`.
-        let _ = self.shared.wait_on_session(deadline, |state| {
-            (state.pending_sends.is_empty() && state.inbox.is_settled()).then_some(())
-        });
-        self.shared.stop(ClientError::Closed);
+        self.close();
         if let Some(driver) = self.driver.take() {
             // The panic hook has already reported a panic of the thread.
             let _ = driver.join();

@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::driver::Shared;
-use super::{Client, ClientError, PendingSend, Received, RequestError};
+use super::{Client, ClientError, PendingSend, Received, RequestError, SendMode};
 use crate::reply::RequestId;
 use crate::{Actor, ActorId, Address, Payload, ReplyTo};
 
@@ -26,7 +26,8 @@ pub struct PendingRequest<R: ?Sized> {
 
 impl Client {
     /// Sends the message that `build_message` makes from a reply handle, and returns what an actor
-    /// passes to `Context::reply` with that handle. After a timeout the reply is discarded.
+    /// passes to `Context::reply` with that handle. After a timeout the reply is discarded, and the
+    /// request may still be handled: use [`Client::start_request`] to be able to wait again.
     ///
     /// An enum variant that holds only the handle serves as `build_message`.
     ///
@@ -38,7 +39,8 @@ impl Client {
         recipient: Address<A>,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> Result<R, RequestError> {
-        self.start_request(recipient, build_message).wait()
+        let (recipient, mode) = (recipient.into(), SendMode::Blocking);
+        self.start_request_with_mode::<A::Message, R, M>(recipient, build_message, mode).wait()
     }
 
     /// Like [`Client::request`], without waiting. The send behaves as in [`Client::start_send`].
@@ -56,12 +58,22 @@ impl Client {
         recipient: ActorId,
         build_message: impl FnOnce(ReplyTo<R>) -> M,
     ) -> PendingRequest<R> {
+        self.start_request_with_mode::<P, R, M>(recipient, build_message, SendMode::Pipelined)
+    }
+
+    /// Like [`Client::start_request_to`], for a language binding that builds its own blocking call.
+    pub fn start_request_with_mode<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+        mode: SendMode,
+    ) -> PendingRequest<R> {
         let request_id = self.shared.lock().replies.register_request();
         // An anonymous client has no address, and `start_send` reports that.
         let message = build_message(ReplyTo::new(self.get_id().unwrap_or_default(), request_id));
         let send = match self.recorder.as_ref().map_or(Ok(()), |recorder| recorder.check_request())
         {
-            Ok(()) => self.queue_message(recipient, message.borrow()),
+            Ok(()) => self.queue_message(recipient, message.borrow(), mode),
             Err(error) => PendingSend::fail(error),
         };
         PendingRequest {
@@ -86,9 +98,24 @@ impl<R: Serialize + DeserializeOwned> PendingRequest<R> {
 impl<R: ?Sized> PendingRequest<R> {
     /// Like [`PendingRequest::wait`], but returns the encoded reply with its sender and number.
     pub fn wait_for_message(&self) -> Result<Received, RequestError> {
+        self.peek_reply().inspect_err(|error| {
+            if let RequestError::Send(failure) = error {
+                self.send.acknowledge_failure(failure);
+            }
+        })
+    }
+
+    /// Returns the send that carries the request.
+    pub fn get_send(&self) -> &PendingSend {
+        &self.send
+    }
+
+    /// Like [`PendingRequest::wait_for_message`], and leaves a refusal unseen as
+    /// [`PendingSend::peek_outcome`] does.
+    pub fn peek_reply(&self) -> Result<Received, RequestError> {
         let Self { ref shared, recipient, request_id, .. } = *self;
         let deadline = shared.start_deadline("request");
-        self.send.wait_until(deadline)?;
+        self.send.peek_outcome_until(deadline)?;
         (shared.wait_on_session(deadline, |state| state.replies.get_reply(request_id)))
             .map_err(|error| RequestError::Reply(shared.explain_missing_message(error, recipient)))
     }

@@ -2,11 +2,12 @@
 
 use std::fmt;
 use std::sync::{Arc, OnceLock};
+use std::thread::{self, ThreadId};
 use std::time::Duration;
 
 use seqmail_core::client::{SendId, SendOutcome};
 
-use super::driver::{Deadline, Shared};
+use super::driver::{Deadline, Shared, State};
 use super::{Client, ClientError, SendFailure};
 use crate::context::expect_encoded;
 use crate::{Actor, ActorId, Address, Payload};
@@ -15,6 +16,16 @@ use crate::{Actor, ActorId, Address, Payload};
 #[derive(Clone)]
 #[must_use = "a refusal is reported only by `wait`"]
 pub struct PendingSend(Result<StartedSend, Box<ClientError>>);
+
+/// How the application has made a send. A refusal that a blocking call returns does not count as
+/// seen for the pipeline of the same thread.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SendMode {
+    /// As by [`Client::send`].
+    Blocking,
+    /// As by [`Client::start_send`].
+    Pipelined,
+}
 
 impl Client {
     /// Sends `message` and waits until it is accepted: durable on two machines, and certain to be
@@ -28,7 +39,7 @@ impl Client {
         recipient: Address<A>,
         message: &A::Message,
     ) -> Result<(), SendFailure> {
-        self.start_send(recipient, message).wait()
+        self.start_send_with_mode(recipient.into(), message, SendMode::Blocking).wait()
     }
 
     /// Queues `message` without waiting for its outcome.
@@ -36,8 +47,8 @@ impl Client {
     /// Blocks while 8 MiB of sends are unresolved. If that lasts for the whole timeout, the send is
     /// refused with `OutboxFull`.
     ///
-    /// Once a send is refused, so is every later one to that recipient until `wait` has returned
-    /// one of those refusals. A recipient's messages therefore never have an unnoticed gap.
+    /// Once a send is refused, so is every later one of this thread to that recipient, until `wait`
+    /// has returned one of those refusals. A thread's messages therefore have no unnoticed gap.
     ///
     /// # Panics
     ///
@@ -52,8 +63,18 @@ impl Client {
         recipient: ActorId,
         message: &M,
     ) -> PendingSend {
+        self.start_send_with_mode(recipient, message, SendMode::Pipelined)
+    }
+
+    /// Like [`Client::start_send_to`], for a language binding that builds its own blocking call.
+    pub fn start_send_with_mode<M: Payload + ?Sized>(
+        &self,
+        recipient: ActorId,
+        message: &M,
+        mode: SendMode,
+    ) -> PendingSend {
         match self.check_sends_enabled() {
-            Ok(()) => self.queue_message(recipient, message),
+            Ok(()) => self.queue_message(recipient, message, mode),
             Err(error) => PendingSend::fail(error),
         }
     }
@@ -72,33 +93,85 @@ impl Client {
         &self,
         recipient: ActorId,
         message: &M,
+        mode: SendMode,
     ) -> PendingSend {
         let payload = expect_encoded(message.encode_with(<[u8]>::to_vec));
-        let slot = Arc::new(SendSlot { outcome: OnceLock::new() });
         PendingSend(self.shared.lock_for_send().map_err(Box::new).map(|state| {
-            let send_id = self.shared.update(state, |state| {
-                let send_id = state.core.send(recipient, payload);
-                state.pending_sends.insert(send_id, slot.clone());
-                send_id
-            });
-            StartedSend { shared: self.shared.clone(), slot, send_id, recipient }
+            let (slot, send_id) =
+                self.shared.update(state, |state| state.queue_payload(recipient, payload, mode));
+            StartedSend { shared: self.shared.clone(), slot, send_id }
         }))
+    }
+}
+
+impl State {
+    fn queue_payload(
+        &mut self,
+        recipient: ActorId,
+        payload: Vec<u8>,
+        mode: SendMode,
+    ) -> (Arc<SendSlot>, SendId) {
+        let (thread_id, index) = (thread::current().id(), self.started_send_count);
+        let slot =
+            Arc::new(SendSlot { outcome: OnceLock::new(), recipient, thread_id, index, mode });
+        self.started_send_count += 1;
+        let (send_id, error) = match self.unseen_refusals.find_refusal(&slot) {
+            Some((send_id, error)) => (send_id, Some(error)),
+            None => {
+                let send_id = self.core.send(recipient, payload);
+                self.pending_sends.insert(send_id, slot.clone());
+                // The event of an immediate refusal may come only after this thread's next send.
+                (send_id, self.core.get_unseen_refusal(recipient))
+            }
+        };
+        if let Some(error) = error {
+            self.resolve_send(&slot, send_id, SendOutcome::Refused(error));
+        }
+        (slot, send_id)
+    }
+
+    pub fn resolve_send(&mut self, slot: &Arc<SendSlot>, send_id: SendId, outcome: SendOutcome) {
+        if slot.outcome.set(outcome).is_ok()
+            && let SendOutcome::Refused(error) = outcome
+        {
+            self.unseen_refusals.record_refusal(slot, send_id, error);
+        }
     }
 }
 
 impl PendingSend {
     /// Waits up to the client's timeout. `Ok` means accepted. It can be called again.
     pub fn wait(&self) -> Result<(), SendFailure> {
-        match &self.0 {
-            Ok(send) if send.slot.outcome.get() == Some(&SendOutcome::Accepted) => Ok(()),
-            Ok(send) => self.wait_until(send.shared.start_deadline("send")),
-            Err(error) => Err(SendFailure::NotSent(*error.clone())),
-        }
+        self.peek_outcome(None).inspect_err(|failure| self.acknowledge_failure(failure))
     }
 
     /// Like [`PendingSend::wait`], with its own `timeout`.
     pub fn wait_timeout(&self, timeout: Duration) -> Result<(), SendFailure> {
-        self.wait_until(Deadline::new("send", timeout))
+        self.peek_outcome(Some(timeout)).inspect_err(|failure| self.acknowledge_failure(failure))
+    }
+
+    /// Like [`PendingSend::wait`], for a language binding whose caller may be interrupted before it
+    /// gets the result. A refusal stays unseen until [`PendingSend::acknowledge_refusal`].
+    pub fn peek_outcome(&self, timeout: Option<Duration>) -> Result<(), SendFailure> {
+        match &self.0 {
+            Ok(send) if send.slot.outcome.get() == Some(&SendOutcome::Accepted) => Ok(()),
+            Ok(send) => self.peek_outcome_until(match timeout {
+                Some(timeout) => Deadline::new("send", timeout),
+                None => send.shared.start_deadline("send"),
+            }),
+            Err(error) => Err(SendFailure::NotSent(*error.clone())),
+        }
+    }
+
+    /// Records that the application has seen this send's refusal, if it was refused.
+    pub fn acknowledge_refusal(&self) {
+        if let Ok(send) = &self.0
+            && let Some(SendOutcome::Refused(_)) = send.slot.outcome.get()
+        {
+            let mut state = send.shared.lock();
+            state.core.acknowledge_refusal(send.slot.recipient, send.send_id);
+            state.unseen_refusals.acknowledge_refusal(&send.slot);
+        }
     }
 
     /// Whether the outcome has arrived, so that `wait` does not block.
@@ -110,25 +183,27 @@ impl PendingSend {
         Self(Err(Box::new(error)))
     }
 
-    pub(super) fn wait_until(&self, deadline: Deadline) -> Result<(), SendFailure> {
+    pub(super) fn acknowledge_failure(&self, failure: &SendFailure) {
+        if let SendFailure::Refused(_) = failure {
+            self.acknowledge_refusal();
+        }
+    }
+
+    pub(super) fn peek_outcome_until(&self, deadline: Deadline) -> Result<(), SendFailure> {
         let send = self.0.as_ref().map_err(|error| SendFailure::NotSent(*error.clone()))?;
         // An unknown outcome comes with a session error, which ends the wait.
-        let result =
-            send.shared.wait_on_session(deadline, |state| match *send.slot.outcome.get()? {
-                SendOutcome::Accepted => Some(Ok(())),
-                SendOutcome::Refused(error) => {
-                    state.core.acknowledge_refusal(send.recipient, send.send_id);
-                    Some(Err(SendFailure::Refused(error)))
-                }
-                SendOutcome::Unknown => None,
-            });
+        let result = send.shared.wait_on_session(deadline, |_| match *send.slot.outcome.get()? {
+            SendOutcome::Accepted => Some(Ok(())),
+            SendOutcome::Refused(error) => Some(Err(SendFailure::Refused(error))),
+            SendOutcome::Unknown => None,
+        });
         result.unwrap_or_else(|error| Err(SendFailure::Unknown(self.clone(), error)))
     }
 }
 
 impl fmt::Debug for PendingSend {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let send = self.0.as_ref().map(|send| (send.recipient, send.slot.outcome.get()));
+        let send = self.0.as_ref().map(|send| (send.slot.recipient, send.slot.outcome.get()));
         formatter.debug_tuple("PendingSend").field(&send).finish()
     }
 }
@@ -136,12 +211,18 @@ impl fmt::Debug for PendingSend {
 /// Where the network thread reports on one send.
 pub(super) struct SendSlot {
     pub outcome: OnceLock<SendOutcome>,
+    pub recipient: ActorId,
+    /// The thread that has started the send.
+    pub thread_id: ThreadId,
+    /// Counts the client's sends, also those that never reach the core.
+    pub index: u64,
+    pub mode: SendMode,
 }
 
 #[derive(Clone)]
 struct StartedSend {
     shared: Arc<Shared>,
     slot: Arc<SendSlot>,
+    /// If the send has not reached the core, the id of the refused send that was the reason.
     send_id: SendId,
-    recipient: ActorId,
 }
