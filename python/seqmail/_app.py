@@ -11,6 +11,7 @@ from typing import Any, Literal, NoReturn, TypeVar
 
 from seqmail import _native
 from seqmail._code import build_saved_code_command, freeze_code
+from seqmail._deferred_calls import check_function
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
 from seqmail._handler_process import prepare_handler_process
@@ -156,21 +157,25 @@ class App:
 
     def on_start(self, hook: Hook) -> Hook:
         """Decorates the function with which `launch` places graphs and supplies input."""
+        check_function("on_start", hook)
         self._hooks.on_start = hook
         return hook
 
     def on_continue(self, hook: Hook) -> Hook:
         """Decorates the function that supplies the further input after `launch --from`."""
+        check_function("on_continue", hook)
         self._hooks.on_continue = hook
         return hook
 
     def finish_when(self, condition: Hook) -> Hook:
         """Decorates the condition that ends a launch. It is polled once all input is accepted."""
+        check_function("finish_when", condition)
         self._hooks.finish_when = condition
         return condition
 
     def on_finish(self, hook: Hook) -> Hook:
         """Decorates the function that writes its own files to `Run.results_directory`."""
+        check_function("on_finish", hook)
         self._hooks.on_finish = hook
         return hook
 
@@ -290,18 +295,13 @@ def _check_class(actor_class: type) -> None:
                 "such an object in an attribute of a plain class"
             )
     _check_signature(f"{name}.__init__", actor_class, ("key",), is_bound=True)
+    check_function(f"{name}.__setstate__", getattr(actor_class, "__setstate__", None))
     handler_names = [method for method in _HANDLER_PARAMETERS if hasattr(actor_class, method)]
     if not handler_names:
         raise TypeError(f"{name} has none of the methods {', '.join(_HANDLER_PARAMETERS)}")
     for method in handler_names:
         handler = getattr(actor_class, method)
-        is_deferred = (
-            inspect.iscoroutinefunction(handler)
-            or inspect.isgeneratorfunction(handler)
-            or inspect.isasyncgenfunction(handler)
-        )
-        if is_deferred:
-            raise TypeError(f"{name}.{method} must run when it is called: no async and no yield")
+        check_function(f"{name}.{method}", handler)
         _check_signature(f"{name}.{method}", handler, _HANDLER_PARAMETERS[method], is_bound=False)
 
 

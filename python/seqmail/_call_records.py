@@ -67,12 +67,11 @@ class CallRecorder:
     def __init__(self, actor: Any, handler_name: str) -> None:
         self._actor, self._handler_name = actor, handler_name
 
-    def __call__(self, context: Context, *arguments: Any) -> None:
+    def __call__(self, context: Context, *arguments: Any) -> Any:
         handler, address = getattr(self._actor, self._handler_name), context.address
         directory, max_actor_count = json.loads(os.environ[RECORDING_VARIABLE])
         if (call_index := self._count_call(address, max_actor_count)) is None:
-            handler(context, *arguments)
-            return
+            return handler(context, *arguments)
         record = CallRecord(
             type(self._actor),
             address,
@@ -82,12 +81,13 @@ class CallRecorder:
             pickle.dumps([_convert_timer(argument) for argument in arguments], 5),
             context_values={"step": context.step},
         )
-        handler(_RecordingContext(context, record), *arguments)
+        result = handler(_RecordingContext(context, record), *arguments)
         record.state_after = encode_state(self._actor, context.random, get_streams())
         if CallRecorder.module_count != len(sys.modules):
             record.module_names, CallRecorder.module_count = list(sys.modules), len(sys.modules)
         with Path(directory, f"{address.group}-{address.key}-{os.getpid()}").open("ab") as file:
             CallRecorder.byte_count += file.write(pickle.dumps(record, 5))
+        return result
 
     def _count_call(self, address: Address, max_actor_count: int) -> int | None:
         """Returns the call's index if it is to be recorded."""

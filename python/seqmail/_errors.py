@@ -1,6 +1,6 @@
 """The package's exceptions."""
 
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
     from seqmail._native import Address, PendingRequest, PendingSend
@@ -55,7 +55,7 @@ class UnknownOutcomeError(ClientError):
 
     def __init__(self, message: str, pending: "PendingSend | PendingRequest") -> None:
         super().__init__(message)
-        self.pending = pending
+        self.pending: Any = pending
 
 
 class MissingReplyError(UnknownOutcomeError):

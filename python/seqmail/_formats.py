@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from seqmail._array_conversion import ConversionError, convert_array
 from seqmail._padding import clear_padding
 
 
@@ -31,26 +32,14 @@ class Array:
 
     def convert_value(self, value: Any) -> NDArray[Any]:
         """Returns `value` as a C-contiguous array. Rounding is the only loss that it allows."""
-        source = np.asarray(value, self.dtype if self._is_record(value) else None)
-        is_variable = self.shape[:1] == (None,)
-        if is_variable and source.shape == (0,):
-            return np.empty((0, *self._get_row_shape()), self.dtype)
-        if source.ndim != len(self.shape) or source.shape[is_variable:] != self._get_row_shape():
-            raise ValueError(f"expected a value of {self}, not one of shape {source.shape}")
-        is_rounded = self.dtype.kind in "fc"
-        are_integers = source.dtype.kind in "iu" and self.dtype.kind in "iu"
-        if not are_integers and not np.can_cast(source.dtype, self.dtype, "same_kind"):
-            raise TypeError(f"expected a value of {self}, not one of dtype {source.dtype}")
-        if source.dtype == self.dtype:
-            is_own_memory = isinstance(value, np.ndarray | np.void) and source.flags.c_contiguous
-            return source if is_own_memory else clear_padding(np.asarray(source, order="C"))
-        converted = source.astype(self.dtype, order="C")
-        if not is_rounded and not (converted == source).all():
-            raise ValueError(f"{value!r} does not fit in {self}")
-        return clear_padding(converted)
+        try:
+            array = convert_array(value, self.dtype, self.shape)
+        except ConversionError as error:
+            raise error.error_type(f"expected a value of {self}, not {error}") from None
+        is_own_memory = isinstance(value, np.ndarray | np.void) and value.dtype == self.dtype
+        if is_own_memory and array.flags.c_contiguous:
+            return array
+        return clear_padding(np.asarray(array, order="C"))
 
     def _get_row_shape(self) -> tuple[int, ...]:
         return tuple(length for length in self.shape if length is not None)
-
-    def _is_record(self, value: Any) -> bool:
-        return self.dtype.names is not None and isinstance(value, tuple | list)

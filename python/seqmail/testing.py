@@ -12,6 +12,7 @@ from typing import Generic, Self, TypeVar
 
 from seqmail import _native
 from seqmail._app import App
+from seqmail._deferred_calls import check_result
 from seqmail._errors import ClientError, SeqmailError
 from seqmail._native import Address, Client
 from seqmail._node_process import build_command
@@ -113,7 +114,7 @@ class LocalCluster:
         suspended. The exception has the log or the traceback.
         """
         start_time = check_time = time.monotonic()
-        while not (result := condition()):
+        while not (result := check_result("condition", condition())):
             now = time.monotonic()
             if now - check_time >= 0.5:
                 self._nodes.check_processes()

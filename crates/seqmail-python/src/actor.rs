@@ -15,7 +15,7 @@ use crate::context::{Context, Timer};
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::globals::{begin_turn, check_globals};
-use crate::interpreter::{attach_worker, import_cached};
+use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
 use crate::state::ActorState;
 use crate::streams::lend_streams;
@@ -249,7 +249,7 @@ impl<'py> Turn<'_, 'py> {
                 .and_then(|recorder| recorder.call1((self.object, name))?.call1(arguments)),
             false => self.object.call_method1(name, arguments),
         });
-        result.map(drop).map_err(|error| {
+        result.and_then(|result| check_call_result(name, result)).map(drop).map_err(|error| {
             let input = Some((input.clone().unbind(),));
             Failure { sender, input, ..Failure::new(&name.to_string(), error) }
         })

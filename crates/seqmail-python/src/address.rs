@@ -1,10 +1,10 @@
 //! Addresses, and the arguments that name actor types and keys.
 
-use numpy::{PyArray1, PyArrayMethods};
+use numpy::{PyArray1, PyArrayDescrMethods, PyArrayMethods};
 use pyo3::exceptions::{PyTypeError, PyValueError};
 use pyo3::intern;
 use pyo3::prelude::*;
-use pyo3::types::{PyInt, PyType};
+use pyo3::types::{PyBool, PyInt, PyType};
 use seqmail::ActorId;
 use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use smallvec::SmallVec;
@@ -88,7 +88,11 @@ pub fn extract_keys(keys: &Bound<'_, PyAny>) -> PyResult<Keys> {
 }
 
 fn extract_key(key: &Bound<'_, PyAny>) -> PyResult<u64> {
-    key.extract().map_err(|_| {
+    // A boolean is an element of a mask. NumPy 1 converts its own booleans to integers too.
+    let is_boolean = !key.is_exact_instance_of::<PyInt>()
+        && (key.is_instance_of::<PyBool>()
+            || key.get_type().is(numpy::dtype::<bool>(key.py()).typeobj()));
+    (!is_boolean).then(|| key.extract().ok()).flatten().ok_or_else(|| {
         PyValueError::new_err(format!("a key must be an integer from 0 to 2**64 - 1, not {key:?}"))
     })
 }

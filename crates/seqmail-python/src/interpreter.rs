@@ -50,6 +50,18 @@ pub fn run_blocking_with_check<R: Send>(
     })
 }
 
+/// Fails if `result`, of the user's function `name`, is a coroutine or a generator.
+#[inline]
+pub fn check_call_result<'py>(
+    name: impl IntoPyObject<'py>,
+    result: Bound<'py, PyAny>,
+) -> PyResult<Bound<'py, PyAny>> {
+    if result.is_none() {
+        return Ok(result);
+    }
+    import_cached!(result.py(), "seqmail._deferred_calls", "check_result")?.call1((name, result))
+}
+
 /// Converts the argument `name`. Infinity becomes a duration that never passes.
 pub fn convert_seconds(name: &str, seconds: f64) -> PyResult<Duration> {
     const MAX_SECONDS: f64 = 1e11;

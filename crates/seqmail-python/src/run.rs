@@ -2,7 +2,7 @@
 
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use anyhow::anyhow;
 use pyo3::exceptions::PyOSError;
@@ -19,7 +19,7 @@ use crate::errors::convert_error;
 use crate::fingerprint::compute_fingerprint;
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
-use crate::interpreter::{import_cached, run_blocking};
+use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
 use crate::pending::Received;
 
@@ -34,6 +34,14 @@ pub fn expand_path(path: PathBuf) -> PyResult<PathBuf> {
 pub struct Run {
     run: seqmail_cli::Run,
     registry: Arc<Registry>,
+    /// The output that a signal handler's exception has kept `receive` from returning.
+    interrupted_output: Mutex<Option<seqmail::Received>>,
+}
+
+impl Run {
+    fn new(run: seqmail_cli::Run, registry: Arc<Registry>) -> Self {
+        Self { run, registry, interrupted_output: Mutex::default() }
+    }
 }
 
 #[pymethods]
@@ -54,7 +62,7 @@ impl Run {
             let (cluster, config) = (ClusterFile::load(&cluster_file)?, Config::parse(config)?);
             seqmail_cli::Run::connect(&cluster, rust_app, config, results_directory)
         })?;
-        Ok(Self { run: run.map_err(convert_error)?, registry: registry.clone() })
+        Ok(Self::new(run.map_err(convert_error)?, registry.clone()))
     }
 
     /// The name of `client`, for `Context.emit`.
@@ -168,7 +176,12 @@ impl Run {
     /// For the start hook: waits for the next output to `Run.INPUT_NAME`. A hook that runs again
     /// gets the same outputs in the same order, so its input may depend on them.
     fn receive(&self, py: Python<'_>) -> PyResult<Received> {
-        run_blocking(py, || self.run.receive())?.map(Received).map_err(convert_error)
+        let lock_output = || self.interrupted_output.lock().unwrap_or_else(PoisonError::into_inner);
+        let output = lock_output().take();
+        let output = run_blocking(py, || output.map_or_else(|| self.run.receive(), Ok))?;
+        let output = output.map_err(convert_error)?;
+        py.check_signals().inspect_err(|_| *lock_output() = Some(output.clone()))?;
+        Ok(Received(output))
     }
 
     /// For the start hook: returns a copy of `function()`, which may vary, as a sensor does. If an
@@ -189,7 +202,7 @@ impl Run {
     fn wait_until(&self, py: Python<'_>, condition: Py<PyAny>) -> PyResult<()> {
         let check = |py: Python<'_>| {
             py.check_signals()?;
-            condition.call0(py)?.is_truthy(py)
+            check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()
         };
         run_blocking(py, || self.run.wait_until(|| Ok(Python::attach(check)?)))?
             .map_err(convert_error)
@@ -272,7 +285,8 @@ fn wrap_hook<T>(
     move |run| {
         run.set_call_site_source(describe_call_site);
         Python::attach(|py| {
-            let run = Run { run: run.clone(), registry: registry.clone() };
+            let run = Run::new(run.clone(), registry.clone());
+            let convert = |result| convert(check_call_result("a hook", result)?);
             call_in_parent(py, || hook.bind(py).call1((run,))).and_then(convert).or_else(|error| {
                 let format_traceback = import_cached!(py, "seqmail._failures", "format_traceback")?;
                 let error_number = find_error_number(py, &error);

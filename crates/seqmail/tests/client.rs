@@ -214,6 +214,67 @@ fn a_refusal_leaves_no_gap_and_spares_other_recipients() {
     assert_eq!(receive_value(&receiver).1, accepted_count);
 }
 
+/// Starts a send that is refused with `TooLarge`.
+fn start_refused_send(client: &Client) -> PendingSend {
+    client.start_send_to(LOG.into(), &vec![0_u8; 17 << 20][..])
+}
+
+#[track_caller]
+fn assert_refused(outcome: Result<(), SendFailure>) {
+    assert!(matches!(outcome, Err(SendFailure::Refused(_))), "{outcome:?}");
+}
+
+#[test]
+fn a_refusal_that_another_thread_sees_opens_no_gap_in_a_pipeline() {
+    let (_cluster, client) = start_cluster();
+    let start_append = |value| client.start_send(LOG, &Command::Append(value));
+    drop(start_refused_send(&client));
+    thread::scope(|scope| {
+        scope.spawn(|| {
+            assert_refused(start_append(0).wait());
+            start_append(0).wait().unwrap();
+        });
+    });
+    assert_refused(start_append(2).wait());
+    start_append(1).wait().unwrap();
+    assert_log(&client, LOG, 2);
+}
+
+#[test]
+fn a_refusal_of_a_blocking_call_opens_no_gap_in_a_pipeline() {
+    let (_cluster, client) = start_cluster();
+    let start_append = |value| client.start_send(LOG, &Command::Append(value));
+    let first = start_refused_send(&client);
+    assert_refused(client.send(LOG, &Command::Append(0)));
+    client.send(LOG, &Command::Append(0)).unwrap();
+    let second = start_append(2);
+    assert_refused(first.wait());
+    assert_refused(second.wait());
+    start_append(1).wait().unwrap();
+
+    // A pipeline that ends in a blocking call continues from the accepted count.
+    let _first = start_refused_send(&client);
+    assert_refused(client.send(LOG, &Command::Append(3)));
+    start_append(client.get_accepted_count(LOG).unwrap() as u32).wait().unwrap();
+    assert_log(&client, LOG, 3);
+}
+
+#[test]
+fn a_fenced_client_returns_no_buffered_output() {
+    let (cluster, client) = start_cluster();
+    (0..2).for_each(|value| client.send(LOG, &Command::Emit(value)).unwrap());
+    // Its reply follows the outputs.
+    assert_log(&client, LOG, 0);
+    assert_eq!(receive_value(&client), (1, 0));
+    let successor = cluster.connect(NAME);
+    client.send(LOG, &Command::Append(0)).unwrap_err();
+    let fenced = ClientError::Session(SessionError::Fenced { name: NAME.to_owned() });
+    assert_eq!(client.receive(), Err(fenced.clone()));
+    assert_eq!(client.receive_timeout(Duration::ZERO), Err(fenced.clone()));
+    assert_eq!(client.start_acknowledge(1), Err(fenced));
+    assert_eq!(receive_value(&successor), (1, 0));
+}
+
 #[test]
 fn a_client_that_outruns_its_recipients_is_slowed_and_not_refused() {
     const LOG_COUNT: u64 = 4;

@@ -1,0 +1,19 @@
+# `Array` formats changed values that did not fit
+
+Found by a model that tested the `clients` area. A record arrived with `[44, 255, 2]` for `[300, -1, 2]`, 2 for 2.9, cut
+text, broadcast scalars and swapped fields. Floats overflowed to infinity, a masked element arrived as data, and the
+year 3000 became 1830.
+
+**Cause.** Tuples and lists for a structured dtype went through `np.asarray(value, dtype)`, an unsafe cast, and the
+checks then compared the result with itself. Float targets had no check. A comparison of two times overflows as their
+cast does.
+
+**Fix.** `_array_conversion.py` converts a record field by field, by name where the source has names, with the checks of
+a plain array. A list becomes one array only if the common dtype cannot change an item. A finite number must stay
+finite, and text and times must survive the cast back. A field still accepts exact values of other kinds, such as 2.0
+for an integer, because programs of the last release send them.
+
+**Cost.** A few microseconds for each converted value or field. An array that already has the declared dtype is not
+converted.
+
+**Test.** `python/tests/test_array_conversion.py`.
