@@ -63,10 +63,10 @@ Real connectomes were refused: their ids are text or have 64 bits, and they come
 
 | Option | Outcome |
 |-|-|
-| Teach the Rust reader each format, and text ids | Not built. With text ids, any title or header is also a valid edge, so detection cannot be safe. |
+| The suffix names the library, and the Rust reader takes every text file | Chosen. With text ids, any title or header is also a valid edge, so those need a named header or an option. |
 | Read every text file with pandas, and delete the Rust reader | Rust programs use it, the released manual promises its titles and encodings, and pandas is optional |
 | Try Rust, and pandas after any error | One damaged field, `2,x`, would turn the file into a graph of text ids |
-| The suffix names the library. Rust reads integer ids. pandas reads a file whose first edge is text, and only under a header. | Chosen |
+| The suffix names the library. Rust reads integer ids. pandas reads a file whose first edge is text, and only under a header. | The first version. The second reader had none of the first one's rules (`bug-named-columns-skip-checks.md`). |
 
 The checks that remain in the Rust reader each refuse a file that would otherwise give a wrong graph, so no library replaces them. The refusal of a
 first row `0 1` is gone: NetworkX writes that for most graphs, and pandas only with `sep=" "`, unnamed columns and no index.

@@ -1,6 +1,6 @@
 //! The files that users write: edge lists and the configuration.
 
-use seqmail::{EdgeListOptions, Topology};
+use seqmail::{EdgeColumn, EdgeListOptions, EdgeSink, GraphError, RowOptions, Topology};
 use seqmail_cli::Config;
 
 use crate::edit::apply_edits;
@@ -8,9 +8,9 @@ use crate::parse_input;
 
 /// Takes the input as the file, and each of its bytes as a token of one.
 pub fn fuzz_edge_list(input: &[u8]) {
-    const TOKENS: [&str; 20] = [
+    const TOKENS: [&str; 22] = [
         "0", "1", "2", "7", ",", ",", ";", "\t", " ", "\n", "\n", "\r", "\"", "#", ".0", "e",
-        "source", "target", "weight", "a",
+        "source", "target", "weight", "a", "{'", "}",
     ];
     let text: String = input.iter().map(|byte| TOKENS[usize::from(*byte) % TOKENS.len()]).collect();
     for (bytes, columns) in
@@ -23,6 +23,39 @@ pub fn fuzz_edge_list(input: &[u8]) {
             let saved = Topology::read(rows.collect::<String>().as_bytes(), &options);
             assert_eq!(saved.unwrap(), topology);
         }
+    }
+    let names = [EdgeColumn::Name("a".to_owned()), EdgeColumn::Index(1)];
+    for (columns, has_text_header) in
+        [(None, None), (None, Some(false)), (None, Some(true)), (Some(names), None)]
+    {
+        let options =
+            RowOptions { columns, has_text_header, allows_text_ids: true, ..Default::default() };
+        let mut rows = Rows::default();
+        if Topology::read_rows(text.as_bytes(), &options, &mut rows).is_ok() {
+            assert!(!rows.0.is_empty());
+        }
+    }
+}
+
+/// Takes weights and text ids, as the Python package does.
+#[derive(Default)]
+struct Rows(Vec<u64>);
+
+impl EdgeSink for Rows {
+    fn choose_weight_index(
+        &mut self,
+        names: &[String],
+    ) -> Result<Option<usize>, seqmail::TopologyError> {
+        Ok(names.iter().position(|name| name == "weight"))
+    }
+
+    fn add_row(&mut self, edge: [u64; 2], _weight: Option<f64>) -> Result<(), GraphError> {
+        self.0.extend(edge);
+        Ok(())
+    }
+
+    fn set_text_ids(&mut self, ids: Vec<String>) {
+        assert!(self.0.iter().all(|index| !ids[*index as usize].is_empty()));
     }
 }
 

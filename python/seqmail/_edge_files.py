@@ -1,13 +1,16 @@
 """Reads edges from a file, with the library that its suffix names."""
 
+import ast
 import bz2
 import functools
 import gzip
 import importlib
+import io
 import lzma
+import re
 from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import IO, Any
+from typing import IO, Any, NamedTuple
 
 import numpy as np
 
@@ -15,106 +18,155 @@ from seqmail._edges import (
     Column,
     Edges,
     Orientation,
+    convert_attribute_weights,
     convert_edges,
     convert_matrix,
     find_weight_index,
 )
-from seqmail._native import find_edge_columns, read_edge_list
+from seqmail._native import read_edge_list
 
 _DECOMPRESSORS: dict[str, Callable[..., Any]] = {
     ".gz": gzip.open,
     ".bz2": bz2.open,
     ".xz": lzma.open,
 }
-# The module and the function that read each format
-_READERS = {
-    ".feather": ("pandas", "read_feather"),
-    ".gexf": ("networkx", "read_gexf"),
-    ".gml": ("networkx", "read_gml"),
-    ".graphml": ("networkx", "read_graphml"),
-    ".mtx": ("scipy.io", "mmread"),
-    ".npy": ("numpy", "load"),
-    ".npz": ("numpy", "load"),
-    ".parquet": ("pandas", "read_parquet"),
-}
+_TABLE_READERS = {".feather": "read_feather", ".parquet": "read_parquet"}
+_GRAPH_SUFFIXES = (".gexf", ".gml", ".graphml")
+# A square array of at most this many columns may be a table of edges.
+_MAX_TABLE_WIDTH = 4
 
 
-def read_edges(
-    path: Path,
-    columns: Sequence[Column] | None,
-    weight: Column | None,
-    rows: Orientation,
-    skipped_line_count: int,
-    has_numeric_header: bool | None,
-) -> Edges:
+class LoadOptions(NamedTuple):
+    """The keywords of `Topology.load`. One that is not set is `None`."""
+
+    columns: Sequence[Column] | None
+    weight: Column | None
+    rows: Orientation | None
+    skipped_line_count: int | None
+    has_numeric_header: bool | None
+    has_text_header: bool | None
+
+    def check_applicable(self, description: str, *applicable_names: str) -> None:
+        for name, value in self._asdict().items():
+            if value is not None and name not in applicable_names:
+                raise TypeError(
+                    f"{name}={value!r} does not apply to {description}, which takes only "
+                    + ", ".join(applicable_names)
+                )
+
+
+def read_edges(path: Path, options: LoadOptions) -> Edges:
     decompress = _DECOMPRESSORS.get(path.suffix.lower())
     suffix = Path(path.stem if decompress else path).suffix.lower()
     # Python opens the file, so that a run keeps it as a startup file.
     with (decompress or open)(path, "rb") as stream:
-        if suffix not in _READERS:
-            return _read_text(stream, columns, weight, skipped_line_count, has_numeric_header)
-        content = _call_library(*_READERS[suffix], stream)
-        if suffix == ".npz" and "format" in content:
+        if suffix in _GRAPH_SUFFIXES:
+            options.check_applicable(f"a {suffix} file", "weight")
+            return convert_edges(_read_graph(stream, suffix), None, options.weight)
+        if suffix in _TABLE_READERS:
+            return _load_table(_call_library("pandas", _TABLE_READERS[suffix], stream), options)
+        if suffix == ".mtx":
+            # After an error, SciPy's reader seeks in its destructor, and aborts the process if
+            # the stream is closed by then.
+            content = io.BytesIO(stream.read())
+            return _load_matrix(_call_library("scipy.io", "mmread", content), options)
+        if suffix in (".npy", ".npz"):
+            return _read_arrays(stream, options)
+        return _read_text(stream, options)
+
+
+def _load_table(table: Any, options: LoadOptions) -> Edges:
+    options.check_applicable("a table of edges", "columns", "weight")
+    return convert_edges(table, options.columns, options.weight)
+
+
+def _load_matrix(matrix: Any, options: LoadOptions) -> Edges:
+    options.check_applicable("an adjacency matrix", "rows")
+    return convert_matrix(matrix, "source" if options.rows is None else options.rows)
+
+
+def _read_arrays(stream: IO[bytes], options: LoadOptions) -> Edges:
+    content = np.load(stream)
+    if not isinstance(content, np.ndarray):
+        if "format" in content:
             stream.seek(0)
-            return convert_matrix(_call_library("scipy.sparse", "load_npz", stream), rows)
-        if suffix == ".npz" and len(content) == 1:
-            (content,) = content.values()
-        # A smaller square array may be a table of edges.
-        is_matrix = isinstance(content, np.ndarray) and content.shape == (len(content),) * 2
-        if suffix == ".mtx" or (columns is None and is_matrix and len(content) > 4):
-            return convert_matrix(content, rows)
-        return convert_edges(content, columns, weight)
+            return _load_matrix(_call_library("scipy.sparse", "load_npz", stream), options)
+        if len(content) != 1:
+            return _load_table(content, options)
+        (content,) = content.values()
+    if options.columns is None and content.ndim == 2 and content.shape[0] == content.shape[1]:
+        if options.rows is not None or len(content) > _MAX_TABLE_WIDTH:
+            return _load_matrix(content, options)
+        if options.weight is None:
+            raise ValueError(
+                f"an array of the shape {content.shape} may be an adjacency matrix or a table of "
+                "edges; set rows for a matrix, or columns for a table"
+            )
+    return _load_table(content, options)
 
 
-def _read_text(
-    stream: IO[bytes],
-    columns: Sequence[Column] | None,
-    weight: Column | None,
-    skipped_line_count: int,
-    has_numeric_header: bool | None,
-) -> Edges:
-    """Integer ids need no library. Text ids, and columns that are chosen by name, need pandas."""
-    indexes: Any = columns
-    if any(isinstance(column, str) for column in columns or ()):
-        return convert_edges(_read_table(stream, weight, skipped_line_count), columns, weight)
-    choose_weight = functools.partial(find_weight_index, weight=weight)
-    result = read_edge_list(stream, indexes, skipped_line_count, has_numeric_header, choose_weight)
-    if not isinstance(result, str):
-        return Edges(result[0][:, 0], result[0][:, 1], result[1])
-    stream.seek(0)
-    table = _read_table(stream, weight, skipped_line_count)
-    # Any first row of text could be an edge, unless it names the columns.
-    if not find_edge_columns([*table, "", ""]):
-        raise ValueError(
-            f"{result}. For text ids, the first line must name the columns `source` and `target`, "
-            "or those that `columns` names"
-        )
-    edges = convert_edges(table, columns, weight)
-    # Such as a first row of `NA` in a file of integers
-    if edges.sources.dtype == object and np.mean(list(map(str.isdigit, edges.sources))) > 0.5:
-        raise ValueError(result)
-    return edges
+def _read_graph(stream: IO[bytes], suffix: str) -> Any:
+    networkx = importlib.import_module("networkx")
+    if suffix == ".gml":
+        graph = networkx.read_gml(stream, label=None)
+        # The labels are the ids, but a GML file need not have any.
+        if labels := networkx.get_node_attributes(graph, "label"):
+            if len(set(labels.values())) != len(graph):
+                raise ValueError(
+                    "a node label is missing or repeated; pass the graph from "
+                    "networkx.read_gml(path, label='id') to Topology"
+                )
+            graph = networkx.relabel_nodes(graph, labels)
+    else:
+        graph = getattr(networkx, f"read_{suffix[1:]}")(stream)
+    # These formats store an integer id as text, whose order would permute the keys.
+    if all(re.fullmatch(r"(0|-?[1-9][0-9]*)(\.0)?", str(node)) for node in graph):
+        integers = {node: int(str(node).removesuffix(".0")) for node in graph}
+        if len(set(integers.values())) == len(graph):
+            return networkx.relabel_nodes(graph, integers)
+    return graph
 
 
-def _read_table(
-    stream: IO[bytes], weight: Column | None, skipped_line_count: int
-) -> dict[str, Any]:
-    """Reads text, so that neither the id `NA` nor `007` changes."""
-    header = [stream.readline() for _ in range(skipped_line_count + 1)][-1]
-    separator = next((chr(byte) for byte in b"\t;,|" if byte in header), r"\s+")
-    stream.seek(0)
-    options = {"sep": separator, "skiprows": skipped_line_count, "skipinitialspace": True}
-    frame = _call_library("pandas", "read_csv", stream, dtype=str, na_filter=False, **options)
-    frame = frame.apply(lambda column: column.str.strip())
-    table = dict(frame[(frame != "").any(axis=1)].rename(columns=str.strip).items())
-    weight_index = find_weight_index(list(table), weight)
-    for index, (name, column) in enumerate(table.items()):
-        if index == weight_index:
-            table[name] = column.str.replace(",", ".").replace("", "nan").astype(float)
-        elif column.str.fullmatch(r"[0-9]+").all():
-            table[name] = column.astype(np.uint64)
-    return table
+def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
+    options.check_applicable("an edge list", *(name for name in options._fields if name != "rows"))
+    if isinstance(options.weight, int) and options.weight < 0:
+        raise ValueError(f"weight must be a name or an index from 0, not {options.weight}")
+    edges, weights, text_ids, attributes = read_edge_list(
+        stream,
+        options.columns,
+        options.skipped_line_count or 0,
+        options.has_numeric_header,
+        options.has_text_header,
+        functools.partial(find_weight_index, weight=options.weight),
+    )
+    if attributes:
+        # The dictionaries are column 2.
+        name = "weight" if options.weight in (None, 2) else options.weight
+        values = {text: _parse_attribute(text, name) for text in dict.fromkeys(attributes)}
+        weights = convert_attribute_weights([values[text] for text in attributes], options.weight)
+    return Edges(
+        edges[:, 0], edges[:, 1], weights, np.array(text_ids, object) if text_ids else None
+    )
 
 
-def _call_library(module_name: str, name: str, *arguments: Any, **options: Any) -> Any:
-    return getattr(importlib.import_module(module_name), name)(*arguments, **options)
+def _parse_attribute(text: str, name: Column | None) -> float | None:
+    """Returns one number of a dictionary from `networkx.write_edgelist`, if it has the key."""
+    if text.startswith("{") and repr(name) not in text:
+        return None
+    try:
+        dictionary = ast.parse(text or "{}", mode="eval").body
+        if not isinstance(dictionary, ast.Dict):
+            raise ValueError("expected a dictionary, as in the first edge")
+        for key, value in zip(dictionary.keys, dictionary.values, strict=True):
+            if isinstance(key, ast.Constant) and key.value == name:
+                # NumPy's scalars are written as `np.float64(0.5)`.
+                literal = re.sub(r"^np\.\w+\((.*)\)$", r"\1", ast.unparse(value))
+                number: Any = value.value if isinstance(value, ast.Constant) else literal
+                return None if number is None else float(number)
+    except (SyntaxError, ValueError) as error:
+        raise ValueError(f"cannot read the attribute {name!r} in {text!r}: {error}") from None
+    return None
+
+
+def _call_library(module_name: str, name: str, *arguments: Any) -> Any:
+    return getattr(importlib.import_module(module_name), name)(*arguments)

@@ -1,7 +1,7 @@
 """Reads edges from tables, matrices and NetworkX graphs."""
 
 import sys
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -41,15 +41,17 @@ def convert_matrix(matrix: Any, rows: Orientation) -> Edges:
     nodes = np.arange(shape[0])
     indexes: tuple[Any, ...]
     if hasattr(matrix, "tocoo"):
-        entries = matrix.tocoo()
-        indexes, weights = (entries.row, entries.col), entries.data
+        indexes, weights = _find_sparse_entries(matrix)
     else:
         if hasattr(matrix, "loc"):
             if set(matrix.index) != set(matrix.columns) or not matrix.index.is_unique:
                 raise ValueError("the matrix must have the same distinct row and column labels")
-            nodes, matrix = _convert_ids(matrix.index), matrix[matrix.index].fillna(0)
-        indexes = np.nonzero(dense := np.asarray(matrix))
-        weights = dense[indexes]
+            nodes, matrix = _convert_ids(matrix.index), matrix[matrix.index]
+            if nodes.dtype.kind == "f":
+                nodes = _convert_whole_floats(nodes)
+            if matrix.isna().any(axis=None):
+                matrix = matrix.to_numpy(float, na_value=np.nan)
+        indexes, weights = _find_dense_entries(matrix)
     sources, targets = indexes if rows == "source" else indexes[::-1]
     return Edges(sources, targets, weights, nodes)
 
@@ -61,32 +63,95 @@ def find_weight_index(names: Sequence[str], weight: Column | None) -> int | None
     return next((lowered.index(name) for name in ("weight", "weights") if name in lowered), None)
 
 
+def convert_attribute_weights(values: list[Any], weight: Column | None) -> NDArray[Any] | None:
+    """`values` has `None` for an edge without the attribute, which NetworkX gives the weight 1."""
+    if any(value is not None for value in values):
+        return np.array([1 if value is None else value for value in values])
+    if weight is not None:
+        raise ValueError(f"no edge of the graph has the attribute {weight!r}")
+    return None
+
+
+def _find_sparse_entries(matrix: Any) -> tuple[tuple[Any, ...], NDArray[Any]]:
+    entries = matrix.tocoo()
+    is_zero = entries.data == 0
+    # NetworkX takes a stored zero for an edge, and `nonzero` does not. BSR pads blocks with zeros.
+    if is_zero.any() and matrix.format != "bsr":
+        index = is_zero.argmax()
+        raise ValueError(
+            f"the sparse matrix stores a zero at ({entries.row[index]}, {entries.col[index]}), "
+            "which may be an edge of weight 0 or no edge; call matrix.eliminate_zeros(), or pass "
+            "networkx.DiGraph(matrix) to keep such edges"
+        )
+    is_edge = ~is_zero & ~np.isnan(entries.data)
+    return (entries.row[is_edge], entries.col[is_edge]), entries.data[is_edge]
+
+
+def _find_dense_entries(matrix: Any) -> tuple[tuple[Any, ...], NDArray[Any]]:
+    dense = np.asarray(matrix)
+    if dense.dtype.kind not in "biufc":
+        dense = dense.astype(float)
+    is_visible = ~matrix.mask if np.ma.isMaskedArray(matrix) else np.True_
+    markers = {"0": dense == 0, "NaN": np.isnan(dense), "infinity": np.isinf(dense)}
+    found = [name for name, is_marker in markers.items() if (is_marker & is_visible).any()]
+    if len(found) > 1 or "infinity" in found:
+        raise ValueError(
+            f"the matrix has entries of {' and '.join(found)}, which may be weights or mean no "
+            "edge; set every absent entry to 0, or pass a table of the edges"
+        )
+    indexes = np.nonzero(is_visible & ~markers["0"] & ~markers["NaN"])
+    return indexes, dense[indexes]
+
+
 def _convert_graph(graph: Any, weight: Column | None) -> Edges:
     indexes = {node: index for index, node in enumerate(graph)}
     directed = graph.to_directed(as_view=True)
     edges = list(directed.edges(data="weight" if weight is None else weight))
     sources, targets = (np.array([indexes[edge[end]] for edge in edges], int) for end in (0, 1))
-    weights = None
-    if any(value is not None for _, _, value in edges):
-        # NetworkX gives an edge without the attribute the weight 1.
-        weights = np.array([1 if value is None else value for _, _, value in edges])
-    elif weight is not None:
-        raise ValueError(f"no edge of the graph has the attribute {weight!r}")
-    is_plain = all(isinstance(node, int | np.integer) and node >= 0 for node in graph)
-    nodes = _convert_ids(list(graph)) if is_plain else np.fromiter(graph, object)
+    weights = convert_attribute_weights([value for _, _, value in edges], weight)
+    nodes = np.fromiter(graph, object)
+    if all(isinstance(node, int | np.integer) and node >= 0 for node in graph):
+        nodes = _convert_ids(list(graph))
+    elif all(isinstance(node, int | float | np.integer | np.floating) for node in graph):
+        nodes = _convert_whole_floats(nodes)
     return Edges(sources, targets, weights, nodes)
 
 
+def _convert_whole_floats(nodes: NDArray[Any]) -> NDArray[Any]:
+    """Returns numeric `nodes` as integers if all are whole, as the ids of a table are."""
+    return nodes.astype(np.uint64) if _is_exact(nodes.astype(float)).all() else nodes
+
+
 def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column | None) -> Edges:
+    if isinstance(table, Mapping) and isinstance(table, Set):
+        # A NetworkX edge view maps each edge to its attributes. Its call omits a multigraph's keys.
+        table = list(table() if callable(table) else table)
+    if (
+        isinstance(table, Mapping)
+        and columns is None
+        and not all(isinstance(name, str) for name in table)
+    ):
+        raise ValueError(
+            "a dictionary whose keys are not column names may hold adjacency lists or columns; "
+            "pass networkx.DiGraph(dictionary), or set columns"
+        )
     names, values = _split_columns(table)
+    if any(isinstance(column, Mapping | Set | str) for column in values):
+        raise TypeError(f"each of the columns {names} must be a sequence or an array")
+    if len(set(lengths := [len(column) for column in values])) > 1:
+        raise ValueError(f"the columns {names} must have one length, not {lengths}")
     if not values or not len(values[0]):
         return Edges(np.empty(0, np.uint64), np.empty(0, np.uint64))
     weight_index = find_weight_index(names, weight)
+    if weight_index is not None and weight_index not in range(len(values)):
+        raise ValueError(f"weight must be one of the {len(values)} columns, not {weight}")
     others = [index for index in range(len(values)) if index != weight_index]
     if columns is not None:
         indexes = [_find_index(names, column) for column in columns]
         if len(indexes) != 2 or len(set(indexes) & set(range(len(values)))) != 2:
             raise ValueError(f"columns must be two of the {len(values)} columns, not {columns}")
+        if weight_index in indexes:
+            raise ValueError(f"column {weight_index} is both the weight and in columns={columns}")
     elif not names and len(others) == 2:
         indexes = others
     elif not names:
@@ -135,6 +200,8 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
         return [], list(array.T) if array.size else []
     if not (rows := list(table)):
         return [], []
+    if isinstance(rows[0], str | bytes):
+        raise TypeError(f"edge 0 must be a row with a source and a target, not {rows[0]!r}")
     # Dictionaries, the series of `DataFrame.iterrows`, or the named tuples of `itertuples`
     if hasattr(rows[0], "keys"):
         labels = list(rows[0].keys())

@@ -251,11 +251,12 @@ class Graph:
 def find_edge_columns(names: Sequence[str]) -> list[int] | None: ...
 def read_edge_list(
     stream: IO[bytes],
-    columns: Sequence[int] | None,
+    columns: Sequence[str | int] | None,
     skipped_line_count: int,
     has_numeric_header: bool | None,
+    has_text_header: bool | None,
     find_weight_index: Callable[[list[str]], int | None],
-) -> tuple[NDArray[np.uint64], NDArray[np.float64] | None] | str: ...
+) -> tuple[NDArray[np.uint64], NDArray[np.float64] | None, list[str], list[str]]: ...
 
 @final
 class Application:

@@ -9,7 +9,7 @@ from typing import Any, Self, SupportsIndex
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._edge_files import read_edges
+from seqmail._edge_files import LoadOptions, read_edges
 from seqmail._edges import Column, Edges, Orientation, convert_edges, convert_matrix
 from seqmail._native import MAX_GRAPH_KEY, Graph
 
@@ -55,17 +55,22 @@ class Topology:
         *,
         columns: Sequence[Column] | None = None,
         weight: Column | None = None,
-        rows: Orientation = "source",
+        rows: Orientation | None = None,
         skipped_line_count: int = 0,
         has_numeric_header: bool | None = None,
+        has_text_header: bool | None = None,
     ) -> Self:
         """Reads an edge list, or the format that the suffix names, also if it is compressed.
 
         `has_numeric_header` says whether a first row of numbers is a header, such as pandas' `0,1`.
+        `has_text_header` says the same of the first row of a file with text ids. An option that
+        does not apply to the file's format raises `TypeError`.
         """
-        options = columns, weight, rows, skipped_line_count, has_numeric_header
+        options = LoadOptions(
+            columns, weight, rows, skipped_line_count or None, has_numeric_header, has_text_header
+        )
         try:
-            return cls(read_edges(Path(path), *options))
+            return cls(read_edges(Path(path), options))
         except ValueError as error:
             raise ValueError(f"edge list {os.fspath(path)}: {error}") from error
 

@@ -127,7 +127,7 @@ def test_graph_file_keeps_ids_and_weights_when_made_symmetric(tmp_path: Path) ->
     ("text", "cause"),
     [
         ("a b\nb c\n", "the first line must name the columns"),
-        ("source,target\nAVAL,\nAVAR,AVAL\n", "edge 0 has the id ''"),
+        ("source,target\nAVAL,\nAVAR,AVAL\n", "line 2: the target is missing"),
         ("source,target\nNA,NA\n1,2\n2,3\n", "line 2"),
         ("source,target\n1,2\n2,x\n", "line 3"),
         ("source,target\n720575940600000001.0,2\n", "has lost its last digits"),

@@ -6,7 +6,7 @@ use numpy::{PyArray1, PyArray2, PyArrayMethods, PyReadonlyArray1};
 use pyo3::exceptions::PyValueError;
 use pyo3::prelude::*;
 use pyo3::pybacked::PyBackedBytes;
-use seqmail::{EdgeListOptions, EdgeSink, GraphError, Topology, TopologyError};
+use seqmail::{EdgeColumn, EdgeSink, GraphError, RowOptions, Topology, TopologyError};
 
 #[pyclass(module = "seqmail._native", frozen)]
 pub struct Graph(pub Topology);
@@ -15,6 +15,13 @@ pub struct Graph(pub Topology);
 impl Graph {
     #[new]
     fn new(sources: PyReadonlyArray1<i64>, targets: PyReadonlyArray1<i64>) -> PyResult<Self> {
+        let (source_count, target_count) = (sources.as_slice()?.len(), targets.as_slice()?.len());
+        if source_count != target_count {
+            return Err(convert_error(TopologyError::LengthMismatch {
+                source_count,
+                target_count,
+            }));
+        }
         let edges = sources.as_slice()?.iter().zip(targets.as_slice()?);
         let edges = edges.map(|(source, target)| (*source as u64, *target as u64));
         sources.py().detach(|| Topology::from_edges(edges)).map(Self).map_err(convert_error)
@@ -46,41 +53,59 @@ pub fn find_edge_columns(names: Vec<String>) -> Option<[usize; 2]> {
     Topology::find_columns(&names)
 }
 
+/// One `(source, target)` row for each edge, the weights, the text ids that the rows index, and the
+/// attribute dictionary of each row.
 #[derive(IntoPyObject)]
-pub enum EdgeList<'py> {
-    /// One `(source, target)` row for each edge, and the weights.
-    Rows((Bound<'py, PyArray2<u64>>, Option<Bound<'py, PyArray1<f64>>>)),
-    /// The description of a file that has no integer ids.
-    Text(String),
+pub struct EdgeList<'py>(
+    Bound<'py, PyArray2<u64>>,
+    Option<Bound<'py, PyArray1<f64>>>,
+    Vec<String>,
+    Vec<String>,
+);
+
+#[derive(FromPyObject)]
+pub enum Column {
+    Index(usize),
+    Name(String),
 }
 
 /// `find_weight_index` takes the names in the header.
 #[pyfunction]
 pub fn read_edge_list<'py>(
     stream: Bound<'py, PyAny>,
-    columns: Option<[usize; 2]>,
+    columns: Option<[Column; 2]>,
     skipped_line_count: u64,
     has_numeric_header: Option<bool>,
+    has_text_header: Option<bool>,
     find_weight_index: Bound<'py, PyAny>,
 ) -> PyResult<EdgeList<'py>> {
-    let (py, options) =
-        (stream.py(), EdgeListOptions { columns, skipped_line_count, has_numeric_header });
-    let mut rows = Rows { find_weight_index, ids: Vec::new(), weights: Vec::new() };
-    match Topology::read_rows(Stream(stream), &options, &mut rows) {
-        Err(error @ TopologyError::NoIntegerEdge { .. }) => Ok(EdgeList::Text(error.to_string())),
-        Err(error) => Err(convert_error(error)),
-        Ok(()) => {
-            let shape = [rows.ids.len() / 2, 2];
-            let weights = (!rows.weights.is_empty()).then(|| PyArray1::from_vec(py, rows.weights));
-            Ok(EdgeList::Rows((PyArray1::from_vec(py, rows.ids).reshape(shape)?, weights)))
-        }
-    }
+    let py = stream.py();
+    let convert_column = |column| match column {
+        Column::Index(index) => EdgeColumn::Index(index),
+        Column::Name(name) => EdgeColumn::Name(name),
+    };
+    let options = RowOptions {
+        columns: columns.map(|columns| columns.map(convert_column)),
+        skipped_line_count,
+        has_numeric_header,
+        allows_text_ids: true,
+        has_text_header,
+    };
+    let (ids, weights, text_ids, attributes) = Default::default();
+    let mut rows = Rows { find_weight_index, ids, weights, text_ids, attributes };
+    Topology::read_rows(Stream(stream), &options, &mut rows).map_err(convert_error)?;
+    let shape = [rows.ids.len() / 2, 2];
+    let edges = PyArray1::from_vec(py, rows.ids).reshape(shape)?;
+    let weights = (!rows.weights.is_empty()).then(|| PyArray1::from_vec(py, rows.weights));
+    Ok(EdgeList(edges, weights, rows.text_ids, rows.attributes))
 }
 
 struct Rows<'py> {
     find_weight_index: Bound<'py, PyAny>,
     ids: Vec<u64>,
     weights: Vec<f64>,
+    text_ids: Vec<String>,
+    attributes: Vec<String>,
 }
 
 impl EdgeSink for Rows<'_> {
@@ -97,6 +122,14 @@ impl EdgeSink for Rows<'_> {
         self.ids.extend(edge);
         self.weights.extend(weight);
         Ok(())
+    }
+
+    fn add_attributes(&mut self, attributes: &[u8]) {
+        self.attributes.push(String::from_utf8_lossy(attributes).into_owned());
+    }
+
+    fn set_text_ids(&mut self, ids: Vec<String>) {
+        self.text_ids = ids;
     }
 }
 

@@ -77,7 +77,7 @@ pub use reduction::{Reduction, ReductionPlan};
 pub use reply::ReplyTo;
 pub use state::{StateSaver, TrackedBuffer, load_state};
 pub use step::{StepActor, Votes};
-pub use topology::{EdgeListOptions, EdgeSink, Topology, TopologyError};
+pub use topology::{EdgeColumn, EdgeListOptions, EdgeSink, RowOptions, Topology, TopologyError};
 pub use turn::{MessageTurn, StepTurn, TimerTurn, Turn};
 pub use typed_vote::Voter;
 

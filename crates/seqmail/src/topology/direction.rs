@@ -69,6 +69,18 @@ pub fn find_named_columns(names: &[impl AsRef<str>]) -> Option<[usize; 2]> {
     Some([find(SOURCE_WORDS)?, find(TARGET_WORDS)?])
 }
 
+/// Whether `text` has a target word before its first source word. `to` and `from` count only side
+/// by side, since prose such as "converted to CSV from MATLAB" has them too.
+pub fn has_reversed_direction(text: &str) -> bool {
+    let words = split_words(text);
+    let find = |direction_words| {
+        (words.iter())
+            .position(|word| is_among(word, direction_words) && !is_among(word, &["to", "from"]))
+    };
+    find(TARGET_WORDS).zip(find(SOURCE_WORDS)).is_some_and(|(target, source)| target < source)
+        || words.windows(2).any(|pair| pair == ["to", "from"])
+}
+
 pub fn normalize_name(name: &str) -> String {
     name.chars().filter(|character| character.is_alphanumeric()).collect::<String>().to_lowercase()
 }

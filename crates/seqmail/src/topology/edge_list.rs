@@ -2,11 +2,14 @@
 
 use std::io::Read;
 
-use super::fields::{WHITESPACE, parse_key, parse_number};
+use super::columns::Selection;
+use super::fields::{WHITESPACE, parse_key};
 use super::layout::{Layout, detect_layout};
 use super::lines::{Line, LineReader, quote_text};
 use super::numeric_header::FirstEdge;
-use super::{EdgeListOptions, EdgeSink, TopologyError};
+use super::text_ids::{IdInterner, detect_text_layout, find_first_line, find_named_header};
+use super::weights::WeightParser;
+use super::{EdgeSink, RowOptions, TopologyError};
 
 /// The lines from which the layout is detected.
 const SAMPLE_LINE_COUNT: usize = 1000;
@@ -14,12 +17,9 @@ const MAX_COMMENT_COUNT: usize = 100;
 
 pub(super) fn read_edges(
     reader: impl Read,
-    options: &EdgeListOptions,
+    options: &RowOptions,
     sink: &mut impl EdgeSink,
 ) -> Result<(), TopologyError> {
-    if let Some(columns) = options.columns.filter(|[source, target]| source == target) {
-        return Err(TopologyError::Format(format!("columns {columns:?} must differ")));
-    }
     let (mut reader, mut line) = (LineReader::new(reader), Line::default());
     let mut sample: Vec<Line> = Vec::new();
     while sample.len() < SAMPLE_LINE_COUNT && reader.read_row(&mut line)? {
@@ -33,30 +33,30 @@ pub(super) fn read_edges(
     if sample.iter().all(|line| line.get_comment().is_some()) {
         return Err(TopologyError::Format("the file has no edges".to_owned()));
     }
-    let mut layout = detect_layout(&sample, options)?;
+    let mut layout = choose_layout(&sample, options, sink)?;
+    check_columns(&layout).map_err(TopologyError::Format)?;
     let rows = &sample[layout.first_index..];
     let is_settled = options.has_numeric_header.is_some()
         || options.skipped_line_count > 0
+        || layout.has_text_ids
         || layout.header.is_some();
     let first_row = rows.iter().find(|row| row.get_comment().is_none());
     let first_row = first_row.map(|row| (row, layout.splitter.split_to_strings(&row.text)));
-    let is_text = |field: &String| !field.is_empty() && parse_number(field).is_none();
-    let has_text_ids = first_row.as_ref().is_some_and(|(_, fields)| {
-        layout.columns.iter().all(|column| fields.get(*column).is_some_and(is_text))
-    });
-    let weight_index = sink.choose_weight_index(&layout.names)?;
-    let mut parser = RowParser { layout, sink, weight_index, first_edge: FirstEdge::default() };
-    rows.iter().try_for_each(|line| parser.add_row(line)).map_err(|error| match error {
-        TopologyError::Line { line_number, reason } if has_text_ids => {
-            TopologyError::NoIntegerEdge { line_number, reason }
-        }
-        error => error,
-    })?;
+    let mut parser = RowParser {
+        weights: WeightParser::new(layout.splitter.delimiter),
+        layout,
+        sink,
+        first_edge: FirstEdge::default(),
+        text_ids: IdInterner::default(),
+        repeated_header: None,
+    };
+    rows.iter().try_for_each(|line| parser.add_row(line))?;
     while reader.read_row(&mut line)? {
         parser.add_row(&line)?;
     }
+    let first_edge = parser.finish()?;
     let Some((row, fields)) = first_row.filter(|_| !is_settled) else { return Ok(()) };
-    parser.first_edge.find_header(&row.text, &fields).map_or(Ok(()), |header| {
+    first_edge.find_header(&row.text, &fields).map_or(Ok(()), |header| {
         Err(row.build_error(format!(
             "{} may be an edge, or {header}; start the file with the header `source,target`, in \
              place of that line if it is not an edge, or set `has_numeric_header`",
@@ -65,43 +65,160 @@ pub(super) fn read_edges(
     })
 }
 
+/// Chooses between integer and text ids.
+fn choose_layout(
+    sample: &[Line],
+    options: &RowOptions,
+    sink: &mut impl EdgeSink,
+) -> Result<Layout, TopologyError> {
+    if !options.allows_text_ids {
+        return detect_layout(sample, options, sink);
+    }
+    let selection = Selection(options.columns.as_ref());
+    let start = find_named_header(sample, selection, options.has_text_header);
+    let has_named_header = start.is_some();
+    if let Some(layout) = detect_text_layout(sample, start, selection, sink)? {
+        return Ok(layout);
+    }
+    let integer_layout = detect_layout(sample, options, sink);
+    let has_header = options.has_text_header.or(options.has_numeric_header.filter(|value| *value));
+    let has_no_integers = matches!(integer_layout, Err(TopologyError::NoIntegerEdge { .. }));
+    if !has_named_header && (has_header.is_some() || has_no_integers) {
+        let start = find_first_line(sample, selection, has_header);
+        if let Some(layout) = detect_text_layout(sample, start, selection, sink)? {
+            return Ok(layout);
+        }
+    }
+    if options.has_text_header.is_some() && integer_layout.is_ok() {
+        let reason = "`has_text_header` does not apply to integer ids";
+        return Err(TopologyError::Format(reason.to_owned()));
+    }
+    integer_layout
+}
+
+fn check_columns(layout: &Layout) -> Result<(), String> {
+    let Layout { columns, field_count, .. } = layout;
+    match layout.weight_index {
+        _ if columns[0] == columns[1] => Err(format!("columns {columns:?} must differ")),
+        Some(index) if index >= *field_count || columns.contains(&index) => Err(format!(
+            "`weight` must be one of the {field_count} columns other than the source and the target \
+             {columns:?}, not {index}"
+        )),
+        _ => Ok(()),
+    }
+}
+
 struct RowParser<'a, S> {
     layout: Layout,
     sink: &'a mut S,
-    weight_index: Option<usize>,
+    weights: WeightParser,
     first_edge: FirstEdge,
+    text_ids: IdInterner,
+    repeated_header: Option<Line>,
 }
 
 impl<S: EdgeSink> RowParser<'_, S> {
     fn add_row(&mut self, row: &Line) -> Result<(), TopologyError> {
-        if row.is_blank() || row.get_comment().is_some() {
+        if row.is_blank() {
+            return Ok(());
+        } else if let Some(comment) = row.get_comment() {
+            return self.check_comment(row, comment);
+        } else if self.layout.has_text_ids && self.is_header(row) {
+            self.repeated_header.get_or_insert_with(|| row.clone());
             return Ok(());
         } else if !self.layout.splitter.split(&row.text) {
             return Err(row.build_quote_error());
         }
-        match self.parse_edge() {
+        match self.parse_edge(row) {
             Ok(edge) => {
                 self.first_edge.add_edge(edge);
-                let weight = self.weight_index.map(|index| self.parse_weight(index));
+                let Layout { splitter, weight_index, has_attributes, .. } = &self.layout;
+                if *has_attributes {
+                    self.sink.add_attributes(splitter.get_field(2));
+                }
+                let field = weight_index.map(|index| splitter.get_field(index));
+                let weight =
+                    field.map(|field| self.weights.parse_weight(field, row)).transpose()?;
                 self.sink.add_row(edge, weight).map_err(|error| row.build_error(error.to_string()))
             }
-            // Concatenated files repeat their header.
-            Err(_) if self.layout.header.as_ref().is_some_and(|header| header.text == row.text) => {
-                Ok(())
-            }
+            Err(_) if self.is_header(row) => Ok(()),
             Err(reason) => Err(row.build_error(format!("{reason}, in {}", quote_text(&row.text)))),
         }
     }
 
-    fn parse_weight(&self, index: usize) -> f64 {
-        let text = String::from_utf8_lossy(self.layout.splitter.get_field(index));
-        text.parse().or_else(|_| text.replace(',', ".").parse()).unwrap_or(f64::NAN)
+    fn finish(self) -> Result<FirstEdge, TopologyError> {
+        self.weights.finish()?;
+        let Layout { columns, names, has_text_ids, .. } = &self.layout;
+        let is_id =
+            |column: &usize| names.get(*column).is_some_and(|name| self.text_ids.contains(name));
+        if let Some(row) = self.repeated_header.as_ref().filter(|_| columns.iter().any(is_id)) {
+            return Err(row.build_error(format!(
+                "{} may be an edge or a repeated header; use column names that are not ids",
+                quote_text(&row.text)
+            )));
+        }
+        if *has_text_ids {
+            self.sink.set_text_ids(self.text_ids.into_ids());
+        }
+        Ok(self.first_edge)
     }
 
-    fn parse_edge(&self) -> Result<[u64; 2], String> {
-        let Layout { splitter, columns, field_count, is_last_field_required, .. } = &self.layout;
+    /// Concatenated files repeat their header, with its byte order mark.
+    fn is_header(&self, row: &Line) -> bool {
+        let text = row.text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&row.text);
+        self.layout.header.as_ref().is_some_and(|header| header.text == text)
+    }
+
+    /// Fails if the comment marker may be the start of a label or a text id, as in `#00ff00,2,5`.
+    fn check_comment(&mut self, row: &Line, comment: &[u8]) -> Result<(), TopologyError> {
+        let first_byte = comment.iter().find(|byte| !b"#%".contains(byte));
+        if first_byte.is_none_or(u8::is_ascii_whitespace) || self.is_header(row) {
+            return Ok(());
+        }
+        let Layout { splitter, columns, field_count, has_text_ids, .. } = &mut self.layout;
+        splitter.split(&row.text);
+        let is_id = |field: &[u8]| match has_text_ids {
+            true => !field.is_empty() && splitter.get_field_count() <= *field_count,
+            false => parse_key(field).is_ok(),
+        };
+        if !columns.iter().all(|column| is_id(splitter.get_field(*column))) {
+            return Ok(());
+        }
+        Err(row.build_error(format!(
+            "{} may be an edge or a comment; quote its first field, or put a space after the \
+             comment marker",
+            quote_text(&row.text)
+        )))
+    }
+
+    /// Any text is an id, so these rows would add a node instead of failing to parse.
+    fn check_text_row(&self, row: &Line) -> Result<(), String> {
+        let Layout { splitter, columns, names, field_count, .. } = &self.layout;
+        let count = splitter.get_field_count();
+        let is_name = |index| names.iter().any(|name| name.as_bytes() == splitter.get_field(index));
+        let may_cut_id = splitter.delimiter != WHITESPACE
+            && columns.iter().any(|column| column + 1 == count)
+            && splitter.comment_offset.is_some_and(|offset| !row.text[offset..].starts_with(b"# "));
+        if count > *field_count && !splitter.get_field(*field_count).starts_with(b"#") {
+            Err(format!("expected {field_count} fields like the first edge, not {count}"))
+        } else if may_cut_id {
+            Err("`#` may be part of an id or start a comment; quote the id, or put a space after `#`".to_owned())
+        } else if count == names.len() && (0..count).all(is_name) {
+            Err("the row may be an edge or a header with another order or quoting".to_owned())
+        } else {
+            Ok(())
+        }
+    }
+
+    fn parse_edge(&mut self, row: &Line) -> Result<[u64; 2], String> {
+        if self.layout.has_text_ids {
+            self.check_text_row(row)?;
+        }
+        let Layout { splitter, columns, field_count, is_last_field_required, has_text_ids, .. } =
+            &self.layout;
         let count = splitter.get_field_count();
         if count == 1
+            && !has_text_ids
             && splitter.delimiter != WHITESPACE
             && parse_key(splitter.get_field(0)).is_err()
         {
@@ -110,13 +227,23 @@ impl<S: EdgeSink> RowParser<'_, S> {
                 char::from(splitter.delimiter)
             ));
         }
-        let parse = |name, column| {
-            parse_key(splitter.get_field(column)).map_err(|reason| format!("the {name} {reason}"))
+        let mut parse = |name, column| {
+            let field = splitter.get_field(column);
+            let id = if *has_text_ids { self.text_ids.intern_id(field) } else { parse_key(field) };
+            id.map_err(|reason| format!("the {name} {reason}"))
         };
         let edge = [parse("source", columns[0])?, parse("target", columns[1])?];
         let has_more_keys =
             count > *field_count && parse_key(splitter.get_field(*field_count)).is_ok();
-        if has_more_keys || (count < *field_count && *is_last_field_required) {
+        // Between spaces, an empty field or a label with `#` moves or hides the fields after it.
+        let may_be_shifted = || {
+            let mut fields = row.text.trim_ascii_end().split(u8::is_ascii_whitespace);
+            splitter.delimiter == WHITESPACE
+                && !self.layout.names.is_empty()
+                && (splitter.comment_offset.is_some() || fields.any(<[u8]>::is_empty))
+        };
+        if has_more_keys || (count < *field_count && (*is_last_field_required || may_be_shifted()))
+        {
             return Err(format!("expected {field_count} fields like the first edge, not {count}"));
         }
         Ok(edge)

@@ -15,6 +15,11 @@ const MAX_EXACT_FLOAT: f64 = (1_u64 << f64::MANTISSA_DIGITS) as f64;
 /// Holds the trimmed, unquoted fields of the last line that it split.
 pub struct Splitter {
     pub delimiter: u8,
+    /// Whether a NetworkX attribute dictionary at the end of a line is one field.
+    pub allows_attributes: bool,
+    pub allows_comments: bool,
+    /// The offset of the comment in the last line.
+    pub comment_offset: Option<usize>,
     reader: Reader,
     input: Vec<u8>,
     output: Vec<u8>,
@@ -26,18 +31,31 @@ impl Splitter {
     pub fn new(delimiter: u8) -> Self {
         let reader = ReaderBuilder::new().delimiter(delimiter).build();
         let (input, output, ends, ranges) = Default::default();
-        Self { delimiter, reader, input, output, ends, ranges }
+        Self {
+            delimiter,
+            allows_attributes: true,
+            allows_comments: true,
+            comment_offset: None,
+            reader,
+            input,
+            output,
+            ends,
+            ranges,
+        }
     }
 
     /// Returns false if `text` ends inside quotes. Empty fields at the end are left out.
     pub fn split(&mut self, text: &[u8]) -> bool {
+        let offset = find_attributes(text).filter(|_| self.allows_attributes);
+        let (text, attributes) = text.split_at(offset.unwrap_or(text.len()));
+        self.comment_offset = find_comment(text, self.delimiter).filter(|_| self.allows_comments);
         self.input.clear();
-        self.input.extend_from_slice(strip_comment(text));
+        self.input.extend_from_slice(&text[..self.comment_offset.unwrap_or(text.len())]);
         self.input.push(b'\n');
         if self.delimiter == WHITESPACE {
             self.input.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
         }
-        if self.output.len() <= self.input.len() {
+        if self.output.len().min(self.ends.len()) <= self.input.len() {
             self.output.resize(self.input.len() + 1, 0);
             self.ends.resize(self.input.len() + 1, 0);
         }
@@ -53,6 +71,11 @@ impl Splitter {
         }
         while self.ranges.len().checked_sub(1).is_some_and(|last| self.get_field(last).is_empty()) {
             self.ranges.pop();
+        }
+        if !attributes.is_empty() && self.comment_offset.is_none() {
+            self.output.truncate(start);
+            self.output.extend_from_slice(attributes);
+            self.ranges.push(start..self.output.len());
         }
         if result != ReadRecordResult::Record {
             self.reader.reset();
@@ -114,12 +137,36 @@ fn is_rounded(text: &str) -> bool {
     exponent.parse().is_ok_and(|exponent: usize| fraction.len() < exponent)
 }
 
-fn strip_comment(text: &[u8]) -> &[u8] {
-    match memchr::memchr2(b'#', b'"', text) {
-        Some(index) if text[index] == b'#' && text[..index].ends_with(b" ") => &text[..index],
-        Some(index) if text[index..].starts_with(b"# ") && text[..index].ends_with(b"\t") => {
-            &text[..index]
+/// Whether `field` is a dictionary as `networkx.write_edgelist` writes it.
+pub fn is_attributes(field: &[u8]) -> bool {
+    matches!(field, b"{}" | [b'{', b'\'', .., b'}'])
+}
+
+fn find_attributes(text: &[u8]) -> Option<usize> {
+    let text = Some(text.trim_ascii_end()).filter(|text| text.ends_with(b"}"))?;
+    let offset = memchr::memchr(b'{', text)?;
+    (b" \t,;|".contains(text[..offset].last()?) && is_attributes(&text[offset..])).then_some(offset)
+}
+
+/// Returns the offset of a comment after the fields. Spreadsheets and pandas do not quote a `#`, so
+/// one in a name or a label, as in `contact #3,0.5`, must not hide the fields after it.
+fn find_comment(text: &[u8], delimiter: u8) -> Option<usize> {
+    memchr::memchr(b'#', text)?;
+    let last_delimiter = memchr::memrchr(delimiter, text);
+    let mut is_quoted = false;
+    memchr::memchr2_iter(b'#', b'"', text).find(|&offset| {
+        is_quoted ^= text[offset] == b'"';
+        let (before, after) = (&text[..offset], &text[offset + 1..]);
+        if is_quoted || text[offset] == b'"' || !matches!(before.last(), Some(b' ' | b'\t')) {
+            return false;
         }
-        _ => text,
-    }
+        let mut fields = before.rsplit(|byte| *byte == delimiter).map(<[u8]>::trim_ascii);
+        let is_number = |field| str::from_utf8(field).ok().and_then(parse_number).is_some();
+        match fields.next().unwrap_or_default() {
+            _ if delimiter == WHITESPACE => true,
+            [] if last_delimiter > Some(offset) => false,
+            [] => after.starts_with(b" ") && fields.next().is_some_and(is_number),
+            field => is_number(field) || (last_delimiter < Some(offset) && !after.is_empty()),
+        }
+    })
 }

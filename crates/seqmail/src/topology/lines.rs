@@ -127,11 +127,13 @@ pub fn quote_text(text: &[u8]) -> String {
 }
 
 fn check_signature(first_line: &[u8]) -> Result<(), TopologyError> {
+    let mut words = first_line.split(|byte| b"% \t".contains(byte)).filter(|word| !word.is_empty());
+    let has_banner = words.next().is_some_and(|word| word.eq_ignore_ascii_case(b"MatrixMarket"));
     let format = match first_line {
         [b'P', b'K', 3, 4, ..] => "a ZIP archive, such as .xlsx or .npz",
         [0x1f, 0x8b, ..] => "compressed with gzip",
         [0x93, b'N', b'U', b'M', b'P', b'Y', ..] => "a NumPy array",
-        text if text.starts_with(b"%%MatrixMarket") => "in Matrix Market format",
+        _ if has_banner => "in Matrix Market format",
         text if text.contains(&0) => "binary, or UTF-16 without a byte order mark",
         _ => return Ok(()),
     };

@@ -1,5 +1,6 @@
 //! A directed graph of actor keys, from code or from an edge list.
 
+mod columns;
 mod direction;
 mod edge_list;
 mod fields;
@@ -8,6 +9,8 @@ mod lines;
 mod numeric_header;
 #[cfg(test)]
 mod tests;
+mod text_ids;
+mod weights;
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -37,6 +40,27 @@ pub struct EdgeListOptions {
     pub has_numeric_header: Option<bool>,
 }
 
+/// A column of an edge list.
+#[derive(Clone, Debug)]
+pub enum EdgeColumn {
+    /// From 0.
+    Index(usize),
+    Name(String),
+}
+
+/// Like [`EdgeListOptions`], for [`Topology::read_rows`].
+#[derive(Clone, Debug, Default)]
+pub struct RowOptions {
+    /// The source and the target.
+    pub columns: Option<[EdgeColumn; 2]>,
+    pub skipped_line_count: u64,
+    pub has_numeric_header: Option<bool>,
+    /// Whether the sink implements [`EdgeSink::set_text_ids`].
+    pub allows_text_ids: bool,
+    /// Whether the first row of a file with text ids is a header, and not an edge.
+    pub has_text_header: Option<bool>,
+}
+
 /// Takes the rows of an edge list.
 pub trait EdgeSink {
     /// Returns the index of the column with the weights. `names` is empty without a header.
@@ -44,8 +68,14 @@ pub trait EdgeSink {
         Ok(None)
     }
 
-    /// `edge` is the source and the target. A weight that is not a number is NaN.
+    /// `edge` is the source and the target. A missing weight is NaN.
     fn add_row(&mut self, edge: [u64; 2], weight: Option<f64>) -> Result<(), GraphError>;
+
+    /// Takes the next row's dictionary, in a file from `networkx.write_edgelist`.
+    fn add_attributes(&mut self, _attributes: &[u8]) {}
+
+    /// Called after the last row if the ids are text. The rows' edges are indexes into `ids`.
+    fn set_text_ids(&mut self, _ids: Vec<String>) {}
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -103,13 +133,19 @@ impl Topology {
     /// Like [`Topology::load_with_options`], for any stream, such as a decompressor.
     pub fn read(reader: impl Read, options: &EdgeListOptions) -> Result<Self, TopologyError> {
         let mut builder = Builder::default();
-        Self::read_rows(reader, options, &mut builder).map(|()| builder.build())
+        let options = RowOptions {
+            columns: options.columns.map(|columns| columns.map(EdgeColumn::Index)),
+            skipped_line_count: options.skipped_line_count,
+            has_numeric_header: options.has_numeric_header,
+            ..RowOptions::default()
+        };
+        Self::read_rows(reader, &options, &mut builder).map(|()| builder.build())
     }
 
-    /// Like [`Topology::read`], for the rows as they are: with their weights and any 64-bit ids.
+    /// Like [`Topology::read`], for the rows as they are: with their weights and 64-bit or text ids.
     pub fn read_rows(
         reader: impl Read,
-        options: &EdgeListOptions,
+        options: &RowOptions,
         sink: &mut impl EdgeSink,
     ) -> Result<(), TopologyError> {
         edge_list::read_edges(reader, options, sink)

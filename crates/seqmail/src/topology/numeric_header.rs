@@ -28,14 +28,19 @@ impl FirstEdge {
     /// Returns the header that the edge may be. `text` is its line, and `fields` are its fields.
     pub fn find_header(&self, text: &[u8], fields: &[String]) -> Option<&'static str> {
         let [key_count, edge_count] = self.edge?;
-        // pandas separates with commas or tabs, and NetworkX with one space.
-        let is_from_pandas = text != fields.join(" ").as_bytes()
+        // `0 1` is the first line of most files from NetworkX and `numpy.savetxt`.
+        let is_from_pandas = text != b"0 1"
             && fields.iter().enumerate().all(|(index, field)| *field == index.to_string());
         let has_counts =
             edge_count == self.other_count && edge_count > 1 && self.max_other_key <= key_count;
+        let has_matrix_size = key_count == edge_count
+            && self.max_other_key <= key_count
+            && self.other_count > 1
+            && matches!(fields, [_, _, entry_count] if *entry_count == self.other_count.to_string());
         match self.repetition_index {
+            _ if has_matrix_size => Some("the size line of a Matrix Market file"),
             // Both readings give the same graph. A later repeat may be a concatenated file's header.
-            Some(0) => None,
+            Some(0) if fields.len() == 2 => None,
             _ if is_from_pandas => Some("the header that pandas writes for unnamed columns"),
             None if has_counts => Some("the numbers of keys and edges"),
             _ => None,

@@ -71,7 +71,12 @@ fn every_form_gives_the_same_edges_in_every_encoding() {
         (",0,1\n", "{i},{s},{t}"),
         (",Unnamed: 0,a,b,weight\n", "{i},{i},{s},{t},2"),
         (" target source\n", "{i} {t} {s}"),
+        ("Target neuron #,Source neuron #\n", "{t},{s}"),
+        ("# columns: post,pre,weight\n", "{t},{s},0.5"),
+        ("label,source,target\n", "contact #{i},{s},{t}"),
+        ("source,target,delay\n", "{i},{s},{t},0.5"),
         // R
+        ("from to weight\n", "{i} {s} {t} 0.5"),
         ("\"\",\"from\",\"to\"\n", "\"{i}\",{s},{t}"),
         ("\"V1\" \"V2\"\n", "\"{i}\" {s} {t}"),
     ] {
@@ -183,6 +188,10 @@ fn errors_name_the_line_and_the_cause() {
         (&long_line, "line 1: it exceeds 65536 bytes"),
         ("PK\x03\x04", ".xlsx"),
         ("0\0,\x001\0", "UTF-16 without a byte order mark"),
+        (" %MatrixMarket matrix\n3 3 1\n1 2 0.5\n", "Matrix Market"),
+        ("0 0 0.5\n0 0 0.25\n0 0 0\n", "may be a matrix"),
+        ("color,from,to\nred,1,5\n#00ff00,2,5\n", "may be an edge or a comment"),
+        ("from,to,weight\n0,1,3\n1,2,3,note\n2,0,3\n", "3 names for 4 fields"),
         ("%%MatrixMarket matrix\n3 3 1\n1 2 1\n", "Matrix Market"),
     ] {
         let error = parse(text).expect_err(text);

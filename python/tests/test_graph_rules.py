@@ -1,0 +1,231 @@
+"""The rules for graphs hold on every path: columns by name or index, and integer or text ids."""
+
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import networkx as nx
+import numpy as np
+import pandas as pd
+import pytest
+import scipy.io
+import scipy.sparse
+
+from seqmail import Topology
+
+BY_NAME = {"columns": ("i", "j")}
+EDGES, TEXT_EDGES = [(2, 10), (10, 3)], [("A", "B"), ("B", "C")]
+WEIGHTED_EDGES = [(1, 5, 0.5), (2, 5, 0.25)]
+
+
+def list_edges(topology: Topology) -> list[tuple[Any, ...]]:
+    columns = topology.ids[topology.edges].T.tolist()
+    if topology.weights is not None:
+        columns.append(topology.weights.tolist())
+    return list(zip(*columns, strict=True))
+
+
+def load_text(directory: Path, text: str, **options: Any) -> Topology:
+    (path := directory / "edges.txt").write_text(text, encoding="utf-8")
+    return Topology.load(path, **options)
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "expected"),
+    [
+        # Row names
+        ("from to weight\n1 1 5 0.5\n2 2 5 0.25\n", {}, WEIGHTED_EDGES),
+        ("from to weight\n7 1 5 0.5\n3 2 5 0.25\n", {"columns": (1, 2)}, WEIGHTED_EDGES),
+        ("from,to,delay\n0,2,10,\n1,10,3,0.5\n", {}, EDGES),
+        ("from,to\n7,A,B\n7,B,C\n", {}, TEXT_EDGES),
+        ("from,to\n2,10,0.5\n10,3,0.5\n", {}, EDGES),
+        ("from,to\n2,10,4\n10,3,4\n", {"columns": (0, 1)}, EDGES),
+        # Columns by name
+        ("# i j count\n2 10 4\n10 3 7\n", BY_NAME, EDGES),
+        ("i,j,w\n2.0,1e+01,0.5\n10.0,3.0,0.5\n", BY_NAME, EDGES),
+        ("Run 7\nj,i\n10,2\nj,i\n3,10\n", BY_NAME, EDGES),
+        ("i,j,count\n2,10,4,\n10,3,7,\n", BY_NAME, EDGES),
+        ("kind,j,i\ngap,10,2\ngap,3,10\n", {"columns": ("i", 1)}, EDGES),
+        # Text ids
+        ("source,target\nA,B\n\ufeffsource,target\n# B,D\nB,C # weak\n", {}, TEXT_EDGES),
+        ("Run 7\n\n# note\nto;from\nB;A\nC;B\n", {}, TEXT_EDGES),
+        ("# target source\nB A\nC B\n", {}, TEXT_EDGES),
+        ("A B\nB C\n", {"has_text_header": False}, TEXT_EDGES),
+        ("gene1,gene2\nA,B\nB,C\n", {"has_text_header": True}, TEXT_EDGES),
+        ("A pp B\nB pp C\n", {"has_text_header": False, "columns": (0, 2)}, TEXT_EDGES),
+        ("A B {}\nB C {}\n", {}, TEXT_EDGES),
+        ("A\tB\t0.5\nB\tC\t1\n", {}, TEXT_EDGES),
+        ("Edges from V1 to V2\nn\tfrom\tm\tto\n1\tA\t2\tB\n1\tB\t2\tC\n", {}, TEXT_EDGES),
+        ("from to label\nA B \nB C gap\n", {}, TEXT_EDGES),
+        ("count from to label\n7 2 10 \n7 10 3 gap\n", {}, EDGES),
+        # Number signs
+        ("Target neuron #,Source neuron #\n10,2\n3,10\n", {}, EDGES),
+        ("a #,b #\n10,2\n3,10\n", {"columns": ("b #", "a #")}, EDGES),
+        ("pre #,post #,weight\n1,5,0.5\n2,5,0.25\n", {}, WEIGHTED_EDGES),
+        ("to\tfrom\t# contacts\tweight\n5\t1\t3\t0.5\n5\t2\t3\t0.25\n", {}, WEIGHTED_EDGES),
+        ("from,to,label,weight\n1,5,contact #3,0.5 # a, b\n2,5,gap,0.25\n", {}, WEIGHTED_EDGES),
+        ("# columns: post,pre,weight\n5,1,0.5\n5,2,0.25\n", {}, WEIGHTED_EDGES),
+        ("source,target\ncell #1,cell #2\n", {}, [("cell #1", "cell #2")]),
+        ("source,target\n2,10\n#2,5\n10,3\n", {}, EDGES),
+        # Weights
+        ('from,to,weight\n1,5,"1,125"\n2,5,"0,25"\n', {}, [(1, 5, 1.125), (2, 5, 0.25)]),
+        ("1 5 {'weight': np.float64(0.5)}\n2 5 {}\n", {}, [(1, 5, 0.5), (2, 5, 1)]),
+        ("1 5 {'weight': 3, 'size': -2}\n", {"weight": "size"}, [(1, 5, -2)]),
+        ("3,1,5\n3,2,5\n", {"weight": 0}, [(1, 5, 3), (2, 5, 3)]),
+    ],
+)
+def test_edge_list_loads_as_written(
+    tmp_path: Path, text: str, options: dict[str, Any], expected: list[Any]
+) -> None:
+    assert list_edges(load_text(tmp_path, text, **options)) == expected
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "cause"),
+    [
+        ("from,to,weight\n7,1,5,0.5\n7,2,5,0.25\n", {}, "3 names for 4 fields"),
+        ("i,j\n7.20576E+17,7.20575E+17\n", BY_NAME, "has lost its last digits"),
+        ("i;j\n7,20576E+17;7,20575E+17\n", BY_NAME, "line 2"),
+        ("i,j\n0,1\n2,NA\nNA,10\n10,3\n", BY_NAME, 'line 3: the target "NA"'),
+        ("a,b\n1,2\n", BY_NAME, 'there is no column "i"'),
+        ("A B\nB C\n", {}, "has_text_header"),
+        ("A pp B\nB pp C\n", {"has_text_header": False}, "set `columns`"),
+        ("1 2\n2 3\n", {"has_text_header": True}, "does not apply to integer ids"),
+        ("i,j\nj,k\ni,j\n", BY_NAME, "may be an edge or a repeated header"),
+        ("from,to\nA,B\nto,from\nC,B\n", {}, "line 3: the row may be an edge or a header"),
+        ("from to\nA B\nLM 1 B\nA C\n", {}, "line 3: expected 2 fields"),
+        ("from count to delay\n2 1 3 4\n2  5 4\n", {}, "line 3: expected 4 fields"),
+        ("# from label to\n2  11\n3 gap 2\n", {"columns": (0, 2)}, "line 2"),
+        ("# from count to delay\n2  5 4\n", {}, "line 2: expected 4 fields"),
+        ("color,from,to\nred,1,5\n#00ff00,2,5\n", {}, "line 3: .* an edge or a comment"),
+        ("#00ff00,2,5\nred,1,5\n", {"columns": (1, 2)}, "line 1: .* an edge or a comment"),
+        ("from,to\nA,B\n#tag,B\n", {}, "line 3: .* an edge or a comment"),
+        ("from,to\nA,cell #2\n", {}, "may be part of an id"),
+        ("from to color weight\n1 5 red 2\n2 5 #00ff00 3\n", {}, "line 3: expected 4 fields"),
+        ("# The target, then its source cell\n5,1\n", {}, "names the target before the source"),
+        ('from,to,weight\n0,1,999\n1,2,"1,204"\n', {}, "line 3: .* thousands separator"),
+        ('from,to,weight\nA,B,"1,204"\nB,C,0.5\n', {}, "line 3: .* an earlier one has ','"),
+        ("from;to;weight\n0;1;0,5\n1;2;2.500\n", {}, "line 3: .* an earlier one has ','"),
+        ("from;to;weight\n0;1;999\n1;2;2.500\n", {}, "line 3: .* thousands separator"),
+        ("from,to,weight\n0,1,3 nS\n", {}, 'line 2: the weight "3 nS" is not a number'),
+        ("1,2,0.5\n", {"weight": 3}, "`weight` must be one of the 3 columns"),
+        ("1,2,0.5\n", {"weight": 0, "columns": (0, 1)}, "other than the source and the target"),
+        ("1 2 {}\n", {"weight": "size"}, "no edge of the graph has the attribute 'size'"),
+        ("0 0 0.5\n0 0 0.25\n0 0 0\n", {}, "may be a matrix"),
+        (" %MatrixMarket matrix coordinate real\n5 5 1\n2 1 0.5\n", {}, "Matrix Market format"),
+        ("5 5 2\n2 1 0.5\n3 2 0.25\n", {}, "the size line of a Matrix Market file"),
+        ("0 1 2\n4 5 0.5\n4 6 0.5\n", {}, "the header that pandas writes"),
+    ],
+)
+def test_ambiguous_edge_list_is_refused(
+    tmp_path: Path, text: str, options: dict[str, Any], cause: str
+) -> None:
+    with pytest.raises(ValueError, match=cause):
+        load_text(tmp_path, text, **options)
+
+
+@pytest.mark.xfail(strict=True, reason="NetworkX writes the same bytes for a first edge 0 to 1")
+def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path) -> None:
+    try:
+        topology = load_text(tmp_path, pd.DataFrame(EDGES).to_csv(sep=" ", index=False))
+    except ValueError as error:
+        assert "has_numeric_header" in str(error)
+    else:
+        assert list_edges(topology) == EDGES
+
+
+def test_missing_weight_is_nan(tmp_path: Path) -> None:
+    topology = load_text(tmp_path, "i,j,weight\nA,B,NA\nB,C,\nC,D,2\n", **BY_NAME)
+    np.testing.assert_equal(topology.weights, [np.nan, np.nan, 2])
+
+
+def test_networkx_edge_view_is_a_table() -> None:
+    for graph in (nx.DiGraph(EDGES), nx.MultiDiGraph(EDGES)):
+        for view in (graph.edges, graph.edges(), graph.in_edges):
+            assert list_edges(Topology(view)) == EDGES
+
+
+@pytest.mark.parametrize(
+    ("table", "options", "cause"),
+    [
+        ({0: [], 1: [0]}, {}, "adjacency lists"),
+        ({0: [1, 2], 1: [2, 0]}, {}, "adjacency lists"),
+        ({"a": {}, "b": {"a": {}}}, {}, "must be a sequence"),
+        ({"source": [], "target": [1]}, {}, "one length"),
+        ({"source": [0, 1, 2], "target": [1, 2]}, {}, "one length"),
+        (["AB", "BC"], {}, "edge 0 must be a row"),
+        (EDGES, {"weight": -1}, "weight must be one of the 2 columns"),
+        (EDGES, {"weight": 0, "columns": (0, 1)}, "both the weight"),
+    ],
+)
+def test_malformed_table_is_refused(table: Any, options: dict[str, Any], cause: str) -> None:
+    with pytest.raises((TypeError, ValueError), match=cause):
+        Topology(table, **options)
+
+
+def test_absent_matrix_entries_are_not_edges() -> None:
+    weights = np.array([[np.nan, 0.5], [np.nan, np.nan]])
+    masked = np.ma.masked_less(np.nan_to_num(weights, nan=0.01), 0.1)
+    blocks = scipy.sparse.bsr_array(np.nan_to_num(weights), blocksize=(2, 2))
+    frame = pd.DataFrame(weights)
+    for matrix in (weights, masked, blocks, frame, frame.convert_dtypes()):
+        assert list_edges(Topology.from_matrix(matrix)) == [(0, 1, 0.5)]
+
+
+def test_matrix_entry_that_may_be_a_weight_is_refused() -> None:
+    with pytest.raises(ValueError, match="entries of 0 and NaN"):
+        Topology.from_matrix([[np.nan, 0.5], [0, np.nan]])
+    sparse = scipy.sparse.csr_array(np.ones((2, 2)))
+    sparse.setdiag(0)
+    with pytest.raises(ValueError, match=r"stores a zero at \(0, 0\).*eliminate_zeros"):
+        Topology(sparse)
+    assert len(Topology(nx.DiGraph(sparse)).edges) == 4
+    sparse.eliminate_zeros()
+    assert len(Topology(sparse).edges) == 2
+
+
+def test_numeric_nodes_are_their_own_keys(tmp_path: Path) -> None:
+    text = "graph [ directed 1 node [ id 10 ] node [ id 2 ] edge [ source 2 target 10 ] ]"
+    (path := tmp_path / "unlabeled.gml").write_text(text)
+    graph = nx.DiGraph([(2.0, 10.0)])
+    matrix = nx.to_pandas_adjacency(graph)
+    for topology in (Topology.load(path), Topology(graph), Topology.from_matrix(matrix)):
+        assert topology.edges.tolist() == [[2, 10]]
+
+
+def test_option_of_another_format_is_refused(tmp_path: Path) -> None:
+    scipy.io.mmwrite(tmp_path / "matrix.mtx", scipy.sparse.coo_array(np.eye(5)))
+    np.save(tmp_path / "matrix.npy", np.eye(5))
+    np.save(tmp_path / "table.npy", WEIGHTED_EDGES)
+    np.savetxt(tmp_path / "table.txt", WEIGHTED_EDGES)
+    nx.write_gml(nx.DiGraph(EDGES), tmp_path / "graph.gml")
+    cases: list[tuple[str, str, Any]] = [
+        ("matrix.mtx", "columns", (1, 0)),
+        ("matrix.npy", "weight", 0),
+        ("table.npy", "rows", "target"),
+        ("table.npy", "skipped_line_count", 1),
+        ("table.txt", "rows", "target"),
+        ("graph.gml", "rows", "target"),
+        ("graph.gml", "has_numeric_header", True),
+    ]
+    for file_name, option, value in cases:
+        with pytest.raises(TypeError, match=f"{option}=.* does not apply"):
+            Topology.load(tmp_path / file_name, **{option: value})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "%%MatrixMarket vector coordinate real general\n3 2\n1 0.5\n2 0.25\n",
+        "%%MatrixMarket matrix coordinate real general\n3 3 2\n1 2 0.5\n",
+        "3 3 2\n1 2 0.5\n2 3 0.5\n",
+    ],
+)
+def test_invalid_matrix_market_file_does_not_abort(tmp_path: Path, text: str) -> None:
+    (path := tmp_path / "invalid.mtx").write_text(text)
+    program = "import sys, seqmail; seqmail.Topology.load(sys.argv[1])"
+    result = subprocess.run(
+        [sys.executable, "-c", program, path], capture_output=True, text=True, check=False
+    )
+    assert result.returncode == 1 and "ValueError: edge list" in result.stderr, result.stderr
