@@ -1,23 +1,31 @@
 """An actor or an output as JSON, for the `inspect` and `export` subcommands."""
 
-import contextlib
 import enum
-import inspect
 import json
 import math
-import sys
-from collections import deque
-from collections.abc import Mapping, Set
-from types import ModuleType
+from collections import Counter, deque
+from collections.abc import Hashable, Mapping, Set, ValuesView
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from seqmail._native import Address
+from seqmail._render_objects import (
+    TaggedText,
+    get_added_attributes,
+    is_overridden,
+    simplify_object,
+    tag_text,
+)
 
-# The command line's JSON parser stops at 128 levels.
+# The command line's JSON parser stops at 128 levels, so deeper objects are listed in segments.
 _MAX_DEPTH = 100
+_SEGMENT_DEPTH = 10
+_MAX_KEY_DEPTH = 8
+# A mapping with one of these keys would be read as another value.
+_RESERVED_KEYS = frozenset({"$float", "$dtype", "$text", "$ref", "$segments"})
+_NUMERIC_TYPE_CODES = "?bBhHiIlLqQefd"
+_BUILTIN_TYPES = frozenset({str, int, float, bytes, list, tuple, dict})
 # Repeated objects may add this many items, and this factor times the items of the distinct ones.
 _MIN_REPEATED_ITEMS = 10_000
 _MAX_REPETITION_FACTOR = 10
@@ -33,7 +41,9 @@ def render_output(value: Any) -> str:
 
 
 def render_value(value: Any) -> str:
-    return json.dumps(_convert_root(value), default=_TypedArray.list_elements)
+    """Omits the types of arrays and of texts."""
+    text = json.dumps(_convert_root(value), default=_TypedArray.list_elements)
+    return json.dumps(json.loads(text, object_hook=lambda fields: fields.get("$text", fields)))
 
 
 def _convert_root(value: Any) -> Any:
@@ -67,6 +77,12 @@ class _Composite(NamedTuple):
     items: list[Any] | dict[str, Any]
 
 
+class _Converted(NamedTuple):
+    """An item of a `_Composite` that already is a result of `_convert_level`."""
+
+    result: Any
+
+
 class _TreeSizeError(Exception):
     pass
 
@@ -75,14 +91,16 @@ class _TreeConverter:
     """Repeats a shared object at each reference, until that multiplies the size."""
 
     def __init__(self) -> None:
-        self._ancestors: set[int] = set()
+        # Each ancestor's id, from the root down, and its key in its parent.
+        self._ancestors: dict[int, str | int] = {}
         # Holds the objects, so that a temporary one's id is not reused.
         self._visited: dict[int, Any] = {}
         self._repetition_budget = _MIN_REPEATED_ITEMS
 
-    def convert_value(self, value: Any, is_repeated: bool = False) -> Any:
+    def convert_value(self, value: Any, key: str | int = "#", is_repeated: bool = False) -> Any:
         if id(value) in self._ancestors:
-            return "<cycle>"
+            keys = list(self._ancestors.values())[: list(self._ancestors).index(id(value)) + 1]
+            return {"$ref": "/".join(map(_escape_pointer_token, keys))}
         converted = _convert_level(value)
         if not _is_shareable(converted):
             return converted
@@ -94,36 +112,58 @@ class _TreeConverter:
             raise _TreeSizeError
         if isinstance(converted, _TypedArray):
             return converted
-        self._ancestors.add(id(value))
+        self._ancestors[id(value)] = key
         items = converted.items
         if isinstance(items, dict):
-            items = {key: self.convert_value(item, is_repeated) for key, item in items.items()}
+            items = {
+                name: self.convert_value(item, name, is_repeated) for name, item in items.items()
+            }
         else:
-            items = [self.convert_value(item, is_repeated) for item in items]
-        self._ancestors.remove(id(value))
+            items = [
+                self.convert_value(item, index, is_repeated) for index, item in enumerate(items)
+            ]
+        del self._ancestors[id(value)]
         return items
+
+
+class _Segments(NamedTuple):
+    """The list that holds the parts of an object at `_MAX_DEPTH`, and its JSON pointer."""
+
+    parts: list[Any]
+    pointer: str
 
 
 def _convert_graph(root: Any) -> Any:
     """Converts each object once, at its least depth, and other references to JSON pointers."""
     result = [root]
     visited: dict[int, tuple[Any, str]] = {}
-    queue: deque[tuple[Any, Any, str, int]] = deque([(result, 0, "#", 0)])
+    queue: deque[tuple[Any, Any, str, int, _Segments | None]] = deque([(result, 0, "#", 0, None)])
     while queue:
-        parent, index, pointer, depth = queue.popleft()
+        parent, index, pointer, depth, segments = queue.popleft()
         value = parent[index]
         if id(value) in visited:
             parent[index] = {"$ref": visited[id(value)][1]}
             continue
-        parent[index] = converted = "<too deep>" if depth > _MAX_DEPTH else _convert_level(value)
-        if _is_shareable(converted):
-            visited[id(value)] = (value, pointer)
+        parent[index] = converted = _convert_level(value)
         if isinstance(converted, _Composite):
             parent[index] = items = converted.items
+            if depth == _MAX_DEPTH:
+                segments = _Segments([items], f"{pointer}/$segments")
+                parent[index], pointer = {"$segments": segments.parts}, f"{segments.pointer}/0"
+            elif segments and depth % _SEGMENT_DEPTH == 0:
+                pointer = f"{segments.pointer}/{len(segments.parts)}"
+                parent[index] = {"$ref": pointer}
+                segments.parts.append(items)
             for key in items if isinstance(items, dict) else range(len(items)):
-                token = str(key).replace("~", "~0").replace("/", "~1")
-                queue.append((items, key, f"{pointer}/{token}", depth + 1))
+                item_pointer = f"{pointer}/{_escape_pointer_token(key)}"
+                queue.append((items, key, item_pointer, depth + 1, segments))
+        if _is_shareable(converted):
+            visited[id(value)] = (value, pointer)
     return result[0]
+
+
+def _escape_pointer_token(key: str | int) -> str:
+    return str(key).replace("~", "~0").replace("/", "~1")
 
 
 def _is_shareable(converted: Any) -> bool:
@@ -133,90 +173,81 @@ def _is_shareable(converted: Any) -> bool:
 
 def _convert_level(value: Any) -> Any:
     """Returns a `_Composite` with new containers, a `_TypedArray`, or a finished JSON value."""
-    if value is None or isinstance(value, bool):
+    if value is None or isinstance(value, bool | TaggedText):
         return value
     if isinstance(value, enum.Enum):
-        return value.name
+        # A flag has no name unless one of its bits has.
+        return tag_text(value._name_ or str(value._value_), value)
+    converted = _convert_builtin(value)
+    if converted is NotImplemented:
+        is_array = type(value) is np.ndarray or isinstance(value, np.generic)
+        if is_array and value.dtype.char in _NUMERIC_TYPE_CODES:
+            return _TypedArray(np.asarray(value))
+        return _convert_level(simplify_object(value))
+    if type(value) in _BUILTIN_TYPES or not (attributes := get_added_attributes(value)):
+        return converted
+    items = converted.items if isinstance(converted, _Composite) else None
+    if isinstance(items, dict) and "$attributes" not in items:
+        return _Composite(items | {"$attributes": attributes})
+    return _Composite({"$value": _Converted(converted), "$attributes": attributes})
+
+
+def _convert_builtin(value: Any) -> Any:
+    """Converts a scalar or a container, and returns `NotImplemented` for other objects."""
     if isinstance(value, str):
-        return value.encode(errors="backslashreplace").decode()
+        text = value.encode(errors="backslashreplace").decode()
+        return text if len(text) == len(value) else tag_text(text, value)
     if isinstance(value, int):
-        return value if -(2**63) <= value < 2**64 else str(value)
+        return value if -(2**63) <= value < 2**64 else tag_text(int.__repr__(value), value)
     if isinstance(value, float):
         return value if math.isfinite(value) else {"$float": json.dumps(value)}
     if isinstance(value, bytes | bytearray):
-        return value.hex()
-    is_array = type(value) is np.ndarray or isinstance(value, np.generic)
-    if is_array and value.dtype.char in "?bBhHiIlLqQefd":
-        return _TypedArray(np.asarray(value))
+        return tag_text(value.hex(), value)
+    if isinstance(value, _Converted):
+        return value.result
     if isinstance(value, Mapping):
-        return _Composite({_convert_key(key): item for key, item in value.items()})
-    if isinstance(value, list | tuple | deque | Set):
+        return _convert_mapping(value)
+    if isinstance(value, list | tuple | deque | Set | ValuesView):
         return _Composite(list(value))
-    return _convert_level(_simplify_object(value))
+    return NotImplemented
 
 
-def _simplify_object(value: Any) -> Any:
-    if isinstance(value, np.longdouble):
-        return float(value)
-    if isinstance(value, Address | type | ModuleType | np.clongdouble) or inspect.isroutine(value):
-        return str(value)
-    if (pandas := sys.modules.get("pandas")) and isinstance(value, pandas.DataFrame):
-        return value.to_dict("split")
-    if pandas and isinstance(value, pandas.Series):
-        return {"name": value.name, "index": value.index.tolist(), "data": value.tolist()}
-    torch = sys.modules.get("torch")
-    if torch and isinstance(value, torch.Tensor) and value.layout is not torch.strided:
-        entries = value.detach().to_sparse_coo().coalesce()
-        return {"shape": value.shape, "indices": entries.indices(), "values": entries.values()}
-    if torch and isinstance(value, torch.Tensor):
-        # NumPy lacks some dtypes, such as bfloat16.
-        with contextlib.suppress(TypeError):
-            return value.numpy(force=True)
-    if hasattr(type(value), "tolist"):
-        return value.tolist()
-    attributes = _get_attributes(value)
-    return str(value) if attributes is None else attributes
+def _convert_mapping(mapping: Mapping[Any, Any]) -> _Composite:
+    """Gives each key a distinct name, or lists the entries if a key has no exact text."""
+    entries = list(mapping.items())
+    names = [_convert_key(key) for key, _ in entries]
+    name_counts = Counter(names)
+    fields: dict[str, Any] = {}
+    for name, (key, item) in zip(names, entries, strict=True):
+        if name is None:
+            return _Composite([{"key": key, "value": item} for key, item in entries])
+        if name_counts[name] > 1 and type(key) is not str:
+            name += f" ({type(key).__qualname__})"
+        while name in fields or name in _RESERVED_KEYS:
+            name += "_"
+            while name in name_counts:
+                name += "_"
+        fields[name] = item
+    return _Composite(fields)
 
 
-def _get_attributes(value: Any) -> dict[str, Any] | None:
-    """Returns `None` for a value that keeps its content elsewhere, such as a date."""
-    if _is_overridden(value, "__reduce__") or _is_overridden(value, "__reduce_ex__"):
-        return None
-    try:
-        state: Any = object.__getstate__(value)
-    except TypeError:
-        state = None
-    if _is_overridden(value, "__getstate__"):
-        saved_state = value.__getstate__()
-        if isinstance(saved_state, dict):
-            return saved_state
-        # Another form, such as a frozen dataclass's list, has no names.
-        if not state:
-            return {"state": saved_state}
-    attributes, slots = state if isinstance(state, tuple) else (state, {})
-    return {**(attributes or {}), **slots} if hasattr(value, "__dict__") or slots else None
-
-
-def _convert_key(key: Any) -> str:
+def _convert_key(key: Any) -> str | None:
     converted = key if isinstance(key, float) else _convert_level(key)
+    if _is_shareable(converted):
+        return render_value(key) if _is_plain_key(key, _MAX_KEY_DEPTH) else None
     if isinstance(converted, _TypedArray):
         converted = converted.array.tolist()
-    if isinstance(converted, _Composite):
-        if _is_plain_key(key):
-            return render_value(key)
-        items = converted.items
-        pairs = items.items() if isinstance(items, dict) else enumerate(items)
-        scalars = {name: item for name, item in pairs if np.isscalar(item)}
-        return render_value({**scalars, "$id": id(key)})
+    if isinstance(converted, TaggedText):
+        return converted["$text"]
     return converted if isinstance(converted, str) else json.dumps(converted)
 
 
-def _is_plain_key(key: Any) -> bool:
-    """An object that is hashed by identity may refer back to the mapping that it is a key of."""
-    if isinstance(key, tuple | frozenset):
-        return all(map(_is_plain_key, key))
-    return key is None or _is_overridden(key, "__hash__")
-
-
-def _is_overridden(value: Any, method_name: str) -> bool:
-    return getattr(type(value), method_name) is not getattr(object, method_name)
+def _is_plain_key(key: Any, max_depth: int) -> bool:
+    """Whether `key` is a tree of objects that are hashed by value, and so has no cycle."""
+    converted = _convert_level(key)
+    if not isinstance(converted, _Composite):
+        return not _is_shareable(converted)
+    if max_depth == 0 or not isinstance(key, Hashable) or not is_overridden(key, "__hash__"):
+        return False
+    items = converted.items.values() if isinstance(converted.items, dict) else converted.items
+    return all(_is_plain_key(item, max_depth - 1) for item in items)

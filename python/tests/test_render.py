@@ -3,6 +3,7 @@
 import json
 import math
 import types
+from typing import Any
 
 import pandas as pd
 import pytest
@@ -65,3 +66,32 @@ def test_dense_graph_is_rendered_with_each_object_once(vertex_count: int) -> Non
     references = [{"$ref": f"#/a~1b/{key}"} for key in range(vertex_count)]
     assert [vertex["key"] for vertex in rendered] == list(range(vertex_count))
     assert all(vertex["neighbors"] == references for vertex in rendered)
+
+
+class HashedVertex(Vertex):
+    def __hash__(self) -> int:
+        return self.key
+
+
+def test_key_that_refers_to_its_dictionary_is_rendered() -> None:
+    rendered = json.loads(render_value(HashedVertex(3)))
+    assert rendered["weights"] == [{"key": {"$ref": "#"}, "value": 1.0}]
+
+
+def test_every_level_of_a_deep_list_is_reachable() -> None:
+    chain: Any = None
+    for index in range(1000):
+        chain = [index, chain]
+    node = root = json.loads(render_value(chain))
+    indices = []
+    while node is not None:
+        if isinstance(node, list):
+            index, node = node
+            indices.append(index)
+        elif "$segments" in node:
+            node = node["$segments"][0]
+        else:
+            tokens, node = node["$ref"].split("/")[1:], root
+            for token in tokens:
+                node = node[int(token) if isinstance(node, list) else token]
+    assert indices == list(reversed(range(1000)))

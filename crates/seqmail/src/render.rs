@@ -1,5 +1,7 @@
 //! Any `serde` value as JSON, including those that `serde_json` rejects or turns into `null`.
 
+use std::collections::BTreeSet;
+
 use ciborium::Value as Cbor;
 use serde::Serialize;
 use serde_json::{Number, Value};
@@ -14,7 +16,11 @@ const DTYPE_KEY: &str = "$dtype";
 const SHAPE_KEY: &str = "$shape";
 const DATA_KEY: &str = "$data";
 
-/// The parts of such an object. `data` is nested lists.
+/// The keys of an object that stands for a value of another type that is shown as text.
+const TEXT_KEY: &str = "$text";
+const TYPE_KEY: &str = "$type";
+
+/// The parts of a typed array. `data` is nested lists.
 pub(crate) struct TypedArray<'a> {
     pub dtype: &'a str,
     pub shape: &'a [Value],
@@ -38,17 +44,69 @@ pub(crate) fn parse_non_finite(value: &Value) -> Option<f64> {
     fields.get(FLOAT_KEY)?.as_str()?.parse().ok()
 }
 
-/// Replaces each float that is not finite by its name, and each typed array by its data.
-pub(crate) fn convert_to_plain_json(mut value: Value) -> Value {
+/// Returns the text and the type name of a value that plain JSON shows as a string. The type name
+/// of an actual string is empty.
+pub(crate) fn parse_text(value: &Value) -> Option<(&str, &str)> {
     match value {
-        _ if parse_non_finite(&value).is_some() => value[FLOAT_KEY].take(),
-        _ if parse_typed_array(&value).is_some() => convert_to_plain_json(value[DATA_KEY].take()),
-        Value::Array(elements) => elements.into_iter().map(convert_to_plain_json).collect(),
+        Value::String(text) => Some((text, "")),
+        Value::Object(fields) if fields.len() == 2 => {
+            Some((fields.get(TEXT_KEY)?.as_str()?, fields.get(TYPE_KEY)?.as_str()?))
+        }
+        _ => parse_non_finite(value).and_then(|_| Some((value[FLOAT_KEY].as_str()?, "float"))),
+    }
+}
+
+/// Returns `name`, with underscores appended until it is not one of `names`, and adds it to them.
+pub(crate) fn claim_name(mut name: String, names: &mut BTreeSet<String>) -> String {
+    while !names.insert(name.clone()) {
+        name.push('_');
+    }
+    name
+}
+
+/// Replaces each typed array by its data, and each value that is shown as text by that text.
+pub(crate) fn convert_to_plain_json(value: Value) -> Value {
+    remove_types(value, false)
+}
+
+pub(crate) fn remove_types(mut value: Value, keeps_text_types: bool) -> Value {
+    let convert_item = |item| remove_types(item, keeps_text_types);
+    if let Some((text, _)) = parse_text(&value).filter(|_| !keeps_text_types) {
+        return text.into();
+    }
+    match value {
+        _ if parse_typed_array(&value).is_some() => convert_item(value[DATA_KEY].take()),
+        Value::Array(elements) => elements.into_iter().map(convert_item).collect(),
         Value::Object(fields) => {
-            fields.into_iter().map(|(name, field)| (name, convert_to_plain_json(field))).collect()
+            fields.into_iter().map(|(name, field)| (name, convert_item(field))).collect()
         }
         _ => value,
     }
+}
+
+fn convert_large_integer(digits: String) -> Value {
+    serde_json::json!({TEXT_KEY: digits, TYPE_KEY: "int"})
+}
+
+/// A key whose name is taken gets an underscore. String keys have precedence.
+fn convert_map(entries: Vec<(Cbor, Cbor)>) -> Value {
+    let reserved_keys = [FLOAT_KEY, DTYPE_KEY, TEXT_KEY];
+    let string_keys = entries.iter().filter_map(|(key, _)| key.as_text());
+    let mut names = string_keys.chain(reserved_keys).map(str::to_owned).collect();
+    let mut fields = serde_json::Map::new();
+    for (key, value) in entries {
+        let name = match key {
+            Cbor::Text(text) if !reserved_keys.contains(&&*text) && !fields.contains_key(&text) => {
+                text
+            }
+            _ => match convert_to_plain_json(convert_value(key)) {
+                Value::String(text) => claim_name(text, &mut names),
+                other => claim_name(other.to_string(), &mut names),
+            },
+        };
+        fields.insert(name, convert_value(value));
+    }
+    fields.into()
 }
 
 fn convert_value(value: Cbor) -> Value {
@@ -58,25 +116,21 @@ fn convert_value(value: Cbor) -> Value {
         Cbor::Bytes(bytes) => bytes.into(),
         Cbor::Integer(integer) => {
             let integer = i128::from(integer);
-            Number::from_i128(integer).map_or_else(|| integer.to_string().into(), Value::Number)
+            Number::from_i128(integer)
+                .map_or_else(|| convert_large_integer(integer.to_string()), Value::Number)
         }
         Cbor::Float(float) if float.is_finite() => float.into(),
         Cbor::Float(float) => {
             serde_json::json!({FLOAT_KEY: float.to_string().replace("inf", "Infinity")})
         }
         Cbor::Array(elements) => elements.into_iter().map(convert_value).collect(),
-        Cbor::Map(entries) => {
-            let convert_key = |key| match convert_to_plain_json(convert_value(key)) {
-                Value::String(text) => text,
-                other => other.to_string(),
-            };
-            (entries.into_iter().map(|(key, value)| (convert_key(key), convert_value(value))))
-                .collect()
-        }
+        Cbor::Map(entries) => convert_map(entries),
         // Integers beyond 64 bits are tagged byte strings.
-        Cbor::Tag(..) => (value.deserialized::<i128>().map(|integer| integer.to_string()))
-            .or_else(|_| value.deserialized::<u128>().map(|integer| integer.to_string()))
-            .map_or(Value::Null, Value::String),
+        Cbor::Tag(_, ref content) => {
+            (value.deserialized::<i128>().map(|integer| integer.to_string()))
+                .or_else(|_| value.deserialized::<u128>().map(|integer| integer.to_string()))
+                .map_or_else(|_| convert_value((**content).clone()), convert_large_integer)
+        }
         _ => Value::Null,
     }
 }
@@ -84,6 +138,14 @@ fn convert_value(value: Cbor) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn map_keys_with_equal_text_keep_their_entries() {
+        let keys = [None, Some("null"), Some("null_"), Some("$float")];
+        let map: std::collections::BTreeMap<_, _> = keys.into_iter().zip(0..).collect();
+        let expected = serde_json::json!({"null__": 0, "null": 1, "null_": 2, "$float_": 3});
+        assert_eq!(render_value(&map), Ok(expected));
+    }
 
     #[test]
     fn numbers_outside_json_become_strings() {

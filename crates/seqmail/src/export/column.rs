@@ -12,7 +12,7 @@ use parquet::schema::types::Type;
 use serde_json::{Value, json};
 
 use super::shape::{ColumnType, ScalarType};
-use crate::render::{convert_to_plain_json, parse_non_finite, parse_typed_array};
+use crate::render::{parse_non_finite, parse_text, parse_typed_array, remove_types};
 
 pub(super) struct Column {
     name: String,
@@ -44,6 +44,10 @@ impl Column {
             small_floats: Vec::new(),
             texts: Vec::new(),
         }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
     }
 
     pub fn build_schema(&self) -> Result<Arc<Type>> {
@@ -93,7 +97,7 @@ impl Column {
                 write_batch::<FloatType>(writer, &mut self.small_floats, levels)
             }
             ScalarType::Float => write_batch::<DoubleType>(writer, &mut self.floats, levels),
-            ScalarType::Text | ScalarType::Json => {
+            ScalarType::Text | ScalarType::Json | ScalarType::TaggedJson => {
                 write_batch::<ByteArrayType>(writer, &mut self.texts, levels)
             }
         }?;
@@ -134,10 +138,11 @@ impl Column {
             ScalarType::Float16 | ScalarType::Float32 => {
                 self.small_floats.extend(parse_float().map(|float| float as f32))
             }
-            ScalarType::Text => self.texts.extend(value.as_str().map(ByteArray::from)),
-            ScalarType::Json => self
-                .texts
-                .push(convert_to_plain_json(value.clone()).to_string().into_bytes().into()),
+            ScalarType::Text => self.texts.extend(parse_text(value).map(|(text, _)| text.into())),
+            scalar @ (ScalarType::Json | ScalarType::TaggedJson) => {
+                let json = remove_types(value.clone(), scalar == ScalarType::TaggedJson);
+                self.texts.push(json.to_string().into_bytes().into())
+            }
         }
     }
 
@@ -163,7 +168,7 @@ impl Column {
                 }
                 ScalarType::Float16 | ScalarType::Float32 => (PhysicalType::FLOAT, None),
                 ScalarType::Float => (PhysicalType::DOUBLE, None),
-                ScalarType::Text | ScalarType::Json => {
+                ScalarType::Text | ScalarType::Json | ScalarType::TaggedJson => {
                     (PhysicalType::BYTE_ARRAY, Some(LogicalType::String))
                 }
             };

@@ -4,6 +4,7 @@ mod collector;
 mod column;
 mod outputs;
 mod shape;
+mod source;
 mod table;
 
 use std::collections::BTreeSet;
@@ -19,8 +20,8 @@ use tempfile::TempDir;
 
 use self::collector::{Collector, TableBuilder};
 pub(crate) use self::outputs::OutputTypes;
-use self::table::claim_name;
 use crate::data_directory::{PathContext, create_directory, sync_path};
+use crate::render::claim_name;
 use crate::{ActorId, App, Checkpoint, CheckpointError, Client, Received};
 
 /// The version of the files' layout and columns.

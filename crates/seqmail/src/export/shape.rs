@@ -2,10 +2,13 @@
 //! field that has no exact column type becomes JSON text.
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 
+use rustc_hash::FxBuildHasher;
 use serde_json::Value;
 
-use crate::render::{TypedArray, parse_non_finite, parse_typed_array};
+use super::source::{ColumnSource, Property};
+use crate::render::{TypedArray, parse_non_finite, parse_text, parse_typed_array};
 
 /// An object with more distinct keys or columns than this is a map, and is not split into columns.
 const MAX_FIELD_COUNT: usize = 256;
@@ -16,7 +19,20 @@ const MAX_EXACT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
 
 /// What all values of one field have in common. Any of them can be null.
 #[derive(Debug, Default)]
-pub(super) enum Shape {
+pub(super) struct Shape {
+    kind: Kind,
+    /// Includes the nulls.
+    value_count: u64,
+    has_null: bool,
+    /// Whether a value was an empty array with several axes, or an object with only nulls.
+    has_empty_value: bool,
+    /// The hashed type name of the values that JSON shows as strings. For `Kind::Mixed`, it covers
+    /// the nested values too.
+    text_type: Common<u64>,
+}
+
+#[derive(Debug, Default)]
+enum Kind {
     #[default]
     Null,
     Bool,
@@ -30,6 +46,7 @@ pub(super) enum Shape {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct NumberRange {
     has_float: bool,
+    has_nan: bool,
     min_integer: i64,
     max_integer: u64,
     declared_type: Common<ScalarType>,
@@ -59,6 +76,8 @@ pub(super) enum ScalarType {
     },
     Text,
     Json,
+    /// JSON in which a value that is shown as text keeps its type.
+    TaggedJson,
 }
 
 /// The type of a column: a scalar inside `list_depth` lists.
@@ -72,8 +91,10 @@ const JSON_COLUMN: ColumnType = ColumnType { scalar: ScalarType::Json, list_dept
 
 impl Shape {
     pub fn add_value(&mut self, value: &Value) {
+        self.value_count += 1;
         match parse_typed_array(value) {
             Some(TypedArray { dtype, shape, data }) => {
+                self.has_empty_value |= shape.len() > 1 && shape.contains(&0.into());
                 self.add_declaration(ScalarType::parse_dtype(dtype), shape);
                 self.add_plain_value(data, true);
             }
@@ -83,9 +104,9 @@ impl Shape {
 
     /// Returns the length of each axis of the column at `path`, or `None` where they differ.
     pub fn get_lengths(&self, path: &[String]) -> Vec<Option<u64>> {
-        match (self, path) {
-            (Self::Object(shapes), [name, rest @ ..]) => shapes[name].get_lengths(rest),
-            (Self::List(element, length), _) => {
+        match (&self.kind, path) {
+            (Kind::Object(shapes), [name, rest @ ..]) => shapes[name].get_lengths(rest),
+            (Kind::List(element, length), _) => {
                 [vec![length.get_value()], element.get_lengths(path)].concat()
             }
             _ => Vec::new(),
@@ -94,92 +115,170 @@ impl Shape {
 
     /// It gives an empty array its type and its inner axes too.
     fn add_declaration(&mut self, scalar: Option<ScalarType>, lengths: &[Value]) {
-        if let Self::Null = self {
-            *self = match (scalar, lengths) {
-                (_, [_, ..]) => Self::List(Box::default(), Common::Unset),
-                (Some(ScalarType::Bool), []) => Self::Bool,
-                (_, []) => Self::Number(NumberRange::default()),
+        if let Kind::Null = self.kind {
+            self.kind = match (scalar, lengths) {
+                (_, [_, ..]) => Kind::List(Box::default(), Common::Unset),
+                (Some(ScalarType::Bool), []) => Kind::Bool,
+                (_, []) => Kind::Number(NumberRange::default()),
             };
         }
-        match (&mut *self, lengths) {
-            (Self::List(element, length), [first, rest @ ..]) => {
+        match (&mut self.kind, lengths) {
+            (Kind::List(element, length), [first, rest @ ..]) => {
                 length.add_value(first.as_u64());
                 element.add_declaration(scalar, rest);
             }
-            (Self::Number(range), []) => range.declared_type.add_value(scalar),
-            (Self::Bool, []) if scalar == Some(ScalarType::Bool) => {}
-            _ => *self = Self::Mixed,
+            (Kind::Number(range), []) => range.declared_type.add_value(scalar),
+            (Kind::Bool, []) if scalar == Some(ScalarType::Bool) => {}
+            _ => self.mark_mixed(),
         }
     }
 
     fn add_plain_value(&mut self, value: &Value, is_declared: bool) {
-        let is_non_finite = parse_non_finite(value).is_some();
-        if let Self::Null = self {
-            *self = match value {
-                Value::Null => Self::Null,
-                Value::Bool(_) => Self::Bool,
-                Value::String(_) => Self::Text,
-                Value::Array(_) => Self::List(Box::default(), Common::Unset),
-                Value::Object(_) if !is_non_finite => Self::Object(BTreeMap::new()),
-                Value::Number(_) | Value::Object(_) => Self::Number(NumberRange::default()),
+        let non_finite = parse_non_finite(value);
+        let is_text = parse_text(value).is_some();
+        if let Kind::Null = self.kind {
+            self.kind = match value {
+                Value::Null => Kind::Null,
+                Value::Bool(_) => Kind::Bool,
+                Value::Array(_) => Kind::List(Box::default(), Common::Unset),
+                Value::Object(_) if !is_text => Kind::Object(BTreeMap::new()),
+                _ if is_text && non_finite.is_none() => Kind::Text,
+                _ => Kind::Number(NumberRange::default()),
             };
         }
-        match (&mut *self, value) {
-            (_, Value::Null) | (Self::Bool, Value::Bool(_)) | (Self::Text, Value::String(_)) => {}
-            (Self::Number(range), _) if is_non_finite || value.is_number() => {
+        match (&mut self.kind, value) {
+            (_, Value::Null) => self.has_null = true,
+            (Kind::Bool, Value::Bool(_)) => {}
+            (Kind::Text, _) if is_text && non_finite.is_none() => {}
+            (Kind::Number(range), _) if non_finite.is_some() || value.is_number() => {
                 if !is_declared {
                     range.declared_type.add_value(None);
                 }
-                range.has_float |= is_non_finite || value.is_f64();
+                range.has_float |= non_finite.is_some() || value.is_f64();
+                range.has_nan |= non_finite.is_some_and(f64::is_nan);
                 range.min_integer = range.min_integer.min(value.as_i64().unwrap_or(0));
                 range.max_integer = range.max_integer.max(value.as_u64().unwrap_or(0));
             }
-            (Self::List(shape, _), Value::Array(elements)) if is_declared => {
+            (Kind::List(shape, _), Value::Array(elements)) if is_declared => {
                 elements.iter().for_each(|element| shape.add_plain_value(element, true))
             }
-            (Self::List(shape, length), Value::Array(elements)) => {
+            (Kind::List(shape, length), Value::Array(elements)) => {
                 length.add_value(Some(elements.len() as u64));
-                elements.iter().for_each(|element| shape.add_value(element))
+                elements.iter().for_each(|element| shape.add_value(element));
+                self.has_empty_value |= shape.has_empty_value;
             }
-            (Self::Object(shapes), Value::Object(fields)) if !is_non_finite => {
+            (Kind::Object(shapes), Value::Object(fields)) if !is_text => {
+                self.has_empty_value |= has_only_nulls(value);
                 for (name, field) in fields {
                     shapes.entry(name.clone()).or_default().add_value(field);
                 }
                 if shapes.len() > MAX_FIELD_COUNT {
-                    *self = Self::Mixed;
+                    self.mark_mixed();
                 }
             }
-            _ => *self = Self::Mixed,
+            _ => self.mark_mixed(),
+        }
+        if is_text || matches!(self.kind, Kind::Mixed) {
+            self.add_text_types(value);
         }
     }
 
-    /// Returns each column's path of field names, and its type.
-    pub fn list_columns(&self) -> Vec<(Vec<String>, ColumnType)> {
-        let Self::Object(shapes) = self else {
-            return vec![(Vec::new(), self.find_exact_type().unwrap_or(JSON_COLUMN))];
+    fn add_text_types(&mut self, value: &Value) {
+        match (parse_text(value), value) {
+            (Some((_, name)), _) => self.text_type.add_value(Some(FxBuildHasher.hash_one(name))),
+            (_, Value::Array(items)) => items.iter().for_each(|item| self.add_text_types(item)),
+            (_, Value::Object(fields)) => match parse_typed_array(value) {
+                Some(array) => self.add_text_types(array.data),
+                None => fields.values().for_each(|field| self.add_text_types(field)),
+            },
+            _ => {}
+        }
+    }
+
+    fn mark_mixed(&mut self) {
+        let children = match std::mem::replace(&mut self.kind, Kind::Mixed) {
+            Kind::List(element, _) => vec![*element],
+            Kind::Object(shapes) => shapes.into_values().collect(),
+            _ => return,
+        };
+        for mut child in children {
+            child.mark_mixed();
+            if child.text_type != Common::Unset {
+                self.text_type.add_value(child.text_type.get_value());
+            }
+        }
+    }
+
+    /// Returns what each column holds, and its type.
+    pub fn list_columns(&self) -> Vec<(ColumnSource, ColumnType)> {
+        let Kind::Object(shapes) = &self.kind else {
+            let exact_type = self.find_exact_type();
+            let column_type = exact_type.unwrap_or_else(|| self.choose_json_type());
+            let mut columns = vec![(Property::Value.into(), column_type)];
+            let has_varying_width = self.get_lengths(&[]).iter().skip(1).any(Option::is_none);
+            if exact_type.is_some() && self.has_empty_value && has_varying_width {
+                columns.push((Property::EmptyShapes.into(), JSON_COLUMN));
+            }
+            return columns;
         };
         let columns = shapes.iter().flat_map(|(name, shape)| {
-            let columns = Some(shape.list_columns()).filter(|list| list.len() <= MAX_FIELD_COUNT);
-            let columns = columns.unwrap_or_else(|| vec![(Vec::new(), JSON_COLUMN)]).into_iter();
-            columns.map(|(path, column_type)| ([vec![name.clone()], path].concat(), column_type))
+            let mut columns = shape.list_columns();
+            if !(1..=MAX_FIELD_COUNT).contains(&columns.len()) {
+                columns = vec![(Property::Value.into(), shape.choose_json_type())];
+            }
+            columns.iter_mut().for_each(|(source, _)| source.path.insert(0, name.clone()));
+            columns
         });
-        columns.collect()
+        // A null cell can stand for a null field, an absent field or a null object.
+        let has_ambiguous_null = (self.has_null && self.has_empty_value)
+            || shapes.values().any(|field| {
+                let has_empty_object =
+                    matches!(field.kind, Kind::Object(_)) && field.has_empty_value;
+                (field.has_null || has_empty_object) && field.value_count < self.value_count
+            });
+        columns.chain(has_ambiguous_null.then(|| (Property::Keys.into(), JSON_COLUMN))).collect()
+    }
+
+    fn choose_json_type(&self) -> ColumnType {
+        let scalar =
+            if self.has_ambiguous_text() { ScalarType::TaggedJson } else { ScalarType::Json };
+        ColumnType { scalar, list_depth: 0 }
+    }
+
+    fn has_ambiguous_text(&self) -> bool {
+        match &self.kind {
+            Kind::List(element, _) => element.has_ambiguous_text(),
+            Kind::Object(shapes) => shapes.values().any(Self::has_ambiguous_text),
+            _ => self.text_type == Common::Varying,
+        }
     }
 
     fn find_exact_type(&self) -> Option<ColumnType> {
-        let scalar = match self {
-            Self::Null | Self::Text => ScalarType::Text,
-            Self::Bool => ScalarType::Bool,
-            Self::Number(range) => range.find_exact_type()?,
-            Self::List(shape, _) => {
+        let scalar = match &self.kind {
+            Kind::Text if self.has_ambiguous_text() => return None,
+            Kind::Null | Kind::Text => ScalarType::Text,
+            Kind::Bool => ScalarType::Bool,
+            Kind::Number(range) => range.find_exact_type()?,
+            Kind::List(shape, _) => {
+                // pandas reads the numbers of a list column with a null as floats, and that as NaN.
+                if let Kind::Number(range) = shape.kind
+                    && shape.has_null
+                    && (range.has_nan || !range.fits_float())
+                {
+                    return None;
+                }
                 let inner =
                     shape.find_exact_type().filter(|inner| inner.list_depth < MAX_LIST_DEPTH)?;
                 return Some(ColumnType { list_depth: inner.list_depth + 1, ..inner });
             }
-            Self::Object(_) | Self::Mixed => return None,
+            Kind::Object(_) | Kind::Mixed => return None,
         };
         Some(ColumnType { scalar, list_depth: 0 })
     }
+}
+
+fn has_only_nulls(value: &Value) -> bool {
+    value.is_null() || value.as_object().is_some_and(|fields| fields.values().all(has_only_nulls))
 }
 
 impl<T: Copy + PartialEq> Common<T> {
@@ -220,12 +319,15 @@ impl ScalarType {
 }
 
 impl NumberRange {
+    fn fits_float(self) -> bool {
+        self.max_integer.max(self.min_integer.unsigned_abs()) <= MAX_EXACT_INTEGER
+    }
+
     fn find_exact_type(self) -> Option<ScalarType> {
         if let Some(scalar) = self.declared_type.get_value() {
             Some(scalar)
         } else if self.has_float {
-            let magnitude = self.max_integer.max(self.min_integer.unsigned_abs());
-            (magnitude <= MAX_EXACT_INTEGER).then_some(ScalarType::Float)
+            self.fits_float().then_some(ScalarType::Float)
         } else if i64::try_from(self.max_integer).is_ok() {
             Some(ScalarType::Signed)
         } else {
@@ -246,7 +348,9 @@ mod tests {
         let mut shape = Shape::default();
         rows.iter().for_each(|row| shape.add_value(row));
         let columns = shape.list_columns().into_iter();
-        columns.map(|(path, kind)| (path.join("."), kind.scalar, kind.list_depth)).collect()
+        columns
+            .map(|(source, kind)| (source.path.join("."), kind.scalar, kind.list_depth))
+            .collect()
     }
 
     #[test]

@@ -1,6 +1,7 @@
 //! Collects rows on disk, since the columns and the order are known only after the last one, and
 //! writes them as a Parquet file.
 
+use std::borrow::Cow;
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, BufWriter, Write};
@@ -16,6 +17,12 @@ use serde_json::{Value, json};
 
 use super::column::Column;
 use super::shape::{ColumnType, ScalarType, Shape};
+use super::source::{ColumnSource, Property};
+use crate::render::claim_name;
+
+/// pyarrow adds these columns when it reads a file, and fails if the file has one.
+const RESERVED_NAMES: [&str; 4] =
+    ["__batch_index", "__filename", "__fragment_index", "__last_in_fragment"];
 
 /// Bounds the writer's memory, by the spooled size of a row group.
 const ROW_GROUP_BYTES: usize = 16 << 20;
@@ -86,7 +93,7 @@ impl Table {
         attributes: &Value,
         spool: &mut Spool,
     ) -> io::Result<()> {
-        let (paths, mut columns) = self.build_columns();
+        let (sources, mut columns) = self.build_columns();
         let fields = columns.iter().map(Column::build_schema).collect::<Result<_, _>>()?;
         let schema = Type::group_type_builder("schema").with_fields(fields).build()?;
         let properties = WriterProperties::builder().set_dictionary_enabled(false).build();
@@ -95,10 +102,10 @@ impl Table {
         let mut buffered_bytes = 0;
         for (index, location) in rows.iter().enumerate() {
             let (fixed_values, value) = spool.read_row(*location)?;
-            let fields =
-                paths.iter().map(|path| path.iter().fold(&value, |value, name| &value[name]));
-            for (column, value) in columns.iter_mut().zip(fixed_values.iter().chain(fields)) {
-                column.push_value(value);
+            let fields = sources.iter().map(|source| source.extract_cell(&value));
+            let cells = fixed_values.iter().map(Cow::Borrowed).chain(fields);
+            for (column, cell) in columns.iter_mut().zip(cells) {
+                column.push_value(&cell);
             }
             buffered_bytes += location.length + columns.len();
             if buffered_bytes >= ROW_GROUP_BYTES || index + 1 == rows.len() {
@@ -108,9 +115,7 @@ impl Table {
         }
         let descriptions: Vec<_> = columns.iter().filter_map(Column::describe_for_pandas).collect();
         let metadata = json!({"index_columns": [], "columns": descriptions});
-        let arrays = (columns[self.fixed_columns.len()..].iter().zip(&paths))
-            .filter_map(|(column, path)| column.describe_array(self.shape.get_lengths(path)));
-        let arrays = Value::Object(arrays.collect());
+        let arrays = self.describe_arrays(&sources, &columns[self.fixed_columns.len()..]);
         for (key, value) in
             [("pandas", &metadata), ("PANDAS_ATTRS", attributes), ("seqmail.arrays", &arrays)]
         {
@@ -120,31 +125,36 @@ impl Table {
         file.sync_all()
     }
 
-    /// Returns the path of each column after the fixed ones, and all columns, with distinct names.
-    fn build_columns(&self) -> (Vec<Vec<String>>, Vec<Column>) {
+    /// Returns the metadata from which `seqmail.read_table` restores arrays.
+    fn describe_arrays(&self, sources: &[ColumnSource], columns: &[Column]) -> Value {
+        let mut arrays = serde_json::Map::new();
+        for (index, (source, column)) in sources.iter().zip(columns).enumerate() {
+            arrays.extend(column.describe_array(self.shape.get_lengths(&source.path)));
+            // Such a column follows that of its arrays.
+            if source.property == Property::EmptyShapes
+                && let Some(layout) = arrays.get_mut(columns[index - 1].get_name())
+            {
+                layout["empty_shapes"] = column.get_name().into();
+            }
+        }
+        arrays.into()
+    }
+
+    /// Returns the source of each column after the fixed ones, and all columns, with distinct names.
+    fn build_columns(&self) -> (Vec<ColumnSource>, Vec<Column>) {
         let fields = self.shape.list_columns();
         let fixed = self
             .fixed_columns
             .iter()
             .map(|&(name, scalar)| (name.to_owned(), ColumnType { scalar, list_depth: 0 }));
-        let named = fields.iter().map(|(path, column_type)| {
-            (if path.is_empty() { "value".to_owned() } else { path.join(".") }, *column_type)
-        });
-        let mut names = BTreeSet::new();
+        let named = fields.iter().map(|(source, column_type)| (source.format_name(), *column_type));
+        let mut names = BTreeSet::from(RESERVED_NAMES.map(str::to_owned));
         let columns = fixed
             .chain(named)
             .map(|(name, column_type)| Column::new(claim_name(name, &mut names), column_type));
         let columns = columns.collect();
-        (fields.into_iter().map(|(path, _)| path).collect(), columns)
+        (fields.into_iter().map(|(source, _)| source).collect(), columns)
     }
-}
-
-/// Returns `name`, with underscores appended until it is not one of `names`, and adds it to them.
-pub(super) fn claim_name(mut name: String, names: &mut BTreeSet<String>) -> String {
-    while !names.insert(name.clone()) {
-        name.push('_');
-    }
-    name
 }
 
 fn write_row_group(

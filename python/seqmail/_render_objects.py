@@ -1,0 +1,210 @@
+"""Reduces an object to the simpler values that hold all of its content, for `_render`."""
+
+import contextlib
+import copyreg
+import datetime
+import decimal
+import fractions
+import functools
+import inspect
+import ipaddress
+import pathlib
+import sys
+import uuid
+from collections.abc import Mapping
+from types import ModuleType
+from typing import Any
+
+import numpy as np
+
+from seqmail._global_values import is_generator, is_instance_of_library
+from seqmail._native import Address
+from seqmail._streams import is_stream_proxy, reduce_global_generator
+from seqmail._user_code import is_user_class
+
+# Only types that are written in C have it.
+_IMMUTABLE_TYPE_FLAG = 1 << 8
+# The types whose `str` identifies the value.
+_EXACT_TEXT_TYPES = (
+    Address,
+    ModuleType,
+    complex,
+    datetime.date,
+    datetime.time,
+    datetime.timedelta,
+    decimal.Decimal,
+    fractions.Fraction,
+    ipaddress.IPv4Address,
+    ipaddress.IPv6Address,
+    np.complexfloating,
+    np.datetime64,
+    np.dtype,
+    np.longdouble,
+    np.timedelta64,
+    pathlib.PurePath,
+    range,
+    type,
+    uuid.UUID,
+)
+
+
+def tag_text(text: str, value: Any) -> dict[str, str]:
+    """Marks `text` as standing for `value`, so that an export can tell it from an equal string."""
+    return TaggedText({"$text": text, "$type": type(value).__qualname__})
+
+
+class TaggedText(dict[str, str]):
+    """A finished JSON value."""
+
+
+def simplify_object(value: Any) -> Any:
+    """Raises an exception if the content of `value` is inaccessible."""
+    if inspect.ismethod(value) or inspect.isbuiltin(value):
+        if not isinstance(value.__self__, ModuleType | type | None):
+            return {"method": value.__name__, "self": value.__self__}
+        return tag_text(str(value), value)
+    if (
+        isinstance(value, _EXACT_TEXT_TYPES)
+        or inspect.isfunction(value)
+        or is_instance_of_library(value, "pandas", "Period", "Interval")
+        or is_instance_of_library(value, "torch", "dtype", "device")
+    ):
+        return tag_text(str(value), value)
+    if isinstance(value, np.ndarray | np.generic):
+        return _simplify_array(value)
+    if is_instance_of_library(value, "pandas", "DataFrame", "Series"):
+        return _simplify_table(value)
+    if is_instance_of_library(value, "pyarrow", "Table", "RecordBatch"):
+        return {"columns": value.column_names, "data": value.columns}
+    if is_instance_of_library(value, "pyarrow", "ChunkedArray"):
+        return value.to_pylist()
+    if is_instance_of_library(value, "torch", "Tensor"):
+        return attach_attributes(_simplify_tensor(value), value)
+    if hasattr(type(value), "tolist") and not is_user_class(type(value)):
+        return value.tolist()
+    has_own_reducer = is_overridden(value, "__reduce__") or is_overridden(value, "__reduce_ex__")
+    if has_own_reducer or type(value) in copyreg.dispatch_table or _has_native_base(type(value)):
+        return _reduce_to_fields(value)
+    return _get_attributes(value)
+
+
+def attach_attributes(content: Any, value: Any) -> Any:
+    """Returns `content`, with the attributes that the subclass of `value` adds, if it has any."""
+    attributes = get_added_attributes(value)
+    return {"$value": content, "$attributes": attributes} if attributes else content
+
+
+def get_added_attributes(value: Any) -> dict[str, Any]:
+    """Returns the attributes of a container or a scalar, except one that only stores its items."""
+    if not hasattr(value, "__dict__") and not getattr(type(value), "__slots__", None):
+        return {}
+    attributes = _get_attributes(value)
+    return {name: item for name, item in attributes.items() if not _has_same_items(item, value)}
+
+
+def is_overridden(value: Any, method_name: str) -> bool:
+    return getattr(type(value), method_name) is not getattr(object, method_name)
+
+
+def _has_same_items(left: Any, right: Any) -> bool:
+    return (
+        isinstance(left, dict)
+        and isinstance(right, Mapping)
+        and len(left) == len(right)
+        and all(key in left and left[key] is item for key, item in right.items())
+    )
+
+
+def _simplify_array(array: Any) -> Any:
+    is_masked = isinstance(array, np.ma.MaskedArray)
+    if isinstance(array, np.ndarray) and type(array) is not np.ndarray and not is_masked:
+        return attach_attributes(np.asarray(array), array)
+    if array.dtype.names:
+        return {name: array[name] for name in array.dtype.names}
+    if array.dtype.kind in "mM":
+        # `tolist` would drop the unit.
+        return list(array) if array.ndim else array[()]
+    return array.tolist()
+
+
+def _simplify_table(table: Any) -> dict[str, Any]:
+    fields: dict[str, Any]
+    if table.ndim == 1:
+        fields = {"name": table.name, "index": table.index.tolist(), "data": table.tolist()}
+    else:
+        fields = table.to_dict("split")
+    for field_name, axis in zip(("index_names", "column_names"), table.axes, strict=False):
+        if any(name is not None for name in axis.names):
+            fields[field_name] = list(axis.names)
+    return fields | ({"attrs": table.attrs} if table.attrs else {})
+
+
+def _simplify_tensor(tensor: Any) -> Any:
+    if tensor.layout is not sys.modules["torch"].strided:
+        entries = tensor.detach().to_sparse_coo().coalesce()
+        return {"shape": tensor.shape, "indices": entries.indices(), "values": entries.values()}
+    try:
+        return tensor.numpy(force=True)
+    except TypeError:
+        # NumPy lacks some dtypes, such as bfloat16.
+        return tensor.tolist()
+
+
+def _has_native_base(value_type: type) -> bool:
+    """Whether instances can have content outside their `__dict__` and slots."""
+    return any(
+        base.__flags__ & _IMMUTABLE_TYPE_FLAG or inspect.isbuiltin(vars(base).get("__new__"))
+        for base in value_type.__mro__[:-1]
+    )
+
+
+def _get_attributes(value: Any) -> dict[str, Any]:
+    try:
+        state: Any = object.__getstate__(value)
+    except TypeError:
+        state = getattr(value, "__dict__", None)
+    if is_overridden(value, "__getstate__"):
+        saved_state = value.__getstate__()
+        if isinstance(saved_state, dict):
+            return saved_state
+        # Another form, such as a frozen dataclass's list, has no names.
+        if not state:
+            return {"state": saved_state}
+    attributes, slots = state if isinstance(state, tuple) else (state, {})
+    return {**(attributes or {}), **slots}
+
+
+def _reduce_to_fields(value: Any) -> Any:
+    """Returns what `pickle` saves of `value`: its constructor's arguments, state and items."""
+    reduced: Any = NotImplemented
+    if is_generator(value) or is_stream_proxy(value):
+        reduced = reduce_global_generator(value)
+    if reduced is NotImplemented:
+        reducer = copyreg.dispatch_table.get(type(value))
+        reduced = reducer(value) if reducer else value.__reduce_ex__(4)
+    if isinstance(reduced, str):
+        return tag_text(reduced, value)
+    constructor, arguments, state, items, entries, *_ = list(reduced) + [None] * 3
+    if getattr(constructor, "__name__", None) == "__newobj__":
+        constructor, arguments = arguments[0], arguments[1:]
+    fields = _name_arguments(constructor, arguments)
+    if constructor is not type(value):
+        fields["$constructor"] = getattr(constructor, "__qualname__", constructor)
+    if items is not None:
+        fields["$items"] = list(items)
+    if entries is not None:
+        fields["$entries"] = list(entries)
+    if isinstance(state, dict) and fields.keys().isdisjoint(state):
+        return fields | state
+    return fields if state is None else fields | {"$state": state}
+
+
+def _name_arguments(constructor: Any, arguments: tuple[Any, ...]) -> dict[str, Any]:
+    if not arguments:
+        return {}
+    with contextlib.suppress(TypeError, ValueError):
+        return dict(_get_signature(constructor).bind(*arguments).arguments)
+    return {"$arguments": arguments}
+
+
+_get_signature = functools.lru_cache(inspect.signature)
