@@ -10,7 +10,9 @@ import os
 import random
 import signal
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -22,6 +24,7 @@ Operation = tuple[str, int]
 
 MODULUS = 10_007
 CELL_COUNT = 5
+FAULTS_PATH = Path("faults.json")
 app = seqmail.App("replay", seed=1)
 
 
@@ -101,6 +104,22 @@ class Interpreter:
         self.send(key, "job")
         self.wait_for_cell(key)
 
+    def run_threads(self, key: int) -> None:
+        """One thread for each cell, which waits and makes requests at its own pace."""
+
+        def run_cell(own_key: int) -> int:
+            generator, value = random.Random(self.driver_number * CELL_COUNT + own_key), own_key
+            for step in range(4):
+                time.sleep(generator.random() / 20)
+                if (own_key, step) == (key, 2):
+                    inject_due_fault("thread")
+                self.run_job(own_key)
+                value = self.run.request(Address(Cell, own_key), value)
+            return value
+
+        with ThreadPoolExecutor(CELL_COUNT - 2) as pool:
+            self.values += list(pool.map(run_cell, range(CELL_COUNT)))
+
     def read(self, key: int) -> None:
         self.send(key, "job")
         # A progress report, which only some drivers make.
@@ -141,7 +160,20 @@ class Interpreter:
         self.run.wait_until(is_idle)
 
 
-def inject_fault(kind: str) -> None:
+def read_faults() -> list[Any]:
+    """Returns each driver's fault: a position, a delay in seconds and a kind. `None` once used."""
+    return list(json.loads(FAULTS_PATH.read_text())) if FAULTS_PATH.exists() else []
+
+
+def inject_due_fault(position: int | str) -> None:
+    """`position` is the index of the operation that has ended, or `"thread"`."""
+    faults = read_faults()
+    number = faults.count(None)
+    if number == len(faults) or faults[number][0] != position:
+        return
+    (_, delay, kind), faults[number] = faults[number], None
+    FAULTS_PATH.write_text(json.dumps(faults))
+    time.sleep(delay)
     if kind == "kill-driver":
         os.kill(os.getpid(), signal.SIGKILL)
     os.kill(os.getppid(), signal.SIGTERM if kind == "interrupt" else signal.SIGKILL)
@@ -150,18 +182,10 @@ def inject_fault(kind: str) -> None:
 
 @app.on_start
 def supply_input(run: Run) -> None:
-    operations, path = json.loads(Path("operations.json").read_text()), Path("faults.json")
-    # Each driver's fault: an operation's index, a delay in seconds and a kind. `None` once used.
-    faults = json.loads(path.read_text()) if path.exists() else []
-    number = faults.count(None)
-    interpreter = Interpreter(run, number)
-    for index, (name, key) in enumerate(operations):
+    interpreter = Interpreter(run, read_faults().count(None))
+    for index, (name, key) in enumerate(json.loads(Path("operations.json").read_text())):
         getattr(interpreter, name)(key)
-        if number < len(faults) and faults[number][0] == index:
-            (_, delay, kind), faults[number] = faults[number], None
-            path.write_text(json.dumps(faults))
-            time.sleep(delay)
-            inject_fault(kind)
+        inject_due_fault(index)
     (run.results_directory / "values.json").write_text(json.dumps(interpreter.values))
 
 

@@ -62,6 +62,18 @@ def test_new_driver_gets_the_value_of_the_same_call(tmp_path: Path, name: str) -
     assert workspace.read_result("run") == workspace.read_result("expected")
 
 
+@pytest.mark.parametrize("key", [0, 3])
+def test_threads_that_wait_and_make_requests_resume(tmp_path: Path, key: int) -> None:
+    workspace = Workspace(tmp_path, [("record", 0), ("run_threads", key), ("read", 0), ("send", 1)])
+    workspace.launch_run("expected", 0)
+    faults = [("thread", 0, "kill-driver"), ("thread", 0, "interrupt"), (3, 0.1, "kill-driver")]
+    workspace.write_json("faults", faults)
+    workspace.launch_run("run", 75)
+    workspace.launch_run("run", 0)
+    assert json.loads((tmp_path / "faults.json").read_text()) == [None] * len(faults)
+    assert workspace.read_result("run") == workspace.read_result("expected")
+
+
 @pytest.mark.parametrize("step", [["run_job"], ["record", "send"], ["request"]])
 def test_input_inserted_before_accepted_input_is_refused(tmp_path: Path, step: list[str]) -> None:
     def list_operations(step_count: int) -> list[Operation]:

@@ -16,10 +16,11 @@ def write_file(path: Path) -> None:
     path.write_text("user data")
 
 
-def test_copy_of_a_killed_run_uses_its_own_journals(tmp_path: Path) -> None:
+@pytest.mark.parametrize("keeps_links", [True, False])
+def test_copy_of_a_killed_run_uses_its_own_journals(tmp_path: Path, keeps_links: bool) -> None:
     workspace = Workspace(tmp_path)
     workspace.kill_run("run")
-    shutil.copytree(tmp_path / "run", tmp_path / "copy", symlinks=True)
+    shutil.copytree(tmp_path / "run", tmp_path / "copy", symlinks=keeps_links)
     workspace.launch_run("copy", 0)
     (tmp_path / "run").rename(tmp_path / "moved")
     workspace.launch_run("moved", 0)

@@ -61,6 +61,9 @@ impl ResultsDirectory {
                 self.import_origin_files()?;
             }
         }
+        if !link.is_symlink() {
+            writer.remove_entry(&link)?;
+        }
         writer.replace_symlink(&link, self.path.file_name().expect("it has a name").as_ref())?;
         if !published.is_symlink() {
             writer.remove_entry(&published)?;
@@ -177,6 +180,8 @@ pub fn find_results(run_directory: &Path) -> Result<PathBuf> {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             Ok(run_directory.join(RESULTS_DIRECTORY_NAME))
         }
+        // A copy of the run directory, as by `scp -r`, has a directory in place of the link.
+        Err(error) if error.kind() == ErrorKind::InvalidInput => Ok(link),
         result => {
             Ok(directory.join(result.with_context(|| format!("cannot read {}", link.display()))?))
         }
