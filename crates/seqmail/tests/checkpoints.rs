@@ -327,8 +327,6 @@ fn unusable_checkpoint_changes_no_node() {
 
     let error = get_error(&App::new("checkpoint", "test 1"), &checkpoint);
     assert!(error.ends_with(r#"application "checkpoint test", not "checkpoint""#), "{error}");
-    let error = get_error(&App::new("checkpoint test", 2).register::<Relay>(), &checkpoint);
-    assert!(error.contains("group 2, which the application does not register"), "{error}");
     let (bytes, copy_path) =
         (fs::read(checkpoint.get_path()).unwrap(), directory.path().join("copy"));
     fs::write(&copy_path, &bytes[..bytes.len() - 1]).unwrap();
@@ -341,6 +339,30 @@ fn unusable_checkpoint_changes_no_node() {
     for file in [&target.file, &cluster.file] {
         let result = Client::restore_cluster(file, &target.app, &checkpoint, TIMEOUT);
         assert!(matches!(result, Err(CheckpointError::ClusterExists(_))), "{result:?}");
+    }
+}
+
+#[test]
+fn actors_of_a_removed_type_are_restored_and_kept() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (client, commands) = (cluster.connect("source"), [Command::Note(1), Command::Tick]);
+    client.place_graph::<Relay>(list_edges()).unwrap();
+    for (key, command) in (0..).zip(commands) {
+        client.send(Address::<Recorder>::new(key), &command).unwrap();
+        wait_for_commands(&client, key, &[command]);
+    }
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+
+    let cluster = TestCluster::restore(App::new("checkpoint test", 2), &checkpoint, 2);
+    let client = cluster.connect("source");
+    wait_until("the actor with a timer is suspended", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        nodes.flat_map(|node| node.shards).flat_map(|shard| shard.faults).next()
+    });
+    let cluster = restore(&client.write_checkpoint_and_stop(directory.path()).unwrap(), 2);
+    let client = cluster.connect("source");
+    for (key, command) in (0..).zip(commands) {
+        wait_for_commands(&client, key, &[command]);
     }
 }
 

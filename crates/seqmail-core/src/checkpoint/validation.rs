@@ -23,8 +23,6 @@ pub enum ValidationError {
     DuplicateActor(ActorId),
     #[error("it has a message of actor {0} without that actor")]
     MissingActor(ActorId),
-    #[error("it has actors or messages of group {0}, which the application does not register")]
-    UnknownGroup(GroupId),
     #[error("it has group {group} with Placement::{found:?}, and the application has another")]
     OtherPlacement { group: GroupId, found: Placement },
 }
@@ -46,22 +44,27 @@ impl Inventory {
         }
     }
 
-    /// Checks that `application` can run the checkpoint whose map is `shard_map`.
+    /// Checks that `application` can run the checkpoint whose map is `shard_map`. Returns the groups
+    /// that it does not register. Their actors are kept, as in a data directory after an upgrade.
     pub fn check_application(
         &self,
         application: &Application,
         shard_map: &ShardMap,
-    ) -> Result<(), ValidationError> {
+    ) -> Result<BTreeSet<GroupId>, ValidationError> {
+        let mut unknown_groups = BTreeSet::new();
         let groups = self.groups.iter().chain(shard_map.graphs.keys());
         for &group in groups.filter(|group| **group != CLIENT_GROUP) {
-            let registered = application.groups.get(&group);
+            let Some(registered) = application.groups.get(&group) else {
+                unknown_groups.insert(group);
+                continue;
+            };
             let is_graph_placed = shard_map.graphs.contains_key(&group);
             let found = if is_graph_placed { Placement::Graph } else { Placement::Hash };
-            if registered.ok_or(ValidationError::UnknownGroup(group))?.placement != found {
+            if registered.placement != found {
                 return Err(ValidationError::OtherPlacement { group, found });
             }
         }
-        Ok(())
+        Ok(unknown_groups)
     }
 
     /// Returns the map for `shard_count` shards. The last `retained_count` entries of each graph

@@ -65,8 +65,16 @@ impl Checkpoint {
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
         let mut inventory = Inventory::default();
         self.visit_records(|record| inventory.add_record(&record).map_err(describe))?;
-        (inventory.check_application(&app.build_application(), &self.manifest.shard_map))
-            .map_err(describe)?;
+        let unknown_groups = (inventory
+            .check_application(&app.build_application(), &self.manifest.shard_map))
+        .map_err(describe)?;
+        for group in unknown_groups {
+            tracing::warn!(
+                "the application does not register group {group} of {}. Its actors are kept, and \
+                 any that has a message or a timer is suspended",
+                self.path.display()
+            );
+        }
         Ok(inventory)
     }
 
