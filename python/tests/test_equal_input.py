@@ -10,6 +10,7 @@ from typing import Any
 import networkx as nx
 import numpy as np
 import pandas as pd
+import pytest
 import scipy.spatial
 import scipy.stats
 
@@ -64,6 +65,14 @@ def list_messages(driver_number: int) -> list[Any]:
     ]
 
 
+def build_cyclic_set(driver_number: int) -> set[Label]:
+    """Its iteration starts at the label `driver_number`."""
+    first, second = labels = {Label(None), Label(None)}
+    first.name, second.name = driver_number, 1 - driver_number
+    first.root, second.root = second, first
+    return labels
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     driver_number = int(Path("started").exists())
@@ -71,6 +80,8 @@ def supply_input(run: Run) -> None:
         run.send(Address(Sink, 0), message)
     run.send(Address(RecordSink, 0), build_records(driver_number))
     run.send(Address(RecordSink, 0), [(index, (0.5, 1.5)) for index in range(50)])
+    if Path("cyclic").exists():
+        run.send(Address(Sink, 0), build_cyclic_set(driver_number))
     run.wait_until(lambda: True)
     records = build_records(driver_number)
     records["weights"][2, 1] += Path("changed").exists()
@@ -86,19 +97,27 @@ def is_finished(run: Run) -> bool:
     return True
 
 
-def test_run_resumes_with_equal_input_and_refuses_a_changed_value(tmp_path: Path) -> None:
-    def launch_run(expected_status: int) -> str:
-        command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
-        result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, timeout=300)
-        assert result.returncode == expected_status, result.stderr
-        return result.stderr
+def launch_run(directory: Path, expected_status: int) -> str:
+    (directory / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"')
+    command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
+    result = subprocess.run(command, cwd=directory, capture_output=True, text=True, timeout=300)
+    assert result.returncode == expected_status, result.stderr
+    return result.stderr
 
-    (tmp_path / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"')
-    launch_run(75)
+
+def test_run_resumes_with_equal_input_and_refuses_a_changed_value(tmp_path: Path) -> None:
+    launch_run(tmp_path, 75)
     (tmp_path / "changed").touch()
-    assert "the first 1 input messages to actor 1/1 differ" in launch_run(1)
+    assert "the first 1 input messages to actor 1/1 differ" in launch_run(tmp_path, 1)
     (tmp_path / "changed").unlink()
-    launch_run(0)
+    launch_run(tmp_path, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="the fingerprint depends on where a cycle is entered")
+def test_run_resumes_with_a_set_of_objects_that_refer_to_each_other(tmp_path: Path) -> None:
+    (tmp_path / "cyclic").touch()
+    launch_run(tmp_path, 75)
+    launch_run(tmp_path, 0)
 
 
 def test_converted_array_has_zeros_as_padding() -> None:
