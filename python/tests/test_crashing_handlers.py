@@ -9,7 +9,7 @@ import pytest
 
 # Each actor has a timer too, whose turns commit between the attempts at the fatal message.
 SCRIPT = """
-import ctypes, json, os, pathlib, resource, signal
+import ctypes, functools, json, os, pathlib, resource, signal
 import seqmail
 
 resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
@@ -59,8 +59,13 @@ app.main()
             "Cell/17 is suspended: nodes ended",
         ),
         ("True", "os.abort()", "SIGABRT"),
+        (
+            "context.key == 17",
+            "next(functools.reduce(lambda inner, _: map(abs, inner), range(500_000), [1]))",
+            "Cell/17 is suspended: its handler crashed",
+        ),
     ],
-    ids=["segfault", "kill", "abort_in_every_actor"],
+    ids=["segfault", "kill", "abort_in_every_actor", "stack_overflow"],
 )
 def test_launch_names_the_actor_and_resumes_after_a_fix(
     tmp_path: Path, condition: str, statement: str, expected: str

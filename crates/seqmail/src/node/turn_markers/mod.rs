@@ -3,6 +3,7 @@
 //! The markers are in a shared mapping of a file, which is never synced. Setting one is a store to
 //! memory, and the kernel keeps it however the process ends.
 
+mod signal_stack;
 mod signals;
 
 use std::fs::File;

@@ -9,6 +9,7 @@ use std::sync::OnceLock;
 use std::{mem, process, ptr};
 
 use super::Marker;
+use super::signal_stack::SignalStack;
 
 const SIGNALS: [(c_int, &str); 6] = [
     (libc::SIGSEGV, "SIGSEGV"),
@@ -31,12 +32,15 @@ struct Installation {
 static INSTALLATION: OnceLock<Installation> = OnceLock::new();
 
 /// While it exists, the fatal signals of this thread are written to a marker.
-pub(in crate::node) struct SignalScope<'a>(PhantomData<*const &'a Marker>);
+pub(in crate::node) struct SignalScope<'a> {
+    _marker: PhantomData<*const &'a Marker>,
+    _stack: Option<SignalStack>,
+}
 
 impl<'a> SignalScope<'a> {
     pub fn enter(marker: &'a Marker) -> Self {
         set_thread_marker(marker);
-        Self(PhantomData)
+        Self { _marker: PhantomData, _stack: SignalStack::install() }
     }
 }
 
