@@ -4,6 +4,7 @@ import contextlib
 import gc
 import io
 import os
+import re
 import signal
 import sys
 from collections.abc import Callable
@@ -23,7 +24,14 @@ def run_command(run: Callable[[], int]) -> NoReturn:
     # A node ends by a signal, which would lose what its handlers have printed to a buffer.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(line_buffering=True)
-    sys.exit(run())
+    status = run()
+    if sys.argv[1:2] != ["node"]:
+        sys.exit(status)
+    # Its threads may still be in handlers, which the interpreter's finalization would abort.
+    for stream in sys.stdout, sys.stderr:
+        with contextlib.suppress(Exception):
+            stream.flush()
+    os._exit(status)
 
 
 def _restore_signals() -> None:
@@ -68,12 +76,27 @@ def fix_hash_seed(subcommand: list[str]) -> None:
     Python reads the seed only when it starts. Child processes inherit it, and a node that was
     started without one replaces its own process.
     """
+    if (
+        subcommand[:1] in (["launch"], ["drive"], ["node"], ["check-reloads"])
+        and _has_random_seed()
+    ):
+        sys.exit(
+            "error: strings would have another hash in each node. Start Python without -I, -E and "
+            "-R, which ignore PYTHONHASHSEED, and without PYTHONHASHSEED=random. For isolated "
+            "imports, use -s -P."
+        )
     if os.environ.get("PYTHONHASHSEED"):
         return
     os.environ["PYTHONHASHSEED"] = "0"
     if subcommand[:1] in (["node"], ["check-reloads"]):
         sys.stdout.flush()
         os.execv(sys.executable, [sys.executable, *sys.orig_argv[1:]])
+
+
+def _has_random_seed() -> bool:
+    has_option = any(re.match(r"-[bBdiOPqsSuvx]*R", option) for option in get_own_command()[1])
+    is_ignored = has_option or bool(sys.flags.ignore_environment)
+    return is_ignored or os.environ.get("PYTHONHASHSEED") == "random"
 
 
 def get_own_command() -> tuple[str, list[str]]:
