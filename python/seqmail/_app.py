@@ -14,7 +14,7 @@ from seqmail._code import build_saved_code_command, freeze_code
 from seqmail._deferred_calls import check_function
 from seqmail._errors import SeqmailError
 from seqmail._formats import Array
-from seqmail._handler_process import prepare_handler_process
+from seqmail._handler_process import prepare_handler_process, prepare_hook_process
 from seqmail._main_module import publish_main_module, rename_main_definitions
 from seqmail._process import fix_hash_seed, get_own_command, run_command, tune_for_handlers
 from seqmail._reduction import Reduction
@@ -84,7 +84,7 @@ class App:
         voter_groups: Iterable[int] | None = None,
         vote_formats: Mapping[Any, Format] | None = None,
         placement: Literal["hash", "graph"] = "hash",
-        verify_every_save: bool = False,
+        verify_every_save: bool | None = None,
     ) -> Callable[[ActorClass], ActorClass]:
         """Returns a class decorator that registers an actor type.
 
@@ -96,7 +96,8 @@ class App:
             vote_formats: Further classes or groups that may vote, each with its own format. A step
                 gets their votes from `Context.get_votes`.
             placement: With "graph", sends are refused until a client has called `place_graph`.
-            verify_every_save: Load each saved state again before it commits, not only some.
+            verify_every_save: Whether to load each saved state again before it commits, or only
+                some. By default, each one whose load runs your `__setstate__` or `__reduce__`.
         """
         _check_integer("group", group, 1, 65535)
         _check_format("message", message)
@@ -187,13 +188,15 @@ class App:
             # Every other subcommand would start slower with its imports.
             from seqmail._reload_check import check_reloads
 
-            sys.exit(check_reloads(sys.argv[2:]))
+            sys.exit(check_reloads(sys.argv[2:], self._seed))
         if sys.argv[1:] in (["--help"], ["-h"], ["help"]):
             atexit.register(print, _PYTHON_HELP)
         arguments = [Path(sys.argv[0]).name, *sys.argv[1:]]
         code, commands = self._find_code(), (get_own_command(), build_saved_code_command())
         if sys.argv[1:2] == ["node"]:
-            prepare_handler_process()
+            prepare_handler_process(self._seed)
+        elif sys.argv[1:2] == ["drive"]:
+            prepare_hook_process(self._seed)
         tune_for_handlers()
         run_command(lambda: application.run(self._hooks, code, *commands, arguments))
 
@@ -252,7 +255,7 @@ class ActorType:
     voter_groups: list[int]
     vote_formats: dict[int, Format]
     placement: str
-    verify_every_save: bool
+    verify_every_save: bool | None
 
 
 @dataclasses.dataclass

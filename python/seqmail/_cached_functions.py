@@ -1,65 +1,185 @@
 """Keeps a `functools` cache, which a failover empties, from changing any result."""
 
+import contextvars
+import dataclasses
+import enum
 import functools
-import itertools
+import secrets
+import sys
 from typing import Any
 
+import numpy as np
+
 from seqmail._errors import StateError
-from seqmail._global_scan import Global
-from seqmail._global_values import is_generator
-from seqmail._global_watch import watch_value
-from seqmail._native import call_with_streams, get_streams
-from seqmail._object_graph import UNORDERED_LABEL, is_constant, walk_objects
-from seqmail._references import replace_references
+from seqmail._global_scan import Global, scan
+from seqmail._global_values import CACHED_FUNCTION_TYPE, is_generator
+from seqmail._global_watch import ResultWatch
+from seqmail._native import StreamScope, get_streams
+from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES, iterate_children, walk_objects
+from seqmail._references import replace_field
 from seqmail._streams import Streams, read_generator_state
+from seqmail._subclasses import inherits_methods
+from seqmail._user_code import is_user_module
 
-# The checks of the arguments and the result are slow, so they end after so many misses and objects.
-_CHECKED_MISS_COUNT = 16
-_MAX_CHECKED_OBJECT_COUNT = 1000
+# The module that `launch` would run as `__main__`, if this process has imported it instead
+script_names: set[str] = set()
 
-
-def wrap_cached_functions(functions: list[Any]) -> None:
-    replacements = [(old, _wrap_function(old)) for old in functions if _can_wrap(old)]
-    replace_references(replacements, excluded=functions)
-
-
-def _can_wrap(cached_function: Any) -> bool:
-    """A new cache would lose the script's entries, and the wrapper's frames limit a recursion."""
-    code = getattr(cached_function.__wrapped__, "__code__", None)
-    is_recursive = code is None or code.co_name in code.co_names
-    return not is_recursive and not cached_function.cache_info().currsize
+# The arguments that this turn has searched, and the generators in each, by its `id`
+_found_generators = contextvars.ContextVar[dict[int, tuple[Any, list[Any]]]]("seqmail.generators")
+_miss_depth = _max_miss_depth = 0
 
 
-def _wrap_function(cached_function: Any) -> Any:
-    function, miss_count = cached_function.__wrapped__, 0
-    name = f"{cached_function.__module__}.{cached_function.__qualname__}"
+class _UnstableArgumentError(Exception):
+    """The value has no description that every process shares."""
 
-    @functools.wraps(cached_function, updated=())
+
+class _ForbiddenStreams(Streams):
+    def draw_entropy(self, bit_count: int) -> int:
+        """It is no sign of a draw: `RandomState(seed)` also asks for it."""
+        return secrets.randbits(bit_count)
+
+
+def select_caches(found: list[Global]) -> list[Any]:
+    """Returns the user's cached functions and properties."""
+    return [
+        value
+        for _, value in found
+        if type(value) in (CACHED_FUNCTION_TYPE, functools.cached_property)
+        and is_user_module(getattr(getattr(value, "func", value), "__module__", None))
+        and not scan.is_cache(value)
+    ]
+
+
+def wrap_caches(caches: list[Any], seed: int) -> None:
+    """Each cache keeps its identity and its entries."""
+    for cache in caches:
+        if type(cache) is functools.cached_property:
+            cache.func = _wrap_property(cache.func, seed)
+        else:
+            replace_field(cache, cache.__wrapped__, _wrap_function(cache, seed))
+
+
+def _wrap_property(function: Any, seed: int) -> Any:
+    @functools.wraps(function)
+    def compute_value(instance: Any) -> Any:
+        # The value of any other instance is saved with it.
+        if not (path := scan.find_path(instance)):
+            return function(instance)
+        with StreamScope(Streams(seed, (function.__name__, path))):
+            return function(instance)
+
+    return compute_value
+
+
+def _wrap_function(cached_function: Any, seed: int) -> Any:
+    function, module_name = cached_function.__wrapped__, cached_function.__module__
+    name = f"{module_name}.{cached_function.__qualname__}"
+    stream_name = (
+        f"__main__.{cached_function.__qualname__}" if module_name in script_names else name
+    )
+    # A driver has no watches.
+    watch = ResultWatch(name, cached_function) if scan.on_found else None
+
     def handle_miss(*arguments: Any, **options: Any) -> Any:
-        nonlocal miss_count
-        if (actor_streams := get_streams()) is None:
-            return function(*arguments, **options)
-        key = (*arguments, *options.items())
-        objects = walk_objects(key, "") if miss_count < _CHECKED_MISS_COUNT else ()
-        values = (value for _, value in itertools.islice(objects, _MAX_CHECKED_OBJECT_COUNT))
-        generators = list(filter(is_generator, values))
+        global _miss_depth
+        try:
+            key = _describe_argument((*arguments, *options.items()))
+            streams, generators = Streams(seed, (stream_name, key)), []
+        except _UnstableArgumentError:
+            if get_streams() is None:
+                return function(*arguments, **options)
+            streams = _ForbiddenStreams(seed, ())
+            generators = _find_generators([*arguments, *options.values()])
         states = list(map(read_generator_state, generators))
-        # Numbers that depend only on constant arguments are the same in every process.
-        streams = Streams(actor_streams.seed, (name, key if is_constant(key) else None))
-        result = call_with_streams(streams, lambda: function(*arguments, **options))
-        is_arbitrary = streams and not is_constant(key)
-        if is_arbitrary or states != list(map(read_generator_state, generators)):
+        _enter_miss()
+        try:
+            with StreamScope(streams):
+                result = function(*arguments, **options)
+        finally:
+            _miss_depth -= 1
+        is_stable = type(streams) is Streams
+        if (streams and not is_stable) or states != list(map(read_generator_state, generators)):
             raise StateError(
                 f"the cached function {name} draws random numbers, and would draw others after a "
                 "failover, which empties its cache. Keep its results in an attribute of the actor. "
                 f"If they do not depend on those numbers, call seqmail.declare_cache({name!r})"
             )
-        # Every caller shares the result. That of other arguments may be part of an actor's state.
-        if miss_count < _CHECKED_MISS_COUNT and is_constant(key) and not is_constant(result):
-            watch_value(Global((name, UNORDERED_LABEL), result))
-        miss_count += 1
+        if watch and type(result) not in ATOM_TYPES and not isinstance(result, np.number):
+            watch.add_result(result, set() if is_stable else _find_shared_ids([result], 2))
         return result
 
-    wrapper: Any = functools.lru_cache(**cached_function.cache_parameters())(handle_miss)
-    wrapper.__wrapped__ = function
-    return wrapper
+    return handle_miss
+
+
+def _enter_miss() -> None:
+    """The frames of `handle_miss` must not shorten a recursion."""
+    global _miss_depth, _max_miss_depth
+    _miss_depth += 1
+    if _miss_depth > _max_miss_depth:
+        _max_miss_depth = _miss_depth
+        sys.setrecursionlimit(min(sys.getrecursionlimit() + 1, 2**31 - 1))
+
+
+def _describe_argument(value: Any) -> Any:
+    """Returns a constant. A NumPy scalar gets that of its Python value, whose entry it shares."""
+    if (value_type := type(value)) in ATOM_TYPES:
+        return value
+    if isinstance(value, tuple):
+        return tuple(map(_describe_argument, value))
+    if isinstance(value, frozenset):
+        return "frozenset", *sorted(map(_describe_argument, value), key=repr)
+    if isinstance(value, np.generic):
+        return _describe_argument(value.item())
+    if isinstance(value, enum.Enum):
+        return _describe_argument(value.value) if value == value.value else str(value)
+    if isinstance(value, DEFINITION_TYPES) and "<" not in getattr(value, "__qualname__", "<"):
+        return value.__qualname__
+    if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
+        return repr(value)
+    if dataclasses.is_dataclass(value) and not inherits_methods(value_type, object, "__hash__"):
+        fields = [
+            getattr(value, field.name) for field in dataclasses.fields(value) if field.compare
+        ]
+        return value_type.__qualname__, *map(_describe_argument, fields)
+    if path := scan.find_path(value):
+        return path
+    raise _UnstableArgumentError
+
+
+def _is_standard_value(value_type: type) -> bool:
+    package = str(value_type.__module__).partition(".")[0]
+    return package in ("datetime", "decimal", "fractions", "pathlib", "uuid")
+
+
+def _find_generators(arguments: list[Any]) -> list[Any]:
+    """An argument may be the whole actor, so a turn searches each one only once."""
+    if (found := _found_generators.get(None)) is None:
+        _found_generators.set(found := {})
+    generators = []
+    for argument in arguments:
+        if type(argument) in ATOM_TYPES:
+            continue
+        if id(argument) not in found:
+            values = (value for _, value in walk_objects(argument, ""))
+            found[id(argument)] = argument, list(filter(is_generator, values))
+        generators += found[id(argument)][1]
+    return generators
+
+
+def _find_shared_ids(values: list[Any], own_count: int = 1) -> set[int]:
+    """Returns the parts of a new result that have another holder, which may be the actor's state.
+
+    `own_count` is the number of references that each of `values` has besides the list's.
+    """
+    counts, shared_ids = list(map(sys.getrefcount, values)), set()
+    for value, count in zip(values, counts, strict=True):
+        # `map` holds one more.
+        if count > own_count + 2 or (isinstance(value, np.ndarray) and _has_shared_base(value)):
+            shared_ids.add(id(value))
+        else:
+            shared_ids |= _find_shared_ids([child for _, child in iterate_children(value)])
+    return shared_ids
+
+
+def _has_shared_base(array: Any) -> bool:
+    return array.base is not None and bool(_find_shared_ids([array.base]))

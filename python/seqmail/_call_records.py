@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import io
 import json
 import os
 import pickle
@@ -22,7 +23,9 @@ from seqmail._native import (
     encode_state,
     get_streams,
 )
+from seqmail._reduction import Reduction
 from seqmail._streams import read_generator_state
+from seqmail._turn_settings import apply_settings, collect_settings
 
 # `crates/seqmail-python/src/actor.rs` reads it too. It holds a directory and a number of actors.
 RECORDING_VARIABLE = "SEQMAIL_CALL_RECORDING"
@@ -72,6 +75,8 @@ class CallRecorder:
         directory, max_actor_count = json.loads(os.environ[RECORDING_VARIABLE])
         if (call_index := self._count_call(address, max_actor_count)) is None:
             return handler(context, *arguments)
+        # An earlier call of this turn may have changed one.
+        collect_settings()
         record = CallRecord(
             type(self._actor),
             address,
@@ -114,6 +119,7 @@ def repeat_call(record: CallRecord) -> str | None:
     actor, generator, streams = decode_state(record.actor_class, record.state_before)
     context = _RepeatingContext(record, generator)
     handler, arguments = getattr(actor, record.handler_name), pickle.loads(record.pickled_arguments)
+    call_with_streams(streams, apply_settings)
     call_with_streams(streams, lambda: handler(context, *arguments))
     expected = _list_outcomes(record, record.state_after, [item[:2] for item in record.effects])
     actual = _list_outcomes(record, encode_state(actor, generator, streams), context.effects)
@@ -161,6 +167,17 @@ def _prepare_call(
     return _expand_iterators(arguments), expanded
 
 
+class _CallPickler(pickle.Pickler):
+    def reducer_override(self, value: Any) -> Any:
+        """The `combine` of a reduction may be a lambda."""
+        return (str, (value.name,)) if type(value) is Reduction else NotImplemented
+
+
+def _pickle_call(call: Any) -> bytes:
+    _CallPickler(output := io.BytesIO(), 5).dump(call)
+    return output.getvalue()
+
+
 class _RecordingContext:
     def __init__(self, context: Context, record: CallRecord) -> None:
         self._context, self._record, self.random = context, record, context.random
@@ -172,7 +189,7 @@ class _RecordingContext:
 
         def call_method(*arguments: Any, **options: Any) -> Any:
             arguments, options = call = _prepare_call(arguments, options)
-            pickled = pickle.dumps(call, 5)
+            pickled = _pickle_call(call)
             try:
                 result = member(*arguments, **options)
             except Exception as error:
@@ -197,7 +214,7 @@ class _RepeatingContext:
 
         def call_method(*arguments: Any, **options: Any) -> Any:
             index = len(self.effects)
-            self.effects.append((name, pickle.dumps(_prepare_call(arguments, options), 5)))
+            self.effects.append((name, _pickle_call(_prepare_call(arguments, options))))
             for _, _, result, error in self._record.effects[index : index + 1]:
                 if error is not None:
                     raise error

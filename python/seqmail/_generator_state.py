@@ -44,7 +44,8 @@ def describe_generators(
 ) -> tuple[bytes, list[Field], list[tuple[int, int]]]:
     """Returns the header, the fields, and the address and the length of each object to prefetch."""
     fields: list[Field] = []
-    seeding = stream_seeding = None
+    seeding = None
+    stream_seeding: Any = None
     if generator is not None:
         bit_generator, seeds = generator.bit_generator, generator.bit_generator.seed_seq
         seeding = seeds.entropy, seeds.spawn_key
@@ -55,6 +56,8 @@ def describe_generators(
             "numpy" in streams and type(streams["numpy"]._bit_generator) is np.random.MT19937
         )
         stream_seeding = streams.seed, streams.owner, sorted(streams), has_table
+        if streams.entropy_count or streams.settings:
+            stream_seeding += streams.entropy_count, streams.settings
         for library in sorted(streams):
             fields += _list_stream_fields(library, streams[library])
     objects = [generator, streams, *(field[0] for field in fields if isinstance(field, tuple))]
@@ -70,11 +73,24 @@ def restore_generators(content: bytes) -> tuple[np.random.Generator | None, Stre
         (child_count,) = _read_field(source, _CHILD_COUNT)
         generator = restore_generator((*seeding, child_count, _read_pcg_position(source)))
     if stream_seeding is not None:
-        seed, owner, libraries, has_table = stream_seeding
+        seed, owner, libraries, has_table, *rest = stream_seeding
         streams = Streams(seed, owner)
+        if rest:
+            streams.entropy_count, streams.settings = rest
         for library in libraries:
             _restore_stream(library, streams[library], source, has_table)
     return generator, streams
+
+
+def find_table_addresses(generator: Any) -> range:
+    """Returns memory that each draw from a `Random` or a `RandomState` changes."""
+    if isinstance(generator, random.Random):
+        owner, (offset, length) = generator, _find_python_field()
+    elif type(owner := generator._bit_generator) is np.random.MT19937:
+        offset, length = _find_numpy_fields()[0]
+    else:
+        return range(0)
+    return range(id(owner) + offset, id(owner) + offset + length)
 
 
 def _list_stream_fields(library: str, generator: Any) -> list[Field]:

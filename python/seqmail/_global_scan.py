@@ -6,17 +6,24 @@ import re
 import sys
 import threading
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
-from seqmail._global_values import Description, describe_value
+from seqmail._global_values import (
+    CACHED_FUNCTION_TYPE,
+    Description,
+    PlainContainers,
+    describe_value,
+    is_library_value,
+)
 from seqmail._main_module import get_import_name
-from seqmail._object_graph import ATOM_TYPES, UNORDERED_LABEL, Child, get_namespace
+from seqmail._object_graph import ATOM_TYPES, CONTAINER_TYPES, UNORDERED_LABEL, Child, get_namespace
 from seqmail._user_code import is_user_module
 
+MAX_OBJECT_COUNT = 100_000
 # The interpreter and compilers such as PyTorch's keep their own records under these names.
-_RESERVED_NAME = re.compile(r"__.*|.*_\d{9,}_.*")
+_RESERVED_NAME = re.compile(r"__.*__|.*_\d{9,}_.*")
 # So does `enum`, in its classes and members.
 _ENUM_NAME = re.compile(r"_.*_")
 
@@ -43,10 +50,13 @@ def declare_cache(*names: str) -> None:
 
 
 class GlobalScan:
-    """It is breadth first, so `max_object_count` omits only the depths of a large structure."""
+    """It is breadth first. Past `max_object_count`, plain containers get no paths of their own."""
 
-    def __init__(self, max_object_count: int) -> None:
+    def __init__(self, max_object_count: int, outer: "GlobalScan | None" = None) -> None:
+        """It omits the objects and the declared caches of `outer`."""
         self._max_object_count = max_object_count
+        self._outer_globals: dict[int, Global] = outer._globals if outer else {}
+        self.on_modules_added: Callable[[list[Global]], None] | None = None
         self.cache_names: set[str] = set()
         self.on_found: Callable[[Global, Description], None] | None = None
         self.lock: threading.RLock = threading.RLock()
@@ -57,7 +67,9 @@ class GlobalScan:
         self._cache_ids: set[int] = set()
         self._cache_holder_ids: set[int] = set()
         # The `id` of a namespace, and a name in it
-        self._cache_variables: set[tuple[int, str]] = set()
+        self._cache_variables: set[tuple[int, str]] = outer._cache_variables if outer else set()
+        # The `ignored_names` of each namespace, by its `id`
+        self._namespaces: dict[int, Collection[str]] = {}
         self._module_names: set[str] = set()
         self._module_count = 0
 
@@ -73,6 +85,9 @@ class GlobalScan:
 
     def is_opaque(self, value: Any) -> bool:
         return id(value) in self._opaque_ids
+
+    def is_cache(self, value: Any) -> bool:
+        return id(value) in self._cache_ids
 
     def holds_cache(self, value: Any) -> bool:
         return id(value) in self._cache_holder_ids
@@ -91,56 +106,96 @@ class GlobalScan:
                 if _get_module_name(modules[name]) == name
                 and not any(f"{name}.".startswith(f"{cache}.") for cache in self.cache_names)
             ]
+            old_count = len(self._globals)
             self.add_globals(roots, are_modules=True)
             self._module_names, self._module_count = set(modules), len(modules)
+            if self.on_modules_added:
+                self.on_modules_added(list(self._globals.values())[old_count:])
 
-    def add_globals(self, roots: Iterable[Global], *, are_modules: bool = False) -> None:
-        roots = list(roots)
+    def add_globals(
+        self,
+        roots: Iterable[Global],
+        *,
+        are_modules: bool = False,
+        excluded_ids: Collection[int] = (),
+    ) -> None:
+        roots = [root for root in roots if id(root.value) not in excluded_ids]
         module_ids = {id(root.value) for root in roots if are_modules}
         pending = deque(root for root in roots if self._add_global(root))
-        while pending:
+        # The containers past the limit, by the path of their variable
+        excess: defaultdict[Path, PlainContainers] = defaultdict(PlainContainers)
+        while pending or excess:
+            if not pending:
+                path, containers = excess.popitem()
+                pending.append(Global((*path, UNORDERED_LABEL), containers))
+                self._add_global(pending[0])
             parent = pending.popleft()
             if id(parent.value) in module_ids:
                 description = Description(namespace=get_namespace(parent.value))
             else:
-                description = describe_value(parent.value)
-            if self.on_found:
-                self.on_found(parent, description)
-            if description.is_opaque:
-                self._mark_holders(id(parent.value), self._opaque_ids)
-            # An instance is a constant even if its class has a logger or a cache.
-            is_definition = issubclass(type(parent.value), (type, ModuleType, FunctionType))
+                description = describe_value(parent.value, is_compared=bool(self.on_found))
+            self._add_description(parent, description)
             for label, value in _iterate_children(description, self.is_watched):
-                if type(value) in ATOM_TYPES:
+                if type(value) in ATOM_TYPES or id(value) in excluded_ids:
                     continue
-                if self._add_global(child := Global((*parent.path, label), value)):
+                if self._is_excess(child := Global((*parent.path, label), value)):
+                    if self.on_found:
+                        excess[parent.path[:2]].append(value)
+                elif self._add_global(child):
                     pending.append(child)
-                if not (is_definition or issubclass(type(value), ModuleType)):
-                    self._parents[id(value)].append(id(parent.value))
-                    if id(value) in self._opaque_ids or id(value) not in self._globals:
-                        self._mark_holders(id(parent.value), self._opaque_ids)
-                    if id(value) in self._cache_holder_ids:
-                        self._mark_holders(id(parent.value), self._cache_holder_ids)
+                self._link_child(parent.value, value)
 
     def is_watched(self, namespace: dict[str, Any], name: Any) -> bool:
         if not isinstance(name, str) or (id(namespace), name) in self._cache_variables:
             return False
+        if name in self._namespaces.get(id(namespace), ()) or name.startswith("__annotate_"):
+            return False
         if _ENUM_NAME.fullmatch(name) and ("_member_map_" in namespace or "_value_" in namespace):
             return False
-        is_special_method = name.endswith("__") and type(namespace.get(name)) is FunctionType
-        return is_special_method or not _RESERVED_NAME.fullmatch(name)
+        is_special_method = type(namespace.get(name)) in (FunctionType, CACHED_FUNCTION_TYPE)
+        return (is_special_method and name.endswith("__")) or not _RESERVED_NAME.fullmatch(name)
+
+    def _add_description(self, found: Global, description: Description) -> None:
+        if description.namespace is not None:
+            self._namespaces[id(description.namespace)] = description.ignored_names
+        if self.on_found:
+            self.on_found(found, description)
+        if description.is_opaque:
+            self._mark_holders(id(found.value), self._opaque_ids)
+
+    def _link_child(self, parent: Any, child: Any) -> None:
+        # An instance is a constant even if its class has a logger or a cache.
+        is_definition = issubclass(type(parent), (type, ModuleType, FunctionType))
+        if is_definition or issubclass(type(child), ModuleType):
+            return
+        self._parents[id(child)].append(id(parent))
+        if id(child) in self._opaque_ids:
+            self._mark_holders(id(parent), self._opaque_ids)
+        if id(child) in self._cache_holder_ids:
+            self._mark_holders(id(parent), self._cache_holder_ids)
+
+    def _is_excess(self, found: Global) -> bool:
+        return (
+            len(self._globals) >= self._max_object_count
+            and len(found.path) > 2
+            and (type(found.value) in CONTAINER_TYPES or is_library_value(found.value))
+            and not self._is_known(id(found.value))
+        )
+
+    def _is_known(self, value_id: int) -> bool:
+        """A namespace has its own rules, however it is reached."""
+        return any(
+            value_id in ids for ids in (self._globals, self._outer_globals, self._namespaces)
+        )
 
     def _add_global(self, found: Global) -> bool:
         """Returns whether it is new. A module counts only as a root."""
-        value_id = id(found.value)
         if issubclass(type(found.value), ModuleType) and len(found.path) > 1:
             return False
-        if value_id in self._globals or value_id in self._cache_ids:
-            return False
-        if len(self._globals) >= self._max_object_count and len(found.path) > 2:
-            return False
-        self._globals[value_id] = found
-        return True
+        is_new, old = not self._is_known(id(found.value)), self._globals.get(id(found.value))
+        if is_new or (old and UNORDERED_LABEL in old.path and UNORDERED_LABEL not in found.path):
+            self._globals[id(found.value)] = found
+        return is_new
 
     def _mark_holders(self, value_id: int, marked_ids: set[int]) -> None:
         pending = [value_id]
@@ -167,7 +222,7 @@ class GlobalScan:
                     self._mark_holders(id(value), self._cache_holder_ids)
 
 
-scan: GlobalScan = GlobalScan(max_object_count=100_000)
+scan: GlobalScan = GlobalScan(MAX_OBJECT_COUNT)
 
 
 @functools.cache

@@ -5,21 +5,39 @@ import ctypes
 import enum
 import functools
 import gc
+import io
 import itertools
 import logging
+import mmap
 import operator
+import pickle
 import random
 import sys
 import threading
 import zlib
 from collections import deque
-from collections.abc import Callable, Iterator
-from types import BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType
+from collections.abc import Callable, Collection, Iterator
+from types import (
+    BuiltinMethodType,
+    CellType,
+    FunctionType,
+    GeneratorType,
+    MappingProxyType,
+    MethodType,
+)
 from typing import Any, NamedTuple
 
 import numpy as np
 
+from seqmail._library_objects import (
+    LibraryObject,
+    hash_array,
+    is_pickled_by_name,
+    read_file_position,
+)
+from seqmail._native import ChangeDetector
 from seqmail._object_graph import (
+    ATOM_TYPES,
     CONTAINER_TYPES,
     DEFINITION_TYPES,
     UNORDERED_LABEL,
@@ -27,20 +45,28 @@ from seqmail._object_graph import (
     get_attributes,
     get_namespace,
     is_constant,
+    iterate_elements,
     iterate_items,
     list_slot_names,
 )
 from seqmail._streams import is_stream_proxy, read_generator_state
+from seqmail._subclasses import find_attribute_names
 from seqmail._user_code import is_user_class, is_user_module
 
 CACHED_FUNCTION_TYPE = type(functools.cache(abs))
+_FILE_TYPES = io.FileIO, io.BufferedReader, io.TextIOWrapper
 
-# The attributes of these libraries' objects are the user's data. Those of others, such as a
-# logger, a pool or a progress bar, are internals, which change in ordinary use.
+# The attributes of these libraries' objects are the user's data. Those of others include
+# caches, so `LibraryObject` compares them.
 _DATA_MODULES = (
     *("abc", "argparse", "builtins", "collections", "networkx", "sklearn", "types", "typing"),
     *("torch.nn", "torch.optim", "scipy.stats._qmc"),
 )
+# Their objects are constants, or belong to the process.
+_UNCOMPARED_PACKAGES = {
+    *("__future__", "_pytest", "dataclasses", "logging", "operator", "os", "seqmail"),
+    *("decimal", "typing_extensions"),
+}
 _REFERENCE_NAMES: dict[type, tuple[str, ...]] = {
     BuiltinMethodType: ("__self__",),
     MethodType: ("__self__", "__func__"),
@@ -65,12 +91,21 @@ class Description(NamedTuple):
     read_content: Callable[[], Any] | None = None
     # Returns the arrays and other objects that hold the content, if comparing those is quicker.
     list_parts: Callable[[], list[Any]] | None = None
-    # Whether it could change unnoticed.
+    # Whether it is a mutable object of a library, which may have parts that no watch covers.
     is_opaque: bool = False
+    # The names in `namespace` that a library's base class has for itself
+    ignored_names: Collection[str] = ()
 
 
-def describe_value(value: Any) -> Description:
+class PlainContainers(list[Any]):
+    """Built-in containers that are too many for a path and a watch each."""
+
+
+def describe_value(value: Any, *, is_compared: bool = False) -> Description:
+    """Without `is_compared`, it omits what only a watch needs."""
     value_type = type(value)
+    if value_type is PlainContainers:
+        return _describe_containers(value)
     if issubclass(value_type, type):
         is_watched = is_user_class(value)
         bases = [(".__bases__", value.__bases__)] if is_watched else []
@@ -78,6 +113,8 @@ def describe_value(value: Any) -> Description:
     if value_type is FunctionType and is_user_module(value.__globals__.get("__name__")):
         names = "__closure__", "__defaults__", "__kwdefaults__"
         return Description(_iterate_references(value, names), vars(value))
+    if value_type is FunctionType and "__wrapped__" in vars(value):
+        return Description(_iterate_references(value, ("__wrapped__",)))
     if value_type in _REFERENCE_NAMES:
         return Description(_iterate_references(value, _REFERENCE_NAMES[value_type]))
     if value_type is CellType:
@@ -89,9 +126,13 @@ def describe_value(value: Any) -> Description:
         return Description(iter([(".value", value._value_)]), vars(value))
     if issubclass(value_type, (*DEFINITION_TYPES, enum.Enum, logging.Logger)):
         return Description()
-    if is_stream_proxy(value) or value_type is object:
+    if is_stream_proxy(value) or value_type is object or is_pickled_by_name(value):
         return Description()
-    return _describe_memory(value) or _describe_iterator(value) or _describe_instance(value)
+    return (
+        _describe_memory(value)
+        or _describe_iterator(value)
+        or _describe_instance(value, is_compared)
+    )
 
 
 def is_generator(value: Any) -> bool:
@@ -99,6 +140,15 @@ def is_generator(value: Any) -> bool:
     types = random.Random, np.random.RandomState, np.random.Generator, np.random.BitGenerator
     return issubclass(type(value), (*types, getattr(torch, "Generator", ()))) and not (
         is_stream_proxy(value) or issubclass(type(value), random.SystemRandom)
+    )
+
+
+def is_library_value(value: Any) -> bool:
+    """An object with its own hash, such as a path or a date, is immutable by convention."""
+    value_type: Any = type(value)
+    has_hash = value_type.__hash__ not in (None, object.__hash__)
+    return has_hash and not (
+        callable(value) or isinstance(value, tuple) or is_user_class(value_type)
     )
 
 
@@ -115,6 +165,21 @@ def _get_mapping(proxy: MappingProxyType[str, Any]) -> Any:
     return gc.get_referents(proxy)[0]
 
 
+def _describe_containers(roots: list[Any]) -> Description:
+    containers: dict[int, Any] = {}
+    others: list[Any] = []
+    while roots:
+        roots = list({id(root): root for root in roots if id(root) not in containers}.values())
+        containers.update(zip(map(id, roots), roots, strict=True))
+        items = [item for item in gc.get_referents(*roots) if type(item) not in ATOM_TYPES]
+        others += (item for item in items if type(item) not in CONTAINER_TYPES)
+        roots = [item for item in items if type(item) in CONTAINER_TYPES]
+    mutable = [value for value in containers.values() if type(value) not in (tuple, frozenset)]
+    children = ((UNORDERED_LABEL, item) for item in others if not is_library_value(item))
+    read = ChangeDetector(mutable, []).has_changed if mutable else None
+    return Description(children, read_content=read)
+
+
 def _describe_memory(value: Any) -> Description | None:
     read: Callable[[Any], Any]
     list_parts: Callable[[Any], list[Any]] | None = None
@@ -122,9 +187,9 @@ def _describe_memory(value: Any) -> Description | None:
     if is_generator(value):
         read = read_generator_state
     elif issubclass(type(value), np.ndarray):
-        if not value.flags.writeable or isinstance(value, np.memmap):
-            return Description(is_opaque=value.flags.writeable)
-        read, list_parts = _hash_array, lambda array: [array]
+        if _is_shared_mapping(value):
+            return Description()
+        read, list_parts = hash_array, lambda array: [array]
         if value.dtype == object:
             items = iterate_items(np.asarray(value).ravel().tolist())
             children = ((f".flat{label}", item) for label, item in items)
@@ -135,17 +200,39 @@ def _describe_memory(value: Any) -> Description | None:
     elif is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
         # The other two formats keep their entries in lists and dictionaries.
         has_arrays = value.format not in ("dok", "lil")
-        read, list_parts = _hash_sparse_matrix, _list_attribute_values if has_arrays else None
+        read, list_parts = hash_sparse_matrix, _list_attribute_values if has_arrays else None
     elif issubclass(type(value), (bytearray, array.array)):
         read, list_parts = zlib.crc32, _list_buffer_parts
     elif is_instance_of_library(value, "torch", "Tensor"):
         read, list_parts = _hash_tensor, _list_tensor_parts
     elif is_instance_of_library(value, "pandas", "DataFrame", "Series"):
-        read, list_parts = _hash_table, _list_table_parts
+        read, list_parts, children = _hash_table, _list_table_parts, _iterate_cells(value)
+    elif type(value) in _FILE_TYPES and getattr(value, "mode", None) in ("r", "rt", "rb"):
+        read = read_file_position
     else:
         return None
     bound_parts = list_parts and functools.partial(list_parts, value)
-    return Description(children, None, False, functools.partial(read, value), bound_parts)
+    description = Description(children, None, False, functools.partial(read, value), bound_parts)
+    value_type: type = type(value)
+    if not (is_user_class(value_type) or issubclass(value_type, np.ma.MaskedArray)):
+        return description
+    ignored_names = _find_library_names(value_type) - {"_mask"}
+    return description._replace(namespace=get_namespace(value), ignored_names=ignored_names)
+
+
+def _is_shared_mapping(array: Any) -> bool:
+    """Its content is that of a file, which is either constant or outlives the process."""
+    while isinstance(array, np.ndarray) and not isinstance(array.base, mmap.mmap):
+        array = array.base
+    if type(array) is memoryview:
+        return array.readonly and isinstance(array.obj, mmap.mmap)
+    return isinstance(array, np.ndarray) and getattr(array, "mode", None) != "c"
+
+
+@functools.cache
+def _find_library_names(value_type: type) -> frozenset[str]:
+    user_names, library_names = find_attribute_names(value_type)
+    return library_names - user_names
 
 
 def view_memory(addresses: range) -> Any:
@@ -166,6 +253,9 @@ def _list_buffer_parts(buffer: Any) -> list[Any]:
 
 def _list_tensor_parts(tensor: Any) -> list[Any]:
     """A `range` stands for the memory at those addresses."""
+    if tensor.is_cpu and "sparse" in str(tensor.layout):
+        values = tensor._values() if tensor.is_sparse else tensor.detach().values()
+        return [tensor._version, *_list_tensor_parts(values)]
     if not tensor.is_cpu or tensor.layout is not sys.modules["torch"].strided:
         return [tensor._version]
     storage, gradient = tensor.untyped_storage(), tensor.grad if tensor.is_leaf else None
@@ -182,23 +272,17 @@ def _list_table_parts(table: Any) -> list[Any]:
     return parts
 
 
-def _hash_array(value: Any) -> Any:
-    plain = np.asarray(value)
-    is_bytes = plain.flags.forc and not plain.dtype.hasobject and plain.size > 1000
-    memory: Any = plain.ravel("K").view(np.uint8) if is_bytes else plain.tobytes()
-    return plain.shape, zlib.crc32(memory)
-
-
 def _hash_tensor(tensor: Any) -> Any:
     parts = _list_tensor_parts(tensor)
     return [zlib.crc32(view_memory(part)) if type(part) is range else part for part in parts]
 
 
-def _hash_sparse_matrix(matrix: Any) -> Any:
+def hash_sparse_matrix(matrix: Any) -> Any:
     # An operation that only reads may sort the entries in place.
-    entries = matrix.tocoo(copy=True)
+    entries = matrix.copy() if hasattr(matrix, "sum_duplicates") else matrix.tocoo(copy=True)
     entries.sum_duplicates()
-    return entries.shape, *map(_hash_array, (entries.row, entries.col, entries.data))
+    entries = entries.tocoo()
+    return entries.shape, *map(hash_array, (entries.row, entries.col, entries.data))
 
 
 def _list_thread_values(local: threading.local) -> Any:
@@ -213,40 +297,102 @@ def _list_thread_values(local: threading.local) -> Any:
 
 
 def _hash_table(table: Any) -> Any:
+    frame = table.to_frame() if table.ndim == 1 else table
+    return list(map(_hash_column, (*frame.axes, *(column for _, column in frame.items()))))
+
+
+def _hash_column(column: Any) -> Any:
     try:
-        rows = sys.modules["pandas"].util.hash_pandas_object(table).to_numpy()
+        return hash_array(sys.modules["pandas"].util.hash_pandas_object(column, index=False))
     except TypeError:
-        # A cell holds an object without a hash, such as a list.
-        return table.shape
-    return table.shape, _hash_array(rows)
+        # A cell holds an object without a hash, such as a list, which has its own watch.
+        is_plain = column.dtype == object
+        return hash_array(column) if is_plain else zlib.crc32(pickle.dumps(column.tolist()))
+
+
+def _iterate_cells(table: Any) -> Iterator[Child]:
+    for block in table._mgr.blocks:
+        cells = (cell for _, cell in iterate_elements(block.values) if not is_library_value(cell))
+        yield from ((UNORDERED_LABEL, cell) for cell in cells)
 
 
 def _describe_iterator(value: Any) -> Description | None:
     value_type = type(value)
-    if value_type.__module__ not in ("builtins", "itertools") or "__next__" not in vars(value_type):
+    modules = "builtins", "itertools", "collections", "_collections", "_csv", "numpy"
+    if value_type.__module__ not in modules or "__next__" not in vars(value_type):
         return None
-    read: Any = repr if value_type is itertools.count else operator.length_hint
+    if type(vars(value_type)["__next__"]) is FunctionType:
+        return None
+    read = _read_generator_position if value_type is GeneratorType else _read_fields
+    # The first read of a generator creates its frame object, to which it then refers.
+    read(value)
     # A generator also refers to its module's globals.
-    sources = [source for source in gc.get_referents(value) if hasattr(type(source), "__next__")]
+    sources = [
+        source
+        for source in gc.get_referents(value)
+        if hasattr(type(source), "__next__") or is_generator(source) or type(source) is np.ndarray
+    ]
     children = ((UNORDERED_LABEL, source) for source in sources)
     return Description(children, None, True, functools.partial(read, value))
 
 
-def _describe_instance(value: Any) -> Description:
+def _read_generator_position(generator: Any) -> Any:
+    return generator.gi_frame and generator.gi_frame.f_lasti
+
+
+def _read_fields(iterator: Any) -> Any:
+    """No method tells the position of an iterator such as `itertools.cycle`."""
+    return ctypes.string_at(id(iterator), type(iterator).__basicsize__)[object.__basicsize__ :]
+
+
+def _describe_instance(value: Any, is_compared: bool) -> Description:
     value_type: Any = type(value)
+    description = Description()
     if not _has_only_data(value_type):
-        # A value with its own hash, such as a path or a date, is immutable by convention.
-        is_opaque = value_type.__hash__ in (None, object.__hash__)
-        return Description(_iterate_generators(value, depth=2), is_opaque=is_opaque)
+        description = _describe_library_object(value, is_compared)
+        if not is_user_class(value_type):
+            return description
     namespace, slot_names = get_namespace(value), list_slot_names(value_type)
+    slot_names = [name for name in slot_names if name not in description.ignored_names]
     slots = get_attributes(value).items() if slot_names else ()
     children = itertools.chain(
         iterate_items(value),
         ((f".{name}", item) for name, item in slots if name in slot_names),
         [(".__class__", value_type)] if value_type not in CONTAINER_TYPES else [],
+        description.children,
     )
     is_container = bool(slot_names) or issubclass(value_type, (dict, list, set, deque))
-    return Description(children, namespace, is_container)
+    return description._replace(children=children, namespace=namespace, is_container=is_container)
+
+
+def _describe_library_object(value: Any, is_compared: bool) -> Description:
+    """For an instance of a user's class, it covers the attributes of the library's base."""
+    value_type: Any = type(value)
+    children, names = list(_iterate_generators(value, depth=2)), frozenset[str]()
+    is_opaque = value_type.__hash__ in (None, object.__hash__)
+    if is_user_class(value_type):
+        names = _find_library_names(value_type)
+        is_opaque = is_opaque and not names.isdisjoint(get_attributes(value))
+    elif str(value_type.__module__).partition(".")[0] in _UNCOMPARED_PACKAGES:
+        is_opaque = False
+    read_content = None
+    if is_opaque and is_compared:
+        library_object = LibraryObject(value, _has_own_watch, names)
+        if library_object.start_comparing():
+            read_content = library_object.read_digest
+            children += ((UNORDERED_LABEL, part) for part in library_object.parts)
+    return Description(
+        iter(children), read_content=read_content, is_opaque=is_opaque, ignored_names=names
+    )
+
+
+def _has_own_watch(value: Any) -> bool:
+    return (
+        is_user_class(type(value))
+        or is_stream_proxy(value)
+        or issubclass(type(value), logging.Logger)
+        or (_describe_memory(value) or _describe_iterator(value)) is not None
+    )
 
 
 def _iterate_generators(value: Any, depth: int) -> Iterator[Child]:

@@ -7,14 +7,16 @@ decides when a check runs.
 import functools
 import gc
 import itertools
+import os
 import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
+from types import ModuleType
 from typing import Any
 
 import numpy as np
 
-from seqmail._global_scan import Global, Path, scan
+from seqmail._global_scan import MAX_OBJECT_COUNT, Global, GlobalScan, Path, scan
 from seqmail._global_values import Description, is_generator, is_instance_of_library, view_memory
 from seqmail._native import (
     MIN_PROTECTED_BYTES,
@@ -22,7 +24,15 @@ from seqmail._native import (
     fail_unchecked_turns,
     watch_every_turn,
 )
-from seqmail._object_graph import DEFINITION_TYPES, format_item_label, is_constant
+from seqmail._object_graph import (
+    CONTAINER_TYPES,
+    DEFINITION_TYPES,
+    UNORDERED_LABEL,
+    format_item_label,
+    is_constant,
+)
+from seqmail._sparse_layouts import keep_sparse_layout
+from seqmail._subclasses import find_attribute_names, list_items
 from seqmail._user_code import is_user_spec
 
 # A cost of 1 is that of comparing one reference, about 3 nanoseconds.
@@ -31,8 +41,9 @@ _GROUP_COST = 5000
 _ARRAY_COST = 20
 _BYTES_PER_COST = 40
 _ABSENT = object()
-# Its element separates the references of two containers.
-_SEPARATOR = (_ABSENT,)
+# So many results of each cached function are watched like globals, which a small script's turns
+# need not wait for.
+_PERMANENT_RESULT_COUNT = 16
 
 
 class _ContainerWatch:
@@ -42,6 +53,7 @@ class _ContainerWatch:
         self.container = container
         self._owner = owner
         self._content = self._copy_content()
+        self._added_names: tuple[str, ...] = ()
         self.cost = len(self._content) + 2
 
     def find_change(self) -> Path | None:
@@ -52,11 +64,22 @@ class _ContainerWatch:
             return None if _are_equivalent(old, new) else path
         changed_path = None
         is_namespace = self.container is not self._owner.value
+        if not is_namespace and len(old) == len(new) and list(old) != list(new):
+            return path
         for index, key in enumerate(old | new):
             before, after = old.get(key, _ABSENT), new.get(key, _ABSENT)
             if _is_equivalent(before, after):
                 continue
             if is_namespace and not scan.is_watched(self.container, key):
+                continue
+            # A compiler such as PyTorch's adds its own records to a module.
+            is_module = issubclass(type(self._owner.value), ModuleType)
+            if (
+                is_module
+                and key.startswith("__")
+                and (before is _ABSENT or key in self._added_names)
+            ):
+                self._added_names += (key,)
                 continue
             label = f".{key}" if is_namespace else format_item_label(key, index)
             if not self._is_lazy_value(key, before, after, is_namespace):
@@ -69,10 +92,16 @@ class _ContainerWatch:
         owner = self._owner.value
         if not is_namespace:
             factory = owner.default_factory if isinstance(owner, defaultdict) else None
-            is_default = factory is type(after) and factory in (int, float, str, list, set, dict)
-            return before is _ABSENT and is_default and not after
+            return before is _ABSENT and factory is not None and _is_default(after, factory())
         if before is _ABSENT and type(getattr(type(owner), key, None)) is functools.cached_property:
             return True
+        # A library's object notes something for itself, as a scikit-learn vectorizer does.
+        owner_type: type = type(owner)
+        if before is _ABSENT and key.startswith("_") and key in find_attribute_names(owner_type)[1]:
+            return True
+        # The first instance of a PyTorch optimizer wraps the `step` of its class.
+        if key == "step" and isinstance(owner, type) and getattr(after, "hooked", False):
+            return before is _ABSENT or before is getattr(after, "__wrapped__", None)
         # An import statement in a function assigns a definition under the definition's own name.
         is_definition = issubclass(type(after), DEFINITION_TYPES)
         is_module = is_definition and not callable(after)
@@ -81,7 +110,7 @@ class _ContainerWatch:
 
     def _copy_content(self) -> Any:
         if isinstance(self.container, dict):
-            return dict(dict.items(self.container))
+            return dict(list_items(self.container))
         return gc.get_referents(self.container)
 
 
@@ -124,7 +153,7 @@ class _Group:
         self.cost, self.detector = self.cost + cost, None
         self._watches.append(watch)
         if isinstance(watch, _ContainerWatch):
-            self._containers += value, _SEPARATOR
+            self._containers.append(value)
         else:
             self._arrays.append(value)
 
@@ -135,24 +164,105 @@ class _Group:
         return _find_changes(self._watches)
 
 
+class _WatchSet:
+    def __init__(self, first_group_cost: int) -> None:
+        self.groups, self._first_group_cost = [_Group()], first_group_cost
+        # No native detector covers these.
+        self.polled_watches: list[_ContentWatch] = []
+
+    def add_watches(self, owner: Global, description: Description) -> None:
+        for container in _iterate_containers(owner, description):
+            watch = _ContainerWatch(owner, container)
+            self._choose_group(watch.cost).add_watch(watch, container, watch.cost)
+        if description.read_content is None:
+            return
+        content_watch = _ContentWatch(owner, description)
+        if issubclass(type(owner.value), np.ndarray):
+            cost = _ARRAY_COST + min(owner.value.nbytes, MIN_PROTECTED_BYTES) // _BYTES_PER_COST
+            self._choose_group(cost).add_watch(content_watch, owner.value, cost)
+        else:
+            self.polled_watches.append(content_watch)
+            keep_sparse_layout(owner.value)
+
+    def find_changes(self) -> list[Path]:
+        paths = [path for group in self.groups for path in group.find_changes()]
+        return paths + _find_changes(self.polled_watches)
+
+    def _choose_group(self, cost: int) -> _Group:
+        if self.groups[0].cost + cost <= self._first_group_cost:
+            return self.groups[0]
+        if len(self.groups) == 1 or self.groups[-1].cost + cost > _GROUP_COST:
+            self.groups.append(_Group())
+        return self.groups[-1]
+
+
+class ResultWatch:
+    """Watches the results of a cached function, which its callers share, until their eviction."""
+
+    def __init__(self, name: str, cached_function: Any) -> None:
+        self._path, self._function = (name, UNORDERED_LABEL), cached_function
+        self._permanent_count = 0
+        self._replace_results([])
+        for result in self._list_cached_objects():
+            self.add_result(result, set())
+
+    def add_result(self, result: Any, excluded_ids: set[int]) -> None:
+        if is_constant(result) or id(result) in excluded_ids or os.getpid() != _node_process_id:
+            return
+        with scan.lock:
+            if self._permanent_count < _PERMANENT_RESULT_COUNT:
+                self._permanent_count += 1
+                scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
+            else:
+                self._results.append((result, excluded_ids))
+                self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
+                _result_watches.add(self)
+            _report_changes([])
+
+    def find_changes(self) -> list[Path]:
+        paths = self._watches.find_changes()
+        if len(self._results) > 2 * self._function.cache_info().currsize:
+            cached_ids = set(map(id, self._list_cached_objects()))
+            self._replace_results([entry for entry in self._results if id(entry[0]) in cached_ids])
+        return paths
+
+    def _replace_results(self, results: list[tuple[Any, set[int]]]) -> None:
+        self._results, self._watches = results, _WatchSet(_GROUP_COST)
+        self._scan = GlobalScan(MAX_OBJECT_COUNT, outer=scan)
+        self._scan.on_found = self._watches.add_watches
+        for result, excluded_ids in results:
+            self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
+
+    def _list_cached_objects(self) -> list[Any]:
+        """A bounded cache refers to each key, result and link type, and then to its dictionary."""
+        _, *referents = gc.get_referents(self._function)
+        info = self._function.cache_info()
+        if info.maxsize is None:
+            return list(referents[0].values())
+        return referents[1 : 3 * info.currsize : 3]
+
+
 # The first group has the small globals nearest to their modules, and is compared after every turn.
-_groups = [_turn_group := _Group()]
-# No native detector covers these.
-_polled_watches: list[_ContentWatch] = []
+_watches = _WatchSet(_TURN_GROUP_COST)
+_turn_group = _watches.groups[0]
+_result_watches: set[ResultWatch] = set()
+# The error for each path that is not a variable
+_messages: dict[Path, str] = {}
+# A forked child may have inherited the scan's lock from another thread.
+_node_process_id = os.getpid()
 # For each import that runs, whether its module is the user's
 _running_imports: list[bool] = []
 _import_ended = threading.Condition(scan.lock)
 
 
 def watch_globals() -> None:
-    scan.on_found = _add_watches
+    scan.on_found = _watches.add_watches
     scan.add_new_modules()
 
 
-def watch_value(found: Global) -> None:
-    with scan.lock:
-        scan.add_globals([found])
-        _report_changes([])
+def watch_memory(array: Any, message: str) -> None:
+    _messages[path := (message,)] = message
+    scan.add_globals([Global(path, array)])
 
 
 def check_turn_group() -> None:
@@ -187,8 +297,8 @@ def accept_changes_of_import(spec: Any, import_module: Callable[[], Any]) -> Any
 
 
 def _find_all_changes() -> list[Path]:
-    paths = [path for group in _groups for path in group.find_changes()]
-    return paths + _find_changes(_polled_watches)
+    paths = [path for watch in list(_result_watches) for path in watch.find_changes()]
+    return _watches.find_changes() + paths
 
 
 def _find_changes(watches: Sequence[_ContainerWatch | _ContentWatch]) -> list[Path]:
@@ -197,26 +307,13 @@ def _find_changes(watches: Sequence[_ContainerWatch | _ContentWatch]) -> list[Pa
 
 def _report_changes(paths: list[Path]) -> None:
     if paths:
-        fail_unchecked_turns(_describe_change(paths[0]))
-    watch_every_turn(_turn_group.detector, len(_groups) == 1 and not _polled_watches)
+        fail_unchecked_turns(_messages.get(paths[0]) or _describe_change(paths[0]))
+    is_complete = len(_watches.groups) == 1 and not (_watches.polled_watches or _result_watches)
+    watch_every_turn(_turn_group.detector, is_complete)
 
 
 def _is_importing_user_module() -> bool:
     return any(_running_imports)
-
-
-def _add_watches(owner: Global, description: Description) -> None:
-    for container in _iterate_containers(owner, description):
-        watch = _ContainerWatch(owner, container)
-        _choose_group(watch.cost).add_watch(watch, container, watch.cost)
-    if description.read_content is None:
-        return
-    content_watch = _ContentWatch(owner, description)
-    if issubclass(type(owner.value), np.ndarray):
-        cost = _ARRAY_COST + min(owner.value.nbytes, MIN_PROTECTED_BYTES) // _BYTES_PER_COST
-        _choose_group(cost).add_watch(content_watch, owner.value, cost)
-    else:
-        _polled_watches.append(content_watch)
 
 
 def _iterate_containers(owner: Global, description: Description) -> Iterator[Any]:
@@ -226,12 +323,9 @@ def _iterate_containers(owner: Global, description: Description) -> Iterator[Any
         yield owner.value
 
 
-def _choose_group(cost: int) -> _Group:
-    if _turn_group.cost + cost <= _TURN_GROUP_COST:
-        return _turn_group
-    if len(_groups) == 1 or _groups[-1].cost + cost > _GROUP_COST:
-        _groups.append(_Group())
-    return _groups[-1]
+def _is_default(value: Any, default: Any) -> bool:
+    is_container = type(value) is type(default) and isinstance(value, CONTAINER_TYPES)
+    return _is_equivalent(default, value) or (is_container and not (value or default))
 
 
 def _are_equivalent(old: list[Any], new: list[Any]) -> bool:
@@ -246,7 +340,7 @@ def _is_equivalent(before: Any, after: Any) -> bool:
 
 def _describe_change(path: Path) -> str:
     def is_attribute(label: str) -> bool:
-        return label[1:].isidentifier() and not label.startswith(".__")
+        return label[1:].isidentifier() and not label.endswith("__")
 
     variable = path[0] + "".join(itertools.takewhile(is_attribute, path[1:]))
     remedy = "Keep the value in an attribute of the actor"

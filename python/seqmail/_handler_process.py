@@ -7,39 +7,54 @@ import sys
 from collections.abc import Callable
 from typing import Any
 
-from seqmail._cached_functions import wrap_cached_functions
-from seqmail._global_scan import Global, GlobalScan, scan
-from seqmail._global_values import CACHED_FUNCTION_TYPE, Description
-from seqmail._global_watch import accept_changes_of_import, watch_globals
+from seqmail._cached_functions import select_caches, wrap_caches
+from seqmail._generator_state import find_table_addresses
+from seqmail._global_scan import scan
+from seqmail._global_values import view_memory
+from seqmail._global_watch import accept_changes_of_import, watch_globals, watch_memory
 from seqmail._native import call_with_streams
-from seqmail._streams import install_stream_proxies
+from seqmail._streams import install_stream_proxies, replaced_generators
 from seqmail._torch_streams import install_torch_streams
-from seqmail._user_code import is_user_module
+from seqmail._turn_settings import (
+    accept_settings_of_import,
+    capture_script_settings,
+)
 
 
-def prepare_handler_process() -> None:
+def prepare_handler_process(seed: int) -> None:
     """Call it before `gc.freeze`, which hides the references that it replaces."""
-    if torch := sys.modules.get("torch"):
-        install_torch_streams(torch, "random", "numpy")
-    else:
-        install_stream_proxies("random", "numpy")
-    wrap_cached_functions(_find_cached_functions())
+    _install_streams()
+    capture_script_settings()
+    scan.on_modules_added = lambda found: wrap_caches(select_caches(found), seed)
     watch_globals()
+    for library in "random", "numpy":
+        watch_memory(
+            view_memory(find_table_addresses(replaced_generators[library])),
+            f"a turn on this node has drawn from the process's generator of {library}, which is "
+            "not saved, through a function that an extension's object holds. Give that object a "
+            "function of your own instead, such as `lambda: random.random()`",
+        )
     # Every first import calls it. A finder would have to replace each module's loader.
     bootstrap: Any = importlib._bootstrap
     bootstrap._load_unlocked = _wrap_loading(bootstrap._load_unlocked)
 
 
-def _find_cached_functions() -> list[Any]:
-    def add_function(found: Global, _: Description) -> None:
-        if type(found.value) is CACHED_FUNCTION_TYPE and is_user_module(found.value.__module__):
-            functions.append(found.value)
+def prepare_hook_process(seed: int) -> None:
+    """Gives cached functions the random numbers that they have in the nodes."""
+    found: list[Any] = []
+    scan.on_modules_added = found.extend
+    scan.add_new_modules()
+    scan.on_modules_added = None
+    if caches := select_caches(found):
+        _install_streams()
+        wrap_caches(caches, seed)
 
-    functions: list[Any] = []
-    definitions = GlobalScan(max_object_count=5000)
-    definitions.cache_names, definitions.on_found = scan.cache_names, add_function
-    definitions.add_new_modules()
-    return functions
+
+def _install_streams() -> None:
+    if torch := sys.modules.get("torch"):
+        install_torch_streams(torch, "random", "numpy")
+    else:
+        install_stream_proxies("random", "numpy")
 
 
 def _wrap_loading(load_unlocked: Callable[[Any], Any]) -> Callable[[Any], Any]:
@@ -52,6 +67,7 @@ def _wrap_loading(load_unlocked: Callable[[Any], Any]) -> Callable[[Any], Any]:
         # A forked child may have inherited the watch's locks from another thread.
         if os.getpid() != node_process_id:
             return load()
+        load = functools.partial(accept_settings_of_import, spec, load)
         # Only the first actor of a process runs a module's code, so that must not use its streams.
         return call_with_streams(None, lambda: accept_changes_of_import(spec, load))
 

@@ -4,7 +4,7 @@ import functools
 import reprlib
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Iterator
-from types import MethodType
+from types import FunctionType, MethodType
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -17,9 +17,11 @@ from seqmail._object_graph import (
     ATOM_TYPES,
     CONTAINER_TYPES,
     DEFINITION_TYPES,
+    MAX_PATH_LENGTH,
     UNORDERED_LABEL,
     format_item_label,
     get_attributes,
+    shorten_path,
 )
 from seqmail._reducers import is_saved_exactly
 from seqmail._set_order import describe_address_hash, is_user_holder
@@ -73,6 +75,9 @@ class _Comparison:
     def compare_all(self, pending: deque[_Pair]) -> None:
         while pending:
             pair = pending.popleft()
+            # The paths of a long chain would take quadratic memory.
+            if len(pair.path) > MAX_PATH_LENGTH:
+                pair = pair._replace(path=shorten_path(pair.path))
             try:
                 pending += self._compare_pair(pair)
             except _DifferenceError as error:
@@ -112,7 +117,9 @@ class _Comparison:
     def _compare_content(self, pair: _Pair) -> Iterator[_Pair]:
         live, loaded = pair.live, pair.loaded
         if isinstance(live, CONTAINER_TYPES):
-            if not is_saved_exactly(live) and not _is_user_value(pair):
+            # A library's subclass with its own length, such as a DOK matrix, has its own storage.
+            has_own_storage = type(type(live).__len__) is FunctionType
+            if not is_saved_exactly(live) and (has_own_storage or not _is_user_value(pair)):
                 pair = pair._replace(is_exact=False)
             yield from _pair_items(pair)
         elif isinstance(live, np.ndarray):

@@ -1,3 +1,4 @@
+import contextvars
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from collections.abc import Set as AbstractSet
 from os import PathLike
@@ -31,6 +32,7 @@ __all__ = [
     "Run",
     "StateRecorder",
     "StreamMethod",
+    "StreamScope",
     "Timer",
     "apply_set_layout",
     "call_with_streams",
@@ -48,6 +50,7 @@ __all__ = [
     "pause_turn",
     "read_edge_list",
     "run_vote_mesh",
+    "set_turn_context",
     "watch_every_turn",
 ]
 
@@ -335,7 +338,14 @@ class StreamMethod:
     def __new__(cls, library: str, name: str, target: list[Any]) -> Self: ...
     def __call__(self, *arguments: Any, **options: Any) -> Any: ...
 
-def get_streams() -> Streams | None: ...
+@final
+class StreamScope:
+    def __new__(cls, streams: Streams) -> Self: ...
+    def __enter__(self) -> None: ...
+    def __exit__(self, *_arguments: object) -> None: ...
+
+def set_turn_context(context: contextvars.Context, needs_hooks: bool) -> None: ...
+def get_streams(*, should_create: bool = True) -> Streams | None: ...
 def call_with_streams(streams: Streams | None, function: Callable[[], _T]) -> _T: ...
 def pause_turn(*_arguments: object) -> None: ...
 def clear_streams() -> None: ...

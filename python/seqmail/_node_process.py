@@ -8,8 +8,11 @@ import importlib.machinery
 import importlib.util
 import json
 import sys
+from pathlib import Path
+from typing import Any
 
 from seqmail._app import App
+from seqmail._cached_functions import script_names
 from seqmail._errors import SeqmailError
 from seqmail._main_module import get_import_name
 from seqmail._process import fix_hash_seed
@@ -54,7 +57,10 @@ def run_node_process() -> None:
             importlib.import_module(name)
         else:
             _import_script(name, script_path)
-    getattr(sys.modules[holder_name], variable).main()
+    holder: Any = sys.modules[holder_name]
+    if f"{variable}.main()".encode() in Path(holder.__file__).read_bytes():
+        script_names.add(holder_name)
+    getattr(holder, variable).main()
 
 
 def _import_script(name: str, path: str) -> None:

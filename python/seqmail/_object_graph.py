@@ -17,6 +17,7 @@ CONTAINER_TYPES = (dict, list, tuple, deque, set, frozenset)
 DEFINITION_TYPES = (type, ModuleType, FunctionType, BuiltinFunctionType)
 # The label of a child that has no stable position, such as an element of a set.
 UNORDERED_LABEL = "{...}"
+MAX_PATH_LENGTH = 200
 
 Child = tuple[str, Any]
 
@@ -49,6 +50,10 @@ def get_attributes(value: Any) -> dict[str, Any]:
 
 def format_item_label(key: Any, index: int) -> str:
     return f"[{key!r}]" if is_constant(key) else f".values()[{index}]"
+
+
+def shorten_path(path: str) -> str:
+    return path if len(path) <= MAX_PATH_LENGTH else f"{path[:MAX_PATH_LENGTH]}..."
 
 
 def iterate_items(value: Any) -> Iterator[Child]:

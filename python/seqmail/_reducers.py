@@ -21,9 +21,11 @@ from seqmail._native import create_view
 from seqmail._object_graph import CONTAINER_TYPES, get_attributes
 from seqmail._streams import is_stream_proxy, reduce_global_generator
 from seqmail._subclasses import (
+    REDUCE_NAMES,
     Reducer,
     choose_subclass_reducer,
     fill_added_attributes,
+    has_user_method,
     has_user_pickling,
     inherits_methods,
     reduce_with_added_attributes,
@@ -50,6 +52,12 @@ def reduce_special_object(value: Any) -> Any:
         reducer = choose_instance_reducer(type(value), _choose_reducer(value))
         _reducers[type(value)] = reducer
     return reducer(value) if reducer else NotImplemented
+
+
+def list_user_loaded_types(actor_class: type) -> list[int]:
+    """Returns the `id` of each saved class whose load runs the user's code."""
+    types = actor_class, *_reducers
+    return [id(cls) for cls in types if has_user_method(cls, "__setstate__", *REDUCE_NAMES)]
 
 
 def is_saved_exactly(value: Any) -> bool:

@@ -1,10 +1,21 @@
 """Replaces an object everywhere, also where `from module import name` has copied a reference."""
 
+import ctypes
+import functools
 import gc
 from types import BuiltinMethodType, CellType, MethodType
-from typing import Any
+from typing import Any, NamedTuple
 
 from seqmail._object_graph import get_namespace
+
+_POINTER_BYTES = ctypes.sizeof(ctypes.c_void_p)
+
+
+class Replacement(NamedTuple):
+    """It keeps its own reference to `old`."""
+
+    old: Any
+    new: Any
 
 
 def list_bound_methods(objects: list[Any]) -> list[Any]:
@@ -16,8 +27,8 @@ def list_bound_methods(objects: list[Any]) -> list[Any]:
     ]
 
 
-def replace_references(replacements: list[tuple[Any, Any]], excluded: object = None) -> None:
-    """Each pair has an old and a new object. A tuple, and the list `excluded`, keep the old one."""
+def replace_references(replacements: list[Replacement], excluded: object = None) -> None:
+    """A key, an extension's object and the list `excluded` keep the old object."""
     if not replacements:
         return
     new_objects = {id(old): new for old, new in replacements}
@@ -25,6 +36,10 @@ def replace_references(replacements: list[tuple[Any, Any]], excluded: object = N
     # A class caches its attributes, so it must see the assignment.
     classes = {id(gc.get_referents(vars(cls))[0]): cls for cls in _list_classes()}
     for holder in holders:
+        if _has_plain_fields(type(holder)):
+            for old in gc.get_referents(holder):
+                if id(old) in new_objects:
+                    replace_field(holder, old, new_objects[id(old)])
         if type(holder) is CellType:
             holder.cell_contents = new_objects[id(holder.cell_contents)]
         elif type(holder) is list and holder is not excluded:
@@ -38,6 +53,25 @@ def replace_references(replacements: list[tuple[Any, Any]], excluded: object = N
                     type.__setattr__(classes[id(namespace)], name, new_objects[id(value)])
                 else:
                     namespace[name] = new_objects[id(value)]
+
+
+def replace_field(holder: Any, old: Any, new: Any) -> None:
+    """Assigns a read-only field, such as a tuple's item. `old` is never freed."""
+    holder_type = type(holder)
+    count = holder_type.__basicsize__ // _POINTER_BYTES
+    count += tuple.__len__(holder) if issubclass(holder_type, tuple) else 0
+    fields = (ctypes.c_void_p * count).from_address(id(holder))
+    for index in range(object.__basicsize__ // _POINTER_BYTES, count):
+        if fields[index] == id(old):
+            ctypes.pythonapi.Py_IncRef(ctypes.py_object(new))
+            fields[index] = id(new)
+
+
+def _has_plain_fields(holder_type: type) -> bool:
+    return holder_type is not Replacement and (
+        issubclass(holder_type, tuple | functools.partial | staticmethod)
+        or any(vars(base).get("__slots__") for base in holder_type.__mro__)
+    )
 
 
 def _list_classes() -> list[type]:

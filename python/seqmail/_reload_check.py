@@ -42,13 +42,13 @@ class _ActorResult(NamedTuple):
     difference: str | None
 
 
-def check_reloads(arguments: list[str]) -> int:
+def check_reloads(arguments: list[str], seed: int) -> int:
     """Returns the exit status."""
     options = _parse_arguments(arguments)
     with tempfile.TemporaryDirectory(prefix="seqmail-check-reloads-") as directory:
         has_succeeded = _record_calls(options, Path(directory))
         paths = sorted(Path(directory, "calls").iterdir())
-        prepare_handler_process()
+        prepare_handler_process(seed)
         # The pool's workers run no handler themselves.
         warnings.filterwarnings("ignore", ".*use of fork", DeprecationWarning)
         worker_count = min(len(os.sched_getaffinity(0)), 8)

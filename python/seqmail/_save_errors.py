@@ -10,11 +10,10 @@ import numpy as np
 from seqmail._errors import StateError
 from seqmail._load_check import LoadDifferenceError
 from seqmail._native import Address
-from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, walk_objects
+from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, shorten_path, walk_objects
 from seqmail._reducers import list_tensor_hooks, reduce_special_object
 from seqmail._set_order import is_user_holder
 
-_MAX_PATH_LENGTH = 200
 # Smaller integers are not addresses.
 _MIN_ADDRESS = 1 << 31
 
@@ -49,7 +48,7 @@ def explain_loading_error(actor: object, error: BaseException) -> StateError:
         if type(value) not in tried_types and not isinstance(value, DEFINITION_TYPES):
             tried_types.add(type(value))
             if not _is_loadable(actor, value):
-                subject = f"{_shorten_path(path)}, of the class {type(value).__qualname__},"
+                subject = f"{shorten_path(path)}, of the class {type(value).__qualname__},"
                 break
     remedy = (
         "Give the class a __reduce__ or __setstate__ that restores it, or keep its data instead"
@@ -124,14 +123,10 @@ def _is_loadable(actor: object, value: object) -> bool:
 def _find_path(actor: object, target: object) -> str | None:
     for path, value in walk_objects(actor, "self"):
         if value is target:
-            return _shorten_path(path)
+            return shorten_path(path)
         if any(target in hooks.values() for hooks in list_tensor_hooks(value).values()):
-            return f"a hook of {_shorten_path(path)}"
+            return f"a hook of {shorten_path(path)}"
     return None
-
-
-def _shorten_path(path: str) -> str:
-    return path if len(path) <= _MAX_PATH_LENGTH else f"{path[:_MAX_PATH_LENGTH]}..."
 
 
 def _build_error(message: str, remedy: str, cause: BaseException) -> StateError:

@@ -6,21 +6,24 @@ replaced with a proxy instead, which forwards to the generator of the thread's a
 Saved states name `get_global_generator`, so it keeps its name and signature.
 """
 
+import copy
 import functools
 import hashlib
 import importlib
 import os
 import pickle
 import random
+import secrets
 import sys
 from collections.abc import Callable
+from types import MethodType
 from typing import Any, Self
 
 import numpy as np
 
 from seqmail._native import StreamMethod, clear_streams, get_streams
 from seqmail._numpy_stream import NumpyStream
-from seqmail._references import list_bound_methods, replace_references
+from seqmail._references import Replacement, list_bound_methods, replace_field, replace_references
 
 # Each library's module and variable for its global generator
 _GLOBAL_NAMES = {
@@ -31,17 +34,29 @@ _GLOBAL_NAMES = {
 _proxy_libraries: dict[type, str] = {}
 # What the script has seeded each library with, if it has
 _seed_digests: dict[str, bytes] = {}
+# Only a reference that was not replaced can still draw from one of these.
+replaced_generators: dict[str, Any] = {}
 
 
 class Streams(dict[str, Any]):
-    """The generator of each library that one actor has drawn from."""
+    """The generator of each library that one actor has drawn from, and its library settings."""
 
-    __slots__ = ("owner", "revision", "seed")
+    __slots__ = ("entropy_count", "owner", "revision", "seed", "settings")
 
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
         self.seed, self.owner = seed, owner
-        # It changes whenever a state moves to other memory.
+        # It changes whenever a state moves to other memory, or one of the next two changes.
         self.revision = 0
+        self.entropy_count = 0
+        self.settings: dict[str, dict[Any, Any]] = {}
+
+    def draw_entropy(self, bit_count: int) -> int:
+        """It has its own stream, because NumPy also asks for it to copy or to seed a generator."""
+        sources = repr((self.seed, self.owner, self.entropy_count, _seed_digests.get("numpy")))
+        self.revision += 1
+        self.entropy_count += 1
+        digest = hashlib.shake_128(sources.encode()).digest(bit_count // 8 + 1)
+        return int.from_bytes(digest) % (1 << bit_count)
 
     def __missing__(self, library: str) -> Any:
         sources = repr((self.seed, self.owner, library, _seed_digests.get(library)))
@@ -58,20 +73,38 @@ class _ProxyMethod(StreamMethod):
         return super().__new__(cls, _proxy_libraries[type(proxy)], original.__name__, target)
 
     def __init__(self, original: Any, proxy: Any, target: list[Any]) -> None:
-        # A tuple keeps the original from being replaced.
-        self._originals, self.__self__ = (original,), proxy
+        self._replacement, self.__self__ = Replacement(original, self), proxy
         self._method = getattr(proxy, original.__name__)
         functools.update_wrapper(self, self._method, updated=())
         self.__module__ = original.__module__
 
     def __eq__(self, other: object) -> bool:
-        return other is self or other in self._originals
+        return other is self or bool(other == self._replacement.old)
 
     def __hash__(self) -> int:
-        return hash(self._originals[0])
+        return hash(self._replacement.old)
 
     def __reduce__(self) -> Any:
         return self._method.__reduce__()
+
+
+class _ProxyFunction:
+    """Becomes the `__func__` of an original method, which a holder such as a ufunc keeps."""
+
+    def __init__(self, function: Any, method: _ProxyMethod) -> None:
+        self._function, self._method = function, method
+
+    def __call__(self, _: Any, /, *arguments: Any, **options: Any) -> Any:
+        return self._method(*arguments, **options)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._function, name)
+
+    def __eq__(self, other: object) -> bool:
+        return getattr(other, "_function", other) is self._function
+
+    def __hash__(self) -> int:
+        return hash(self._function)
 
 
 def get_global_generator(library: str) -> Any:
@@ -110,22 +143,35 @@ def install_stream_proxies(*libraries: str) -> None:
     # These lists are not among the references that are replaced.
     targets: list[list[Any]] = [[] for _ in libraries]
     proxies = list(map(_create_proxy, libraries, map(type, originals), targets))
-    replacements = list(zip(originals, proxies, strict=True))
+    replacements = list(map(Replacement, originals, proxies))
     for library, original in zip(libraries, originals, strict=True):
         if _is_seeded(library, original):
             state = original.getstate() if library == "random" else read_generator_state(original)
             _seed_digests[library] = hashlib.sha256(repr(state).encode()).digest()
     for method in list_bound_methods(originals):
         index = originals.index(method.__self__)
-        replacements.append((method, _ProxyMethod(method, proxies[index], targets[index])))
+        new_method = _ProxyMethod(method, proxies[index], targets[index])
+        replacements.append(Replacement(method, new_method))
     if "numpy" in libraries:
         # This function would give a PCG64 the seed.
         index = libraries.index("numpy")
         seed_method = _ProxyMethod(np.random.seed, proxies[index], targets[index])
-        replacements.append((np.random.seed, seed_method))
+        replacements.append(Replacement(np.random.seed, seed_method))
+        vars(np.random.bit_generator)["randbits"] = _draw_entropy
     replace_references(replacements, excluded=originals)
-    for target, original in zip(targets, originals, strict=True):
-        target.append(original)
+    for old, new in replacements:
+        if type(old) is MethodType:
+            replace_field(old, old.__func__, _ProxyFunction(old.__func__, new))
+    for library, target, original in zip(libraries, targets, originals, strict=True):
+        # PyTorch's operators that have no kernel of ours read the original.
+        target.append(original if library == "torch" else copy.deepcopy(original))
+        replaced_generators[library] = original
+
+
+def _draw_entropy(bit_count: int) -> int:
+    """For `default_rng()` without a seed, which SciPy's solvers and samplers call."""
+    streams = get_streams()
+    return secrets.randbits(bit_count) if streams is None else streams.draw_entropy(bit_count)
 
 
 def _create_proxy(library: str, base: Any, target: list[Any]) -> Any:
@@ -172,8 +218,11 @@ def _is_seeded(library: str, generator: Any) -> bool:
     if library == "numpy":
         bit_generator = generator._bit_generator
         return bit_generator.seed_seq is None or type(bit_generator) is not np.random.MT19937
-    # PyTorch's own seed has 53 random bits.
-    return bool(generator.initial_seed() < 2**32)
+    # PyTorch's own seed has at least 53 random bits. `manual_seed` also leaves one for the GPUs.
+    cuda, seed = sys.modules["torch"].cuda, generator.initial_seed()
+    if seed < 2**32 or cuda._lazy_seed_tracker.manual_seed_all_cb:
+        return True
+    return bool(cuda.is_initialized() and cuda.initial_seed() == seed)
 
 
 @functools.wraps(random.seed)

@@ -183,7 +183,7 @@ def fill_in_sequence(target: Any, saved: tuple[Any, ...]) -> None:
 def get_added_attributes(value: Any) -> dict[str, Any]:
     """Returns those that the user's code has set on an instance of a library's class."""
     value_type: type = type(value)
-    user_names, library_names = _find_attribute_names(value_type)
+    user_names, library_names = find_attribute_names(value_type)
     attributes = get_attributes(value) if user_names else get_namespace(value) or {}
     return {
         name: item
@@ -204,7 +204,7 @@ def _find_constructor_base(value_type: type) -> type | None:
 
 
 @functools.cache
-def _find_attribute_names(value_type: type) -> tuple[frozenset[str], frozenset[str]]:
+def find_attribute_names(value_type: type) -> tuple[frozenset[str], frozenset[str]]:
     """Returns the names that its bases mention: those of the user, and those of libraries."""
     user_names: set[str] = set()
     library_names: set[str] = set()

@@ -9,7 +9,7 @@ import secrets
 from collections.abc import Callable
 from typing import Any
 
-from seqmail._streams import install_stream_proxies
+from seqmail._streams import install_stream_proxies, replaced_generators
 
 # Every call passes this dispatch key, and only factory functions use it.
 _DISPATCH_KEY = "BackendSelect"
@@ -42,6 +42,8 @@ def install_torch_streams(torch: Any, *other_libraries: str) -> Any:
 
 def _create_kernel(torch: Any, operator: Any, generator_index: int) -> Callable[..., Any]:
     cpu_key, proxy = torch.DispatchKey.CPU, torch.default_generator
+    # A default argument, such as that of `random_split`, may still be the original.
+    default_ids = proxy._cdata, replaced_generators["torch"]._cdata
     later_keys = torch._C._dispatch_keyset_full_after(getattr(torch.DispatchKey, _DISPATCH_KEY))
 
     def call_operator(keys: Any, *arguments: Any, **options: Any) -> Any:
@@ -49,7 +51,7 @@ def _create_kernel(torch: Any, operator: Any, generator_index: int) -> Callable[
             options["generator"], arguments = arguments[-1], arguments[:-1]
         # The proxy arrives as another Python object for the same generator.
         generator = options.get("generator")
-        if keys.has(cpu_key) if generator is None else generator._cdata == proxy._cdata:
+        if keys.has(cpu_key) if generator is None else generator._cdata in default_ids:
             options["generator"] = proxy.get_generator()
         return operator.redispatch(keys & later_keys, *arguments, **options)
 

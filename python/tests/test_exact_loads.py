@@ -39,6 +39,12 @@ def test_transpose_of_a_sparse_matrix_stays_a_view(matrix_format: str) -> None:
     assert matrix.sum() == 0
 
 
+@pytest.mark.parametrize("matrix_format", ["bsr", "coo", "dia", "dok", "lil"])
+def test_sparse_matrix_of_any_format_loads(matrix_format: str) -> None:
+    matrix = create_sparse_matrix(matrix_format)
+    assert (round_trip(matrix).toarray() == matrix.toarray()).all()
+
+
 @pytest.mark.parametrize("length", [12, 20, 26, 27, 28, 100_000])
 def test_scipy_copies_a_short_view_exactly_if_it_did(length: int) -> None:
     def is_shared(data: Any) -> bool:
@@ -291,6 +297,24 @@ def create_truncated() -> Truncated:
 def test_difference_after_a_load_is_refused_and_named(create: Any, expected: str) -> None:
     with pytest.raises(seqmail.StateError, match=rf"^self.value\['inner'\]\[0\] {expected}"):
         record({"inner": [create()]})
+
+
+class Positive:
+    value = 1
+
+    def __setstate__(self, state: dict[str, int]) -> None:
+        assert state["value"] > 0
+        vars(self).update(state)
+
+
+def test_every_save_whose_load_runs_own_code_is_loaded() -> None:
+    recorder = record([Positive(), [[index] for index in range(5000)]])
+    # These use up the time of the sampled loads.
+    for _ in range(30):
+        recorder.save()
+    recorder.actor.value[0].value = -1
+    with pytest.raises(seqmail.StateError, match="Positive, would not load"):
+        recorder.save()
 
 
 class Layer:

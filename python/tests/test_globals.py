@@ -1,11 +1,13 @@
 """A handler that changes a global is stopped, and ordinary uses of globals are not."""
 
+import atexit
 import collections
 import contextlib
 import dataclasses
 import enum
 import functools
 import importlib
+import io
 import itertools
 import logging
 import multiprocessing  # noqa: F401
@@ -23,12 +25,18 @@ from typing import Any, ClassVar
 import numpy as np
 import pandas as pd
 import pytest
+import scipy.interpolate
 import scipy.sparse
+import scipy.spatial
 import scipy.stats
+from sklearn.feature_extraction.text import HashingVectorizer
 
 import seqmail
 from node_support import Node, iterate_unused_nodes
 from seqmail import Address, Context, ReplyTo
+from seqmail._global_scan import Global, GlobalScan
+from seqmail._global_watch import _WatchSet
+from seqmail._native import ChangeDetector
 from seqmail.testing import LocalCluster
 
 app = seqmail.App("globals")
@@ -69,6 +77,30 @@ class Stage(enum.Enum):
 @functools.cache
 def get_history() -> list[int]:
     return []
+
+
+class Stimuli(queue.Queue[int]):
+    position = 0
+
+
+class Signal(np.ndarray[Any, Any]):
+    gain = 1
+
+
+class Noise(random.Random):
+    count = 0
+
+
+@contextlib.contextmanager
+def count_uses(uses: list[int] = []) -> Iterator[None]:  # noqa: B006
+    uses.append(1)
+    yield
+
+
+def iterate_phases() -> Iterator[str]:
+    while True:
+        yield "encode"
+        yield "recall"
 
 
 def create_counter() -> Callable[[], int]:
@@ -131,7 +163,23 @@ THREAD_VALUES, SEEDS, OBJECTS = threading.local(), np.random.SeedSequence(0), np
 SPARSE = scipy.sparse.csr_array(([1.0, 2.0, 3.0], [1, 0, 1], [0, 3, 3]))
 DISTRIBUTION, SAMPLER = scipy.stats.norm(), scipy.stats.qmc.Halton(1)
 DISTRIBUTION.random_state = np.random.default_rng(0)
-_total_ = 0
+_total_ = __count = 0
+STIMULI, SIGNAL, NOISE = Stimuli(), np.ones(3).view(Signal), Noise(0)
+LABELLED_TABLE = pd.DataFrame({"score": [0.0], "labels": [["a"]]})
+MASKED, READ_ONLY = np.ma.masked_array(np.ones(3), False), pd.Series([1.0]).to_numpy()
+ORDER, RANKS, FLAGS = dict.fromkeys("ab"), collections.OrderedDict(a=1, b=2), {"waiting": True}
+CYCLE, PHASES = itertools.cycle("ab"), iterate_phases()
+list(itertools.islice(zip(CYCLE, PHASES, strict=False), 3))
+RATES, PAIRS = (
+    collections.defaultdict[int, float](lambda: 0.5),
+    collections.defaultdict[int, Any](tuple),
+)
+SPLINE = scipy.interpolate.CubicSpline([0, 1, 2], [0, 1, 4])
+TREE, MESH = scipy.spatial.KDTree(np.eye(3)), scipy.spatial.Delaunay([[0, 0], [0, 1], [1, 0]])
+TEXT, SOURCE = io.StringIO("a\nb"), Path(__file__).open()  # noqa: SIM115
+atexit.register(SOURCE.close)
+DATES = pd.date_range("2020", periods=3)
+VECTORIZER, round_all = HashingVectorizer(), np.vectorize(round, otypes=[int])
 DATASET, NEIGHBORS = np.zeros((2000, 2000)), {key: list(range(25)) for key in range(4000)}
 LARGE_TABLE = pd.DataFrame({"score": np.zeros(50_000), "count": pd.array([0] * 50_000, "Int64")})
 LARGE_SPARSE, LARGE_BUFFER = scipy.sparse.eye_array(50_000, format="csr"), bytearray(100_000)
@@ -173,6 +221,25 @@ CHANGES = {
     "global _total_; _total_ += 1": "_total_",
     "get_history().append(1)": "get_history{...}",
     "REGISTRY['early'] = 1; import_plugin()": "REGISTRY['early']",
+    "GENERATOR.random(); import_plugin()": "GENERATOR",
+    "global __count; __count += 1": "__count",
+    "STIMULI.position += 1": "STIMULI.position",
+    "SIGNAL.gain = 2": "SIGNAL.gain",
+    "NOISE.count = 1": "NOISE.count",
+    "LABELLED_TABLE.loc[0, 'score'] = 1": "LABELLED_TABLE",
+    "LABELLED_TABLE.loc[0, 'labels'].append('b')": "LABELLED_TABLE{...}",
+    "MASKED[0] = np.ma.masked": "MASKED._mask",
+    "READ_ONLY.base[0] = 2": "READ_ONLY",
+    "ORDER['a'] = ORDER.pop('a')": "ORDER",
+    "RANKS.move_to_end('a')": "RANKS",
+    "FLAGS['done'] = FLAGS.pop('waiting')": "FLAGS",
+    "next(CYCLE)": "CYCLE",
+    "next(PHASES)": "PHASES",
+    "with count_uses(): pass": "count_uses.__wrapped__.__defaults__[0]",
+    "SPLINE.c *= 2": "SPLINE",
+    "SPLINE.extrapolate = False": "SPLINE",
+    "TEXT.readline()": "TEXT",
+    "next(SOURCE)": "SOURCE",
 }
 LARGE_CHANGES = {
     "DATASET[1000, 0] = 1": "DATASET",
@@ -203,6 +270,9 @@ ORDINARY_USES = [
     "with multiprocessing.get_context('fork').Pool(1) as pool: pool.apply(fill_dataset)",
     "global MODEL; MODEL = np.ones(3)",
     "random.random(); np.random.seed(3)",
+    "RATES[1]; PAIRS[1]; STIMULI.put(1); MASKED.filled(); str(MASKED); LABELLED_TABLE.describe()",
+    "SPLINE(0.5); TREE.query([0, 0, 0]); MESH.find_simplex([0, 0]); round_all([0.5])",
+    "VECTORIZER.transform(['some text']); DATES.year",
 ]
 
 
@@ -254,6 +324,8 @@ def get_error(cluster: LocalCluster, key: int, statement: str) -> str:
 def get_first_error(nodes: Iterator[Node], statement: str, min_key: int = 0) -> str:
     """Runs `statement` on a node whose globals are unchanged."""
     node = next(nodes)
+    # A node's first turn is compared in another way.
+    assert node.cluster.connect().request(Address(Interpreter, node.find_key(Interpreter)), "pass")
     return get_error(node.cluster, node.find_key(Interpreter, min_key), statement)
 
 
@@ -305,6 +377,44 @@ def test_no_turn_commits_with_a_changed_global_until_its_node_restarts(tmp_path:
         cluster.restart_all()
         client.resume(reader)
         assert cluster.wait_until(lambda: client.read(reader), allow_failures=True).total == 0
+
+
+def test_sparse_matrix_that_a_turn_has_sorted_is_unsorted_in_the_next(
+    unused_nodes: Iterator[Node],
+) -> None:
+    node = next(unused_nodes)
+    client, address = (
+        node.cluster.connect("sparse"),
+        Address(Interpreter, node.find_key(Interpreter)),
+    )
+    client.request(address, "SPARSE.max(); assert SPARSE.nnz == 2")
+    client.request(address, "self.entries = SPARSE.data.tolist()")
+    assert client.read(address).entries == [1, 2, 3]
+
+
+def test_containers_past_the_object_limit_are_compared() -> None:
+    scan, watches, rows = GlobalScan(10), _WatchSet(100), [({"row": [key]},) for key in range(99)]
+    scan.on_found = watches.add_watches
+    scan.add_globals([Global(("model", ".ROWS"), rows)])
+    assert watches.find_changes() == []
+    rows[-1][0]["row"].append(1)
+    assert watches.find_changes() == [("model", ".ROWS", "{...}")]
+
+
+def read_into_unwatched_array() -> None:
+    array = np.ones(100_000)
+    detector = ChangeDetector([], [array[50_000:]])
+    ChangeDetector([], [array])
+    with Path("/dev/zero").open("rb", buffering=0) as file:
+        assert file.readinto(array[:50_000].data) == 400_000
+    array[75_000] = 2
+    assert detector.has_changed()
+
+
+def test_memory_is_writable_again_once_no_watch_covers_it(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    address = Address(Interpreter, node.find_key(Interpreter))
+    assert node.cluster.connect().request(address, "read_into_unwatched_array()")
 
 
 def test_combine_that_changes_a_global_is_stopped() -> None:

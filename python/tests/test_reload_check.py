@@ -1,10 +1,18 @@
 """The `check-reloads` subcommand."""
 
+import dataclasses
+import io
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
+import numpy as np
+import pandas as pd
 import pytest
+from sklearn.tree import DecisionTreeRegressor
+
+from seqmail._differences import find_difference
 
 MODEL = """
 import dataclasses, functools, os, random, sys
@@ -44,6 +52,8 @@ class Cell:
         if self.total < 6:
             context.send_vote(Cell, (key for key in [1 - context.key]), self.weights[:2])
 
+TOTAL = app.add_reduction(2, Cell, combine=lambda left, right: left + right)
+
 @app.on_start
 def supply_input(run):
     for key in range(2):
@@ -79,7 +89,10 @@ def test_model_that_survives_reloads_passes(tmp_path: Path, arguments: list[str]
     # A load changes how a tree is encoded, and not how it behaves.
     objects = "self.tree = scipy.spatial.KDTree(np.eye(20))"
     initialization = f"import scipy.spatial; {objects}"
-    status, output = check_model(tmp_path, *arguments, initialization=initialization)
+    statement = "self.total == 6 and context.set_voters({}, reductions=[TOTAL])"
+    status, output = check_model(
+        tmp_path, *arguments, initialization=initialization, statement=statement
+    )
     assert status == 0, output
     assert "Compared 16 handler calls of 2 actors" in output
 
@@ -111,6 +124,27 @@ def test_first_difference_is_shown(
     status, output = check_model(tmp_path, initialization=initialization, statement=statement)
     assert status == 1
     assert f"Cell/0 in handle_step at {expected}" in output
+
+
+@dataclasses.dataclass(eq=False)
+class Agent:
+    index: int
+
+
+@pytest.mark.parametrize(
+    "create",
+    [
+        lambda value: set(np.array([value, 7])),
+        lambda value: frozenset(map(Agent, [value, *range(7, 20)])),
+        lambda value: DecisionTreeRegressor(random_state=0).fit([[0], [1]], [value, 7]),
+        lambda value: pd.DataFrame({"score": [value, 7]}, index=[0, 0]),
+        lambda value: io.BytesIO(bytes([value])),
+    ],
+    ids=["NumPy integers", "address hashes", "tree", "repeated index", "stream"],
+)
+def test_values_are_compared_by_their_content(create: Any) -> None:
+    assert find_difference("value", create(1), create(1)) is None
+    assert find_difference("value", create(1), create(2))
 
 
 def test_run_without_handler_calls_does_not_pass(tmp_path: Path) -> None:

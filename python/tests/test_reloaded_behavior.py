@@ -7,6 +7,7 @@ import math
 import pickle
 import random
 import signal
+import sys
 from pathlib import Path
 from typing import Any
 
@@ -273,7 +274,8 @@ def test_later_save_that_would_not_load_is_refused_also_when_it_is_repeated() ->
 
 def test_chain_that_is_too_deep_is_refused_with_a_remedy() -> None:
     chain = None
-    for _ in range(5000):
+    # From Python 3.14 the limit is the size of the stack.
+    for _ in range(5000 if sys.version_info < (3, 14) else 200_000):
         chain = Vertex(0, chain)
     with pytest.raises(seqmail.StateError, match=r"^self\.value\.neighbors.{,400} in a list$"):
         reload_value(chain)

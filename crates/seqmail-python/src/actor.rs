@@ -17,6 +17,7 @@ use crate::format::Format;
 use crate::globals::{begin_turn, check_globals};
 use crate::interpreter::{attach_worker, check_call_result, import_cached};
 use crate::message::{Header, ReplyTo};
+use crate::settings::run_with_settings;
 use crate::state::ActorState;
 use crate::streams::lend_streams;
 
@@ -93,7 +94,8 @@ pub fn render_output(payload: &[u8]) -> Result<serde_json::Value, CodecError> {
 fn render_as_json(
     render: impl FnOnce(Python<'_>) -> PyResult<String>,
 ) -> Result<serde_json::Value, CodecError> {
-    let text = Python::attach(render).map_err(|error| CodecError::new(error.to_string()))?;
+    let text = Python::attach(|py| run_with_settings(py, false, || render(py)))
+        .map_err(|error| CodecError::new(error.to_string()))?;
     serde_json::from_str(&text).map_err(|error| CodecError::new(error.to_string()))
 }
 
@@ -178,7 +180,7 @@ impl PythonActor {
             let actor = ActorId { group: actor_type.info.id, key: self.key };
             let (object, generator) = (self.state.object.bind(py), &mut self.state.generator);
             let registry = &self.loader.registry;
-            let result = lend_streams(registry.seed, actor, &mut self.state.streams, || {
+            let result = lend_streams(py, registry.seed, actor, &mut self.state.streams, || {
                 begin_turn(actor)?;
                 Context::lend(py, (registry, actor, step), context, generator, |context| {
                     handle(&Turn { actor_type, object, context })

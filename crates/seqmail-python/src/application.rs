@@ -43,7 +43,7 @@ pub struct ActorType {
     pub vote_format: Format,
     /// Of the voter groups that do not use `vote_format`.
     pub typed_vote_formats: BTreeMap<GroupId, Format>,
-    pub should_verify_every_save: bool,
+    pub should_verify_every_save: Option<bool>,
     pub has_batch_handler: bool,
     pub has_message_handler: bool,
     has_request_handler: bool,
@@ -202,7 +202,7 @@ impl ActorType {
             message_format: Format::new(&declaration.getattr("message")?)?,
             vote_format: Format::new(&declaration.getattr("vote")?)?,
             typed_vote_formats: formats.collect::<PyResult<_>>()?,
-            should_verify_every_save: declaration.getattr("verify_every_save")?.is_truthy()?,
+            should_verify_every_save: declaration.getattr("verify_every_save")?.extract()?,
             has_batch_handler,
             has_message_handler: has_batch_handler || class.hasattr("handle")?,
             has_request_handler: class.hasattr("handle_request")?,

@@ -22,6 +22,7 @@ mod pending;
 mod process_local;
 mod reduction;
 mod run;
+mod settings;
 mod state;
 mod streams;
 mod topology;
@@ -55,12 +56,16 @@ mod _native {
     #[pymodule_export]
     use crate::run::{Run, expand_path};
     #[pymodule_export]
+    use crate::settings::set_turn_context;
+    #[pymodule_export]
     use crate::state::{
         StateRecorder, apply_set_layout, clear_tuple_hashes, decode_state, encode_set_layout,
         encode_state, get_array_extent,
     };
     #[pymodule_export]
-    use crate::streams::{StreamMethod, call_with_streams, clear_streams, get_streams};
+    use crate::streams::{
+        StreamMethod, StreamScope, call_with_streams, clear_streams, get_streams,
+    };
     #[pymodule_export]
     use crate::topology::{Graph, find_edge_columns, read_edge_list};
     #[pymodule_export]

@@ -13,6 +13,7 @@ use crate::errors::convert_error;
 use crate::format::Format;
 use crate::globals::check_globals_now;
 use crate::interpreter::attach_worker;
+use crate::settings::run_with_settings;
 
 pub struct ReductionType {
     /// A `seqmail.Reduction`.
@@ -71,7 +72,9 @@ impl Registry {
             let registry = self.clone();
             let combine = move |values: &[&[u8]]| {
                 attach_worker(|py| {
-                    let result = registry.reductions[index].combine_values(py, values);
+                    let reduction = &registry.reductions[index];
+                    let result =
+                        run_with_settings(py, false, || reduction.combine_values(py, values));
                     check_globals_now(py)?;
                     result.map_err(|error| format!("cannot combine a step's values: {error}"))
                 })

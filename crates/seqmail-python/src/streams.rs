@@ -2,11 +2,13 @@
 
 use std::cell::Cell;
 
+use pyo3::intern;
 use pyo3::prelude::*;
 use pyo3::types::{PyDict, PyString, PyTuple};
 use seqmail::ActorId;
 
 use crate::interpreter::import_cached;
+use crate::settings::run_with_settings;
 
 enum Scope {
     /// The thread runs no actor's code.
@@ -21,16 +23,21 @@ enum Scope {
 
 thread_local!(static SCOPE: Cell<Scope> = const { Cell::new(Scope::Process) });
 
-/// Runs code of `actor`. Its first draw creates `streams`.
+/// Runs code of `actor`. Its first draw or library setting creates `streams`.
 #[inline]
 pub fn lend_streams<R>(
+    py: Python<'_>,
     seed: u64,
     actor: ActorId,
     streams: &mut Option<Py<PyAny>>,
-    run: impl FnOnce() -> R,
-) -> R {
+    run: impl FnOnce() -> PyResult<R>,
+) -> PyResult<R> {
+    let has_settings = match streams {
+        Some(streams) => streams.bind(py).getattr(intern!(py, "settings"))?.is_truthy()?,
+        None => false,
+    };
     SCOPE.set(streams.take().map_or(Scope::Unused { seed, actor }, Scope::Used));
-    let result = run();
+    let result = run_with_settings(py, has_settings, run);
     if let Scope::Used(used) = SCOPE.replace(Scope::Process) {
         *streams = Some(used);
     }
@@ -39,9 +46,14 @@ pub fn lend_streams<R>(
 
 /// Returns the running actor's `Streams`, or `None` outside of a turn.
 #[pyfunction]
-pub fn get_streams(py: Python<'_>) -> PyResult<Option<Py<PyAny>>> {
+#[pyo3(signature = (*, should_create = true))]
+pub fn get_streams(py: Python<'_>, should_create: bool) -> PyResult<Option<Py<PyAny>>> {
     let streams = match SCOPE.replace(Scope::Process) {
         Scope::Process => return Ok(None),
+        scope @ Scope::Unused { .. } if !should_create => {
+            SCOPE.set(scope);
+            return Ok(None);
+        }
         Scope::Unused { seed, actor } => import_cached!(py, "seqmail._streams", "Streams")?
             .call1((seed, (actor.group, actor.key)))?
             .unbind(),
@@ -74,7 +86,7 @@ impl StreamMethod {
         options: Option<&Bound<'py, PyDict>>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let py = arguments.py();
-        let generator = match get_streams(py)? {
+        let generator = match get_streams(py, true)? {
             Some(streams) => streams.bind(py).get_item(&self.library)?,
             None => self.target.bind(py).get_item(0)?,
         };
@@ -92,6 +104,27 @@ pub fn call_with_streams<'py>(
     let result = function.call0();
     SCOPE.set(outer_scope);
     result
+}
+
+/// Like `call_with_streams`, as a context manager, which adds no frame to a recursion.
+#[pyclass(module = "seqmail._native")]
+pub struct StreamScope(Scope);
+
+#[pymethods]
+impl StreamScope {
+    #[new]
+    fn new(streams: Py<PyAny>) -> Self {
+        Self(Scope::Used(streams))
+    }
+
+    fn __enter__(&mut self) {
+        SCOPE.with(|scope| scope.swap(Cell::from_mut(&mut self.0)));
+    }
+
+    #[pyo3(signature = (*_arguments))]
+    fn __exit__(&mut self, _arguments: &Bound<'_, PyTuple>) {
+        self.__enter__();
+    }
 }
 
 /// Gives the thread the streams of the process.

@@ -7,9 +7,9 @@
 
 use std::ffi::{c_int, c_void};
 use std::ops::Range;
-use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::{mem, ptr};
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
+use std::{iter, mem, ptr};
 
 /// Each range adds two memory mappings, of which a process has at most 65,530 by default.
 const MAX_RANGE_COUNT: usize = 4096;
@@ -43,11 +43,42 @@ pub fn get_write_count() -> u64 {
     WRITE_COUNT.load(Ordering::SeqCst)
 }
 
-/// Returns whether `pages`, which must be writable memory of a live array, are now protected.
-pub fn protect_pages(pages: &Range<usize>) -> bool {
-    has_fault_handler()
+/// Protects `pages`, which must be the memory of a live array, until the result is dropped.
+pub fn protect_pages(pages: &Range<usize>) -> Option<Protection> {
+    let is_protected = has_fault_handler()
         && RANGES.iter().any(|range| range.get_or_init(|| pages.clone()) == pages)
-        && set_access(pages, libc::PROT_READ)
+        && set_access(pages, libc::PROT_READ);
+    is_protected.then(|| {
+        lock_live_ranges().push(pages.clone());
+        Protection(pages.clone())
+    })
+}
+
+/// Freed memory must be writable again, because a system call that writes to it raises no signal.
+pub struct Protection(Range<usize>);
+
+impl Drop for Protection {
+    fn drop(&mut self) {
+        let (mut ranges, Range { mut start, end }) = (lock_live_ranges(), self.0.clone());
+        if let Some(index) = ranges.iter().position(|range| *range == self.0) {
+            ranges.swap_remove(index);
+        }
+        let mut overlapping: Vec<_> =
+            ranges.iter().filter(|other| other.start < end && start < other.end).cloned().collect();
+        overlapping.sort_by_key(|other| other.start);
+        for other in overlapping.into_iter().chain(iter::once(end..end)) {
+            if start < other.start {
+                set_access(&(start..other.start), libc::PROT_READ | libc::PROT_WRITE);
+            }
+            start = start.max(other.end);
+        }
+    }
+}
+
+/// The range of each `Protection`.
+fn lock_live_ranges() -> MutexGuard<'static, Vec<Range<usize>>> {
+    static LIVE_RANGES: Mutex<Vec<Range<usize>>> = Mutex::new(Vec::new());
+    LIVE_RANGES.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// Returns the whole pages inside `extent`.

@@ -33,6 +33,7 @@ use self::verification::verify_snapshot;
 use crate::application::{ActorType, Application};
 use crate::errors::StateError;
 use crate::interpreter::import_cached;
+use crate::settings::run_with_settings;
 use crate::streams::lend_streams;
 
 /// A live actor, and what its last save recorded.
@@ -56,14 +57,16 @@ impl ActorState {
         actor: ActorId,
     ) -> PyResult<Self> {
         let mut streams = None;
-        let object =
-            lend_streams(seed, actor, &mut streams, || actor_type.class.call1(py, (actor.key,)))?;
+        let object = lend_streams(py, seed, actor, &mut streams, || {
+            actor_type.class.call1(py, (actor.key,))
+        })?;
         Ok(Self { streams, ..Self::new(object) })
     }
 
     pub fn load(py: Python<'_>, actor_type: &ActorType, saved_state: &[u8]) -> PyResult<Self> {
         let (snapshot, saver) = Snapshot::load_saved(saved_state)?;
-        let (object, generator, streams) = snapshot.restore(actor_type.class.bind(py), None)?;
+        let (object, generator, streams) =
+            run_with_settings(py, false, || snapshot.restore(actor_type.class.bind(py), None))?;
         Ok(Self { generator, streams, snapshot, saver, is_new: false, ..Self::new(object) })
     }
 

@@ -24,27 +24,45 @@ pub fn verify_snapshot(
     is_first_save: bool,
 ) -> PyResult<()> {
     static BUDGET: Budget = Budget::new(1000);
-    let verify = || {
-        load_and_inspect([actor, state], actor_type, snapshot).inspect_err(|_| {
-            lock_history().failed_classes.insert(actor_type.class.as_ptr().addr());
-        })?;
-        lock_history().loaded_types.extend(types);
-        Ok(())
+    let (py, class_address) = (actor.py(), actor_type.class.as_ptr().addr());
+    let load = |should_compare: bool| {
+        load_and_inspect(actor, should_compare.then_some(state), actor_type, snapshot).inspect_err(
+            |_| {
+                lock_history().failed_classes.insert(class_address);
+            },
+        )
     };
-    let is_suspect = {
-        let history = lock_history();
-        history.failed_classes.contains(&actor_type.class.as_ptr().addr())
-            || !types.iter().all(|address| history.loaded_types.contains(address))
+    let (has_failed, has_new_type, has_user_loading) = {
+        let (history, mut addresses) = (lock_history(), types.iter().chain([&class_address]));
+        (
+            history.failed_classes.contains(&class_address),
+            !addresses.clone().all(|address| history.loaded_types.contains(address)),
+            addresses.any(|address| history.user_loaded_types.contains(address)),
+        )
     };
-    match is_first_save || is_suspect || actor_type.should_verify_every_save {
-        true => verify(),
-        false => BUDGET.run_if_due(actor.py(), Budget::read_clock(), verify),
+    if has_new_type {
+        load(true)?;
+        let list_types = import_cached!(py, "seqmail._reducers", "list_user_loaded_types")?;
+        let addresses: Vec<usize> = list_types.call1((&actor_type.class,))?.extract()?;
+        let mut history = lock_history();
+        history.user_loaded_types.extend(addresses);
+        history.loaded_types.extend(types.iter().chain([&class_address]));
+        return Ok(());
     }
+    if is_first_save || has_failed || actor_type.should_verify_every_save == Some(true) {
+        return load(true);
+    }
+    if has_user_loading && actor_type.should_verify_every_save.is_none() {
+        load(false)?;
+    }
+    BUDGET.run_if_due(py, Budget::read_clock(), || load(true))
 }
 
 #[derive(Default)]
 struct History {
     loaded_types: FxHashSet<usize>,
+    /// Classes whose load runs the user's code, which may fail only for some values.
+    user_loaded_types: FxHashSet<usize>,
     /// Actor classes with a failed verification, which the repeated turn must not escape.
     failed_classes: FxHashSet<usize>,
 }
@@ -56,13 +74,15 @@ fn lock_history() -> MutexGuard<'static, History> {
     HISTORY.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
-fn load_and_inspect(
-    [actor, state]: [&Bound<'_, PyAny>; 2],
+/// Without `state`, it does not compare the copy.
+fn load_and_inspect<'py>(
+    actor: &Bound<'py, PyAny>,
+    state: Option<&Bound<'py, PyAny>>,
     actor_type: &ActorType,
     snapshot: &Snapshot,
 ) -> PyResult<()> {
     let py = actor.py();
-    let loaded = snapshot.restore(actor_type.class.bind(py), Some([actor, state]));
+    let loaded = snapshot.restore(actor_type.class.bind(py), state.map(|state| [actor, state]));
     let (copy, _, _) = loaded.map_err(|cause| {
         import_cached!(py, "seqmail._save_errors", "explain_loading_error")
             .and_then(|explain| explain.call1((actor, cause.clone_ref(py).into_value(py))))

@@ -1,0 +1,79 @@
+//! Runs a turn with the script's and the actor's library settings, whichever thread it is on.
+//! `seqmail/_turn_settings.py` is the other half.
+
+#![allow(unsafe_code)]
+
+use std::ffi::c_int;
+use std::sync::{Mutex, PoisonError};
+
+use pyo3::ffi;
+use pyo3::prelude::*;
+
+use crate::interpreter::import_cached;
+
+// These are public since Python 3.7, but not in the stable ABI.
+unsafe extern "C" {
+    fn PyContext_Copy(context: *mut ffi::PyObject) -> *mut ffi::PyObject;
+    fn PyContext_Enter(context: *mut ffi::PyObject) -> c_int;
+    fn PyContext_Exit(context: *mut ffi::PyObject) -> c_int;
+}
+
+/// The arguments of `set_turn_context`. No Python code may run while it is locked.
+static TEMPLATE: Mutex<Option<(Py<PyAny>, bool)>> = Mutex::new(None);
+
+/// Each turn gets a copy of the `contextvars.Context`. Without `needs_hooks`, a turn that leaves
+/// its copy unchanged calls no Python code.
+#[pyfunction]
+pub fn set_turn_context(context: Py<PyAny>, needs_hooks: bool) {
+    let _old =
+        TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner).replace((context, needs_hooks));
+}
+
+#[inline]
+pub fn run_with_settings<R>(
+    py: Python<'_>,
+    has_own_settings: bool,
+    run: impl FnOnce() -> PyResult<R>,
+) -> PyResult<R> {
+    let template = (TEMPLATE.lock().unwrap_or_else(PoisonError::into_inner).as_ref())
+        .map(|(context, needs_hooks)| (context.bind(py).clone(), *needs_hooks || has_own_settings));
+    let Some((template, needs_hooks)) = template else {
+        return run();
+    };
+    let context = EnteredContext::enter_copy(&template)?;
+    if needs_hooks {
+        import_cached!(py, "seqmail._turn_settings", "apply_settings")?.call0()?;
+    }
+    let result = run();
+    if needs_hooks || context.0.ne(&template).unwrap_or(true) {
+        import_cached!(py, "seqmail._turn_settings", "collect_settings")?.call0()?;
+    }
+    result
+}
+
+struct EnteredContext<'py>(Bound<'py, PyAny>);
+
+impl<'py> EnteredContext<'py> {
+    #[inline]
+    fn enter_copy(template: &Bound<'py, PyAny>) -> PyResult<Self> {
+        let py = template.py();
+        // SAFETY: the thread is attached, and both functions check the type of their argument.
+        unsafe {
+            let context = Bound::from_owned_ptr_or_err(py, PyContext_Copy(template.as_ptr()))?;
+            match PyContext_Enter(context.as_ptr()) {
+                0 => Ok(Self(context)),
+                _ => Err(PyErr::fetch(py)),
+            }
+        }
+    }
+}
+
+impl Drop for EnteredContext<'_> {
+    #[inline]
+    fn drop(&mut self) {
+        // SAFETY: the thread is attached, and the context is alive.
+        if unsafe { PyContext_Exit(self.0.as_ptr()) } != 0 {
+            PyErr::fetch(self.0.py()).write_unraisable(self.0.py(), Some(&self.0));
+        }
+    }
+}

@@ -1,0 +1,179 @@
+"""Compares a library's object that no other watch knows, by the state that it would pickle."""
+
+import contextlib
+import copyreg
+import inspect
+import io
+import pickle
+import warnings
+import weakref
+import zlib
+from collections.abc import Callable, Collection
+from types import BuiltinFunctionType, FunctionType, ModuleType
+from typing import Any
+
+import numpy as np
+
+from seqmail._native import ChangeDetector
+from seqmail._object_graph import (
+    ATOM_TYPES,
+    CONTAINER_TYPES,
+    get_attributes,
+    get_namespace,
+    list_slot_names,
+)
+
+# A larger object is pickled again only after a change of its references or its arrays.
+_MAX_REPEATED_BYTES = 64 << 10
+
+
+class LibraryObject:
+    """`is_followed` selects the parts that have their own watches, which `parts` then lists.
+
+    `names`, if any, are the only attributes of `value` that count.
+    """
+
+    def __init__(
+        self, value: Any, is_followed: Callable[[Any], bool], names: Collection[str] = ()
+    ) -> None:
+        self._value, self._is_followed, self._names = value, is_followed, names
+        self.parts: list[Any] = []
+        # By class and name. An attribute that the first reads have not seen is a cache if private.
+        self._is_cache: dict[tuple[type, str], bool] = {}
+        self._is_learning = True
+        self._detector: ChangeDetector | None = None
+        self._digest: int | None = None
+
+    def start_comparing(self) -> bool:
+        """Returns false for a resource, such as a pool or a connection, which cannot be pickled."""
+        with warnings.catch_warnings(action="ignore"):
+            if self._compute_digest() is None:
+                return False
+            self._is_learning = False
+            # Holding the parts keeps the `id` of a temporary one from being reused.
+            digest, _parts = self._compute_digest(), self.parts
+            self._digest = self._compute_digest()
+        return digest == self._digest
+
+    def read_digest(self) -> int | None:
+        if self._detector is None or self._detector.has_changed():
+            self._digest = self._compute_digest()
+        return self._digest
+
+    def _compute_digest(self) -> int | None:
+        self.parts, self._detector = [], None
+        self._containers: list[Any] = []
+        self._arrays: list[Any] = []
+        self._has_native_state = False
+        output = io.BytesIO()
+        try:
+            _HookedPickler(output, self._identify_part, self._reduce_part).dump(self._value)
+        except Exception:
+            return None
+        byte_count = output.tell() + sum(array.nbytes for array in self._arrays)
+        if not self._has_native_state or byte_count > _MAX_REPEATED_BYTES:
+            self._detector = ChangeDetector(self._containers, self._arrays)
+        return zlib.crc32(output.getvalue())
+
+    def _identify_part(self, value: Any) -> Any:
+        value_type = type(value)
+        if value_type in ATOM_TYPES or value is self._value:
+            return None
+        if value_type in CONTAINER_TYPES:
+            self._containers.append(value)
+            return None
+        if value_type is np.ndarray and not value.dtype.hasobject:
+            self._arrays.append(value)
+            return repr(hash_array(value))
+        if issubclass(value_type, type | ModuleType | FunctionType | weakref.ref):
+            self.parts += [value] if value_type is FunctionType else []
+            return id(value.__code__ if value_type is FunctionType else value)
+        if self._is_followed(value):
+            self.parts.append(value)
+            return id(value)
+        return None
+
+    def _reduce_part(self, value: Any) -> Any:
+        value_type = type(value)
+        self._containers += value, get_namespace(value)
+        if value is self._value and self._names:
+            attributes = get_attributes(value).items()
+            reduced: Any = (
+                None,
+                (),
+                {name: item for name, item in attributes if name in self._names},
+            )
+        else:
+            reduce: Any = copyreg.dispatch_table.get(value_type)
+            reduced = reduce(value) if reduce else value.__reduce_ex__(4)
+        if isinstance(reduced, str):
+            return str, (reduced,)
+        self._has_native_state |= _has_native_state(value_type)
+        _, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
+        states = [
+            self._remove_caches(value_type, part) if type(part) is dict else part
+            for part in (state if type(state) is tuple else [state])
+        ]
+        # Some omit their `__dict__` until it has a cache.
+        states = [part for part in states if part is not None and (type(part) is not dict or part)]
+        return object, (), (value_type, arguments, states, list(items or ()), list(pairs or ()))
+
+    def _remove_caches(self, owner_type: type, attributes: dict[Any, Any]) -> dict[Any, Any]:
+        def is_cache(name: str, value: Any) -> bool:
+            key = owner_type, name
+            if self._is_learning or key not in self._is_cache:
+                is_unset = not self._is_learning or _is_empty(value)
+                self._is_cache[key] = self._is_cache.get(key) or _is_cache(*key, is_unset)
+            return self._is_cache[key]
+
+        return {name: item for name, item in attributes.items() if not is_cache(str(name), item)}
+
+
+class _HookedPickler(pickle.Pickler):
+    def __init__(self, output: Any, persistent_id: Any, reducer_override: Any) -> None:
+        self.persistent_id = persistent_id  # type: ignore[method-assign]
+        self.reducer_override = reducer_override  # type: ignore[method-assign]
+        super().__init__(output, protocol=4)
+
+
+def is_pickled_by_name(value: Any) -> bool:
+    """Such as `np.tanh`, which is a constant."""
+    return type(value) in (np.ufunc, type(np.mean)) or (
+        type(value).__module__ == "torch" and type(value).__name__ in ("dtype", "layout")
+    )
+
+
+def hash_array(value: Any) -> Any:
+    plain = np.asarray(value)
+    # A broadcast array repeats its elements.
+    plain = plain[(*(slice(None if stride else 1) for stride in plain.strides), ...)]
+    is_bytes = plain.flags.c_contiguous and not plain.dtype.hasobject and plain.size > 1000
+    memory: Any = plain.ravel().view(np.uint8) if is_bytes else plain.tobytes()
+    return value.shape, zlib.crc32(memory)
+
+
+def read_file_position(file: Any) -> Any:
+    """A text file refuses `tell` once it is iterated over."""
+    for source in file, getattr(file, "buffer", file):
+        with contextlib.suppress(OSError, ValueError):
+            return source is file, source.tell()
+    return None
+
+
+def _is_cache(owner_type: type, name: str, is_unset: bool) -> bool:
+    descriptor = inspect.getattr_static(owner_type, name, None)
+    is_lazy = hasattr(type(descriptor), "__get__") and name not in list_slot_names(owner_type)
+    return is_lazy or "cache" in name.lower() or (is_unset and name.startswith("_"))
+
+
+def _is_empty(value: Any) -> bool:
+    return value is None or value is False or (isinstance(value, CONTAINER_TYPES) and not value)
+
+
+def _has_native_state(value_type: Any) -> bool:
+    """A value with its own hash, such as a dtype, is immutable by convention."""
+    return value_type.__hash__ in (None, object.__hash__) and any(
+        isinstance(vars(base).get("__new__"), BuiltinFunctionType)
+        for base in value_type.__mro__[:-1]
+        if base not in CONTAINER_TYPES
+    )

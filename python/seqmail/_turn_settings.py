@@ -1,0 +1,198 @@
+"""Makes the settings that libraries keep for each thread follow the script and the actor instead.
+
+A turn starts with the script's settings and the actor's earlier changes, which are saved with its
+`Streams`. `crates/seqmail-python/src/settings.rs` is the other half.
+"""
+
+import contextvars
+import sys
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from seqmail._global_scan import resolve_path, scan
+from seqmail._native import get_streams, set_turn_context
+from seqmail._object_graph import is_constant
+from seqmail._user_code import is_user_spec
+
+Values = dict[Any, Any]
+
+
+class _Library(NamedTuple):
+    module_name: str
+    read_values: Callable[[Any], Values]
+    write_values: Callable[[Any, Values], object]
+    # Whether it uses a context variable, and not a variable of the thread.
+    uses_context: bool
+
+
+_DECIMAL_NAMES = "prec", "rounding", "Emin", "Emax", "capitals", "clamp"
+
+
+def _read_decimal_values(decimal: Any) -> Values:
+    context = decimal.getcontext()
+    traps = tuple(signal.__name__ for signal, is_set in context.traps.items() if is_set)
+    return {name: getattr(context, name) for name in _DECIMAL_NAMES} | {"traps": traps}
+
+
+def _write_decimal_values(decimal: Any, values: Values) -> None:
+    traps = [getattr(decimal, name) for name in values["traps"]]
+    decimal.setcontext(decimal.Context(**values | {"traps": traps, "flags": []}))
+
+
+def _read_torch_values(torch: Any) -> Values:
+    device_context = getattr(torch._GLOBAL_DEVICE_CONTEXT, "device_context", None)
+    return {
+        "grad": torch.is_grad_enabled(),
+        "device": device_context and str(device_context.device),
+        "flush_denormal": sys.float_info.min / 2 == 0,
+    }
+
+
+def _write_torch_values(torch: Any, values: Values) -> None:
+    torch.set_grad_enabled(values["grad"])
+    torch.set_default_device(values["device"])
+    torch.set_flush_denormal(values["flush_denormal"])
+
+
+def _write_numpy_error_values(_: Any, values: Values) -> None:
+    np.seterr(**{name: value for name, value in values.items() if name != "call"})
+    np.seterrcall(values["call"])
+
+
+_HAS_NUMPY_CONTEXT = np.lib.NumpyVersion(np.__version__) >= "2.1.0"
+# Saved states have these names.
+_LIBRARIES = {
+    "decimal": _Library("decimal", _read_decimal_values, _write_decimal_values, True),
+    "numpy errors": _Library(
+        "numpy",
+        lambda _: {**np.geterr(), "call": np.geterrcall()},
+        _write_numpy_error_values,
+        _HAS_NUMPY_CONTEXT,
+    ),
+    "numpy printing": _Library(
+        "numpy",
+        lambda numpy: numpy.get_printoptions(),
+        lambda numpy, values: numpy.set_printoptions(**values),
+        _HAS_NUMPY_CONTEXT,
+    ),
+    "sklearn": _Library(
+        "sklearn",
+        lambda sklearn: sklearn.get_config(),
+        lambda sklearn, values: sklearn.set_config(**values),
+        False,
+    ),
+    "torch": _Library("torch", _read_torch_values, _write_torch_values, False),
+}
+# The user's context variables, by the path of their global
+_VARIABLES_NAME = "variables"
+
+# For each library that has been imported
+_script_values: dict[str, Values] = {}
+# The libraries whose values a copy of `_context` does not provide
+_explicit_names: set[str] = set()
+_context = contextvars.Context()
+_turn_end_actions: set[Callable[[], None]] = set()
+
+
+def capture_script_settings() -> None:
+    _add_libraries(set(sys.modules), contextvars.copy_context())
+    _publish_context(dict(contextvars.copy_context()))
+
+
+def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
+    """Only one actor runs a module's code, so what that sets counts as the script's."""
+    if not is_user_spec(spec) and spec.name not in _LIBRARIES:
+        return import_module()
+    old_values, old_context = _read_all_values(), contextvars.copy_context()
+    module = import_module()
+    for name, values in list(_script_values.items()):
+        values |= _list_changes(old_values.get(name, values), _read_values(name))
+    _add_libraries({spec.name}, contextvars.Context())
+    _publish_context(_list_changed_variables(old_context))
+    return module
+
+
+def add_turn_end_action(action: Callable[[], None]) -> None:
+    _turn_end_actions.add(action)
+    set_turn_context(_context, True)
+
+
+def apply_settings() -> None:
+    streams = get_streams(should_create=False)
+    settings = {} if streams is None else streams.settings
+    for name in _explicit_names | settings.keys():
+        if name == _VARIABLES_NAME:
+            for path, value in settings[name].items():
+                resolve_path(path).set(value)
+            continue
+        library = _LIBRARIES[name]
+        module = __import__(library.module_name)
+        values = _script_values[name] | settings.get(name, {})
+        if library.uses_context or values != library.read_values(module):
+            library.write_values(module, values)
+
+
+def collect_settings() -> None:
+    """A value that is not a constant, such as a `Context`, lasts only until the turn's end."""
+    for run_action in _turn_end_actions:
+        run_action()
+    variables = _list_changed_variables(_context)
+    changes = {
+        name: _list_changes(values, _read_values(name))
+        for name, values in list(_script_values.items())
+        if variables or not _LIBRARIES[name].uses_context
+    }
+    changes[_VARIABLES_NAME] = {
+        path: value for variable, value in variables.items() if (path := scan.find_path(variable))
+    }
+    settings = {
+        name: constants
+        for name, values in changes.items()
+        if values and (constants := _select_constants(values))
+    }
+    if (streams := get_streams(should_create=bool(settings))) is not None:
+        streams.revision += settings != streams.settings
+        streams.settings = settings
+
+
+def _add_libraries(module_names: set[str], context: contextvars.Context) -> None:
+    for name, library in _LIBRARIES.items():
+        if library.module_name in module_names:
+            _script_values[name] = context.run(_read_values, name)
+
+
+def _publish_context(variables: Values) -> None:
+    global _context
+    context, decimal = _context.copy(), sys.modules.get("decimal")
+    for variable, value in variables.items():
+        # That of `decimal` is mutable, so each turn needs its own.
+        if not isinstance(value, getattr(decimal, "Context", ())):
+            context.run(variable.set, value)
+    for name, values in list(_script_values.items()):
+        if not _LIBRARIES[name].uses_context or values != context.copy().run(_read_values, name):
+            _explicit_names.add(name)
+    set_turn_context(_context := context, bool(_explicit_names or _turn_end_actions))
+
+
+def _read_values(name: str) -> Values:
+    library = _LIBRARIES[name]
+    return library.read_values(sys.modules[library.module_name])
+
+
+def _read_all_values() -> dict[str, Values]:
+    return {name: _read_values(name) for name in list(_script_values)}
+
+
+def _list_changes(old: Values, new: Values) -> Values:
+    return {} if old == new else {key: item for key, item in new.items() if item != old.get(key)}
+
+
+def _list_changed_variables(old: contextvars.Context) -> Values:
+    items = contextvars.copy_context().items()
+    return {variable: value for variable, value in items if old.get(variable, old) is not value}
+
+
+def _select_constants(values: Values) -> Values:
+    return {key: values[key] for key in sorted(values) if is_constant(values[key])}

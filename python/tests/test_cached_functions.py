@@ -1,0 +1,190 @@
+"""A `functools` cache gives the same results in every process, or its use is an error."""
+
+import contextlib
+import dataclasses
+import functools
+import importlib
+import subprocess
+import sys
+import weakref
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+
+import seqmail
+from node_support import Evaluator, Node, iterate_unused_nodes
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("cached-functions")
+
+
+@dataclasses.dataclass(frozen=True)
+class Config:
+    size: int = 3
+
+
+class Encoder:
+    @functools.cached_property
+    def weight(self) -> float:
+        return np.random.rand()
+
+
+@functools.cache
+def permutation(size: int) -> Any:
+    return np.random.permutation(size).tolist()
+
+
+@functools.cache
+def get_code(key: Any) -> float:
+    return np.random.rand()
+
+
+@functools.cache
+def sum_draws(count: int) -> float:
+    return np.random.rand() + sum_draws(count - 1) if count else 0
+
+
+@functools.cache
+def get_prior(key: Any) -> Any:
+    return np.ones(3)
+
+
+@functools.lru_cache(4)
+def get_kernel(key: Any) -> Any:
+    return np.ones(3)
+
+
+ENCODER = Encoder()
+for function in get_code, get_prior, get_kernel:
+    function("first")
+    function("second")
+REFERENCES: list[weakref.ref[Any]] = []
+seqmail.declare_cache("REFERENCES")
+
+
+@app.actor(1)
+class Module(Evaluator):
+    def __init__(self, key: int) -> None:
+        self.weights, self.generator = np.ones(3), np.random.default_rng(0)
+
+    @functools.cache  # noqa: B019
+    def get_trace(self) -> Any:
+        return {"trace": np.ones(4).reshape(2, 2)}
+
+    @functools.cache  # noqa: B019
+    def get_views(self) -> Any:
+        return [self.weights, self.weights[1:]]
+
+    @functools.cache  # noqa: B019
+    def get_weights(self) -> Any:
+        return self.weights
+
+    @functools.cache  # noqa: B019
+    def get_noise(self, index: int) -> float:
+        return self.generator.random() if index > 20 else 0
+
+
+@pytest.fixture(scope="module")
+def unused_nodes() -> Iterator[Iterator[Node]]:
+    with contextlib.closing(iterate_unused_nodes(app)) as nodes:
+        yield nodes
+
+
+def get_late_code() -> Any:
+    return importlib.import_module("lazy_settings").get_code(1)
+
+
+def test_random_results_are_the_same_on_every_node() -> None:
+    expressions = [
+        *("permutation(20)", "get_code(1)", "get_code(Config())", "get_code(ENCODER)"),
+        *("ENCODER.weight", "sum_draws(400)", "get_late_code()", "get_code((2, 3))"),
+    ]
+    with LocalCluster(app, 2) as cluster:
+        first, second = Node(cluster, 0), Node(cluster, 1)
+        # It shares its entry with the last expression.
+        second.evaluate_expression(Module, "get_code((np.int64(2), 3))")
+        expected = first.evaluate_expression(Module, ", ".join(expressions))
+        assert second.evaluate_expression(Module, ", ".join(expressions[::-1])) == expected[::-1]
+
+
+@pytest.mark.parametrize(
+    ("expression", "name"),
+    [
+        ("get_prior(np.int64(3))", "get_prior"),
+        ("get_prior(Config())", "get_prior"),
+        ("list(map(get_prior, range(50)))[-1]", "get_prior"),
+        ("list(map(get_kernel, range(50)))[-1]", "get_kernel"),
+        ("get_prior('second')", "get_prior"),
+        ("get_kernel('second')", "get_kernel"),
+        ("self.get_trace()['trace']", "Module.get_trace"),
+    ],
+)
+def test_changed_result_is_named(unused_nodes: Iterator[Node], expression: str, name: str) -> None:
+    node = next(unused_nodes)
+    node.evaluate_expression(Module, expression)
+    assert f"{name}{{...}}" in node.wait_for_error(Module, f"{expression}.fill(2)")
+
+
+def test_late_draw_of_a_cached_method_is_refused(unused_nodes: Iterator[Node]) -> None:
+    error = next(unused_nodes).wait_for_error(Module, "list(map(self.get_noise, range(30)))")
+    assert "Module.get_noise draws random numbers" in error
+
+
+def test_result_that_is_part_of_the_state_may_change(unused_nodes: Iterator[Node]) -> None:
+    expression = "self.get_views(), self.get_weights(), self.weights.fill(2)"
+    assert next(unused_nodes).evaluate_expression(Module, expression)[1].tolist() == [2, 2, 2]
+
+
+def test_evicted_results_are_freed(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    node.evaluate_expression(
+        Module, "REFERENCES.extend(weakref.ref(get_kernel(key)) for key in range(200))"
+    )
+    expression = "__import__('gc').collect(), sum(get() is not None for get in REFERENCES)"
+    assert node.evaluate_expression(Module, expression)[1] <= 20
+
+
+MODEL = """
+import functools, random, sys
+import seqmail
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("model")
+
+@functools.cache
+def get_code(key):
+    return random.random()
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key):
+        pass
+
+    def handle_request(self, context, reply_to, key):
+        context.reply(reply_to, get_code(key))
+
+@app.on_finish
+def print_codes(run):
+    print("codes", get_code(1), run.client.request(seqmail.Address(Cell, 0), 1))
+
+app.finish_when(lambda run: True)
+
+if __name__ == "__main__" and sys.argv[1:]:
+    app.main()
+elif __name__ == "__main__":
+    with LocalCluster(app, 2) as cluster:
+        print("codes", cluster.connect().request(seqmail.Address(Cell, 0), 1))
+"""
+
+
+def test_hook_and_local_cluster_get_the_numbers_of_a_launch(tmp_path: Path) -> None:
+    (tmp_path / "model.py").write_text(MODEL)
+    codes = []
+    for arguments in [], ["launch", "--run-dir", "run"]:
+        command = [sys.executable, "model.py", *arguments]
+        output = subprocess.check_output(command, cwd=tmp_path, text=True)
+        codes += output.partition("codes")[2].splitlines()[0].split()
+    assert codes == [codes[0]] * 3
