@@ -12,14 +12,14 @@ import numpy as np
 
 from seqmail._errors import StateError
 from seqmail._global_scan import Global, scan
-from seqmail._global_values import CACHED_FUNCTION_TYPE, is_generator
+from seqmail._global_values import CACHED_FUNCTION_TYPE, is_generator, is_instance_of_library
 from seqmail._global_watch import ResultWatch
 from seqmail._native import StreamScope, get_streams
 from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES, iterate_children, walk_objects
 from seqmail._references import replace_field
 from seqmail._streams import Streams, read_generator_state
 from seqmail._subclasses import inherits_methods
-from seqmail._user_code import is_user_module
+from seqmail._user_code import is_user_data, is_user_module
 
 # The module that `launch` would run as `__main__`, if this process has imported it instead
 script_names: set[str] = set()
@@ -174,12 +174,16 @@ def _find_shared_ids(values: list[Any], own_count: int = 1) -> set[int]:
     counts, shared_ids = list(map(sys.getrefcount, values)), set()
     for value, count in zip(values, counts, strict=True):
         # `map` holds one more.
-        if count > own_count + 2 or (isinstance(value, np.ndarray) and _has_shared_base(value)):
+        if count > own_count + 2 or _has_shared_base(value):
             shared_ids.add(id(value))
-        else:
-            shared_ids |= _find_shared_ids([child for _, child in iterate_children(value)])
+        elif part_ids := _find_shared_ids([child for _, child in iterate_children(value)]):
+            # A library's object, such as a sparse matrix, is watched only as a whole.
+            shared_ids |= part_ids if is_user_data(value) else {id(value)}
     return shared_ids
 
 
-def _has_shared_base(array: Any) -> bool:
-    return array.base is not None and bool(_find_shared_ids([array.base]))
+def _has_shared_base(value: Any) -> bool:
+    if is_instance_of_library(value, "torch", "Tensor"):
+        return value._base is not None
+    is_view = isinstance(value, np.ndarray) and value.base is not None
+    return is_view and bool(_find_shared_ids([value.base]))

@@ -10,7 +10,7 @@ import itertools
 import os
 import threading
 from collections import defaultdict
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from types import ModuleType
 from typing import Any
 
@@ -49,11 +49,11 @@ _PERMANENT_RESULT_COUNT = 16
 class _ContainerWatch:
     """Watches which objects a namespace or a container refers to."""
 
-    def __init__(self, owner: Global, container: Any) -> None:
+    def __init__(self, owner: Global, container: Any, ignored_names: Collection[str]) -> None:
         self.container = container
         self._owner = owner
         self._content = self._copy_content()
-        self._added_names: tuple[str, ...] = ()
+        self._ignored_names = ignored_names
         self.cost = len(self._content) + 2
 
     def find_change(self) -> Path | None:
@@ -70,16 +70,14 @@ class _ContainerWatch:
             before, after = old.get(key, _ABSENT), new.get(key, _ABSENT)
             if _is_equivalent(before, after):
                 continue
-            if is_namespace and not scan.is_watched(self.container, key):
+            if is_namespace and (
+                key in self._ignored_names or not scan.is_watched(self.container, key)
+            ):
                 continue
             # A compiler such as PyTorch's adds its own records to a module.
             is_module = issubclass(type(self._owner.value), ModuleType)
-            if (
-                is_module
-                and key.startswith("__")
-                and (before is _ABSENT or key in self._added_names)
-            ):
-                self._added_names += (key,)
+            if is_module and key.startswith("__") and before is _ABSENT:
+                self._ignored_names = {*self._ignored_names, key}
                 continue
             label = f".{key}" if is_namespace else format_item_label(key, index)
             if not self._is_lazy_value(key, before, after, is_namespace):
@@ -172,7 +170,7 @@ class _WatchSet:
 
     def add_watches(self, owner: Global, description: Description) -> None:
         for container in _iterate_containers(owner, description):
-            watch = _ContainerWatch(owner, container)
+            watch = _ContainerWatch(owner, container, description.ignored_names)
             self._choose_group(watch.cost).add_watch(watch, container, watch.cost)
         if description.read_content is None:
             return
@@ -202,7 +200,7 @@ class ResultWatch:
     def __init__(self, name: str, cached_function: Any) -> None:
         self._path, self._function = (name, UNORDERED_LABEL), cached_function
         self._permanent_count = 0
-        self._replace_results([])
+        self._replace_results({})
         for result in self._list_cached_objects():
             self.add_result(result, set())
 
@@ -214,7 +212,7 @@ class ResultWatch:
                 self._permanent_count += 1
                 scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
             else:
-                self._results.append((result, excluded_ids))
+                self._results[id(result)] = result, excluded_ids
                 self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
                 _result_watches.add(self)
             _report_changes([])
@@ -223,14 +221,16 @@ class ResultWatch:
         paths = self._watches.find_changes()
         if len(self._results) > 2 * self._function.cache_info().currsize:
             cached_ids = set(map(id, self._list_cached_objects()))
-            self._replace_results([entry for entry in self._results if id(entry[0]) in cached_ids])
+            self._replace_results(
+                {key: self._results[key] for key in cached_ids & self._results.keys()}
+            )
         return paths
 
-    def _replace_results(self, results: list[tuple[Any, set[int]]]) -> None:
+    def _replace_results(self, results: dict[int, tuple[Any, set[int]]]) -> None:
         self._results, self._watches = results, _WatchSet(_GROUP_COST)
         self._scan = GlobalScan(MAX_OBJECT_COUNT, outer=scan)
         self._scan.on_found = self._watches.add_watches
-        for result, excluded_ids in results:
+        for result, excluded_ids in results.values():
             self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
 
     def _list_cached_objects(self) -> list[Any]:

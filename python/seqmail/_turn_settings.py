@@ -4,6 +4,7 @@ A turn starts with the script's settings and the actor's earlier changes, which 
 `Streams`. `crates/seqmail-python/src/settings.rs` is the other half.
 """
 
+import contextlib
 import contextvars
 import sys
 from collections.abc import Callable
@@ -125,7 +126,9 @@ def apply_settings() -> None:
     for name in _explicit_names | settings.keys():
         if name == _VARIABLES_NAME:
             for path, value in settings[name].items():
-                resolve_path(path).set(value)
+                # Later code may have removed the variable.
+                with contextlib.suppress(ImportError, KeyError):
+                    resolve_path(path).set(value)
             continue
         library = _LIBRARIES[name]
         module = __import__(library.module_name)

@@ -76,7 +76,7 @@ class Module(Evaluator):
 
     @functools.cache  # noqa: B019
     def get_views(self) -> Any:
-        return [self.weights, self.weights[1:]]
+        return [self.weights, self.weights[1:], np.poly1d(self.weights)]
 
     @functools.cache  # noqa: B019
     def get_weights(self) -> Any:
