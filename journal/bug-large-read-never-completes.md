@@ -9,4 +9,5 @@
 - **Rejected.** A retry response lets a long read starve a short one. Counting the responses that wait for a commit lets one stopped
   shard block the reads of all others.
 - **Cost.** One connection reads at most one large state, or 32 MiB, in 50 ms.
-- **Test.** `concurrent_reads_of_768_mib_from_one_node_complete` in `seqmail/tests/large_data.rs`.
+- **Test.** `node/client_pacing/tests.rs`. Concurrent reads on in-process nodes, in `seqmail/tests/large_data.rs`, use the queue but did not
+  show the bug, even with 768 MiB.

@@ -5,4 +5,4 @@
 - **Cause.** After a small part the client asked for 16 at once, and the node [closed the connection](bug-large-read-never-completes.md).
 - **Fix and cost.** Those of that bug. The same queue takes the snapshots of shards with over 16,000 actors in separate passes of
   the event loop, so that heartbeats continue between them.
-- **Test.** `concurrent_reads_of_768_mib_from_one_node_complete` in `seqmail/tests/large_data.rs` covers the shared queue.
+- **Test.** `node/client_pacing/tests.rs` covers the shared queue.

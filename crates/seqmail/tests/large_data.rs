@@ -115,8 +115,8 @@ fn state_of_64_mib_survives_a_failover_and_a_restart() {
 }
 
 #[test]
-fn concurrent_reads_of_768_mib_from_one_node_complete() {
-    const LENGTH: u64 = 3 << 20;
+fn concurrent_reads_of_192_mib_from_one_node_complete() {
+    const LENGTH: u64 = 3 << 18;
     let (_cluster, client) = start_cluster();
     let table = client.get_status().unwrap().table.unwrap();
     let shards =

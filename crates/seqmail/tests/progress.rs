@@ -33,14 +33,15 @@ struct Cell {
     /// A relay that gets a message in each step.
     feedback_relay: Option<u64>,
     step_count: u64,
+    query_count: u64,
 }
 
 #[derive(Serialize, Deserialize)]
 enum CellMessage {
     /// Sends the initial votes.
     Configure(Cell),
-    /// Is sent back through the given relay until the last step has run.
-    Query(u64),
+    /// Circulates between the cell and an `Echo`.
+    Query,
 }
 
 impl Edge {
@@ -93,11 +94,11 @@ impl Actor for Cell {
                 *self = cell.clone();
                 context.set_paced_timer(0, Duration::ZERO);
             }
-            CellMessage::Query(relay) if self.step_count < STEP_COUNT => {
+            CellMessage::Query => {
+                self.query_count += 1;
                 std::thread::sleep(Duration::from_millis(10));
-                context.send(Address::<Relay>::new(*relay), &RelayMessage::Answer).unwrap();
+                context.send(Address::<Echo>::new(0), &()).unwrap();
             }
-            CellMessage::Query(_) => {}
         }
     }
 
@@ -118,6 +119,8 @@ impl StepActor for Cell {
         self.send_due_votes(context);
         if let Some(key) = self.feedback_relay {
             context.send(Address::<Relay>::new(key), &RelayMessage::Feedback).unwrap();
+            // The relay must stay blocked for long enough to restrict this cell.
+            std::thread::sleep(Duration::from_millis(if self.step_count < 10 { 300 } else { 0 }));
         }
     }
 }
@@ -133,7 +136,6 @@ enum RelayMessage {
     /// Becomes a vote for the given cell and step.
     Frame(u64, u64, Vec<u8>),
     Feedback,
-    Answer,
 }
 
 impl Actor for Relay {
@@ -144,14 +146,59 @@ impl Actor for Relay {
         Self
     }
 
-    fn handle(&mut self, context: &mut Context, sender: ActorId, message: &RelayMessage) {
+    fn handle(&mut self, context: &mut Context, _: ActorId, message: &RelayMessage) {
         match *message {
             RelayMessage::Frame(key, step, _) => send_vote(context, key, step),
             RelayMessage::Feedback => {}
-            RelayMessage::Answer => {
-                context.send_to(sender, &CellMessage::Query(context.get_key())).unwrap()
-            }
         }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Echo;
+
+impl Actor for Echo {
+    const GROUP: u16 = 4;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, sender: ActorId, _: &()) {
+        context.send_to(sender, &CellMessage::Query).unwrap();
+    }
+}
+
+/// Sends itself two votes in each step, so that no buffer is large enough.
+#[derive(Serialize, Deserialize)]
+struct Amplifier {
+    vote_count: u64,
+}
+
+impl Actor for Amplifier {
+    const GROUP: u16 = 5;
+    type Message = ();
+
+    fn create(_: u64) -> Self {
+        Self { vote_count: 0 }
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, _: &()) {
+        let address = Address::<Self>::new(context.get_key());
+        context.set_voters([address]);
+        for _ in 0..2 {
+            context.send_vote_for_step(self.vote_count, [address], &vec![0; 1 << 20]).unwrap();
+            self.vote_count += 1;
+        }
+    }
+}
+
+impl StepActor for Amplifier {
+    type Vote = [u8];
+
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, [u8]>) {
+        self.handle(context, context.get_actor(), &());
     }
 }
 
@@ -360,17 +407,37 @@ fn relay_that_gets_feedback_from_its_recipient_finishes() {
 #[test]
 fn circulating_messages_do_not_starve_a_step() {
     let app = App::new("progress", 1).register_step_actor::<Cell>().register::<Relay>();
-    let cluster = TestCluster::start(app);
+    let cluster = TestCluster::start(app.register::<Echo>());
     let client = cluster.connect("driver");
     let cells = configure_cells(&client, vec![vec![Edge::new(0, 1)]]);
     let sends: Vec<_> =
-        (0..100).map(|key| client.start_send(cells[0], &CellMessage::Query(key))).collect();
+        (0..100).map(|_| client.start_send(cells[0], &CellMessage::Query)).collect();
     sends.iter().for_each(|send| send.wait().unwrap());
+    wait_until("the queries circulate", || {
+        client.read(cells[0]).unwrap().filter(|it| it.query_count > 100)
+    });
     start_cells(&client, &cells);
     // The first step changes the voters, so the second also needs a scan for stale votes.
     wait_until("two steps have run", || {
         client.read(cells[0]).unwrap().filter(|it| it.step_count > 1)
     });
+}
+
+#[test]
+fn cycle_that_outgrows_its_bound_suspends_an_actor_with_the_cause() {
+    let cluster = TestCluster::start(App::new("progress", 1).register_step_actor::<Amplifier>());
+    let (client, amplifier) = (cluster.connect("driver"), Address::<Amplifier>::new(0));
+    client.send(amplifier, &()).unwrap();
+    let (mut vote_count, mut fault) = (0, None);
+    while fault.is_none() {
+        (vote_count, fault) = wait_until("the actor votes or is suspended", || {
+            let (count, fault) =
+                (client.read(amplifier).unwrap()?.vote_count, read_faults(&client).next());
+            (count > vote_count || fault.is_some()).then_some((count, fault))
+        });
+        assert!(vote_count / 2 < 400, "{} MiB of votes are stored", vote_count / 2);
+    }
+    assert!(format!("{fault:?}").contains("raise limits.shard_inbox_bytes"), "{fault:?}");
 }
 
 fn build_flood(client: &str) -> Job {

@@ -22,7 +22,7 @@ fn dial_for_a_replaced_node_neither_opens_nor_replaces_a_link() {
     assert_eq!(accept_dial(REPLACED).1, Some(connection));
 }
 
-fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> Hello {
+pub(crate) fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> Hello {
     let (address, machine) = (format!("{node_id}:1"), node_id.to_string());
     let incarnation = Incarnation(1);
     Hello {

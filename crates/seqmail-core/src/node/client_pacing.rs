@@ -78,3 +78,6 @@ impl Node {
         self.links.get_connection_backlog(connection) + copied_bytes < MAX_OWED_BYTES
     }
 }
+
+#[cfg(test)]
+mod tests;
