@@ -15,9 +15,11 @@ Counting every vote of a relay as input would never end a closed loop, whose env
 No cut can tell that from a sensor chain that also gets motor commands. Such votes are therefore taken once: those that exist
 when no ordinary message is queued.
 
-One limit remains. A relay that gets its input through another actor counts as a sensor only while their pair exists, which is 5
-to 10 s after the last message. Later, its votes are still taken if their steps can run, but a single vote for a step that can
-never run is not reported.
+The first version found the senders of a relay from its pairs. Those are reclaimed after 5 to 10 s, so the last frame of a
+sensor chain stopped being input while the finish waited for it. Each actor therefore also records what caused its last send.
+
+Input that an actor keeps after a refusal was dropped in the same way, since its `wake_when_room` timer was held. Such timers now
+run, but beyond `launch.client_timeout` only while their actors catch up, because an endless producer has one too.
 
 **Cost.** A launch whose sensor votes for one step too many now fails. A cut of counters has up to 12 bytes more for each queued
 message.

@@ -12,7 +12,7 @@ from seqmail import Address, Batch, Context, Run, Timer
 
 app = seqmail.App("finishing-steps")
 OPTIONS = os.environ.get("FINISHING_MODE", "").split()
-FRAME_COUNT = 250 if "fan-out" in OPTIONS else 12
+FRAME_COUNT = 250 if "long" in OPTIONS else 12
 CELL_KEYS = range(20 if "fan-out" in OPTIONS else 3)
 JOINER_KEY, READOUT_KEYS = 99, range(3)
 
@@ -22,15 +22,25 @@ class Encoder:
     """Passes on the input, or with `ticker` the ticks of a timer."""
 
     def __init__(self, key: int) -> None:
-        pass
+        self.count = 0
 
     def handle(self, context: Context, sender: Address, message: str) -> None:
         if message == "start":
             context.set_timer(0, 0)
+        elif message == "frame" and "retry" in OPTIONS:
+            self.count += 50 if "copies" in OPTIONS else 1
+            context.wake_when_room(1, Address(Relay, 0))
         elif message == "frame":
             context.send(Address(Relay, 0), message)
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
+        if "retry" in OPTIONS:
+            time.sleep(0.03)
+            context.send(Address(Relay, 0), "frame")
+            self.count -= 1
+            if self.count:
+                context.wake_when_room(1, Address(Relay, 0))
+            return
         context.send(Address(Relay, 1), "frame")
         context.set_timer(0, 0.1)
 
@@ -183,8 +193,10 @@ def test_last_input_is_taken_although_another_voter_is_behind(tmp_path: Path, op
     assert launch_model(tmp_path, f"input {options}") == [FRAME_COUNT] * 3
 
 
-def test_input_for_a_step_that_never_runs_fails_the_launch(tmp_path: Path) -> None:
-    status, log = run_launch(__file__, tmp_path, "input finite", "launch.client_timeout = 5")
+@pytest.mark.parametrize("options", ["input finite", "input finite chain"])
+def test_input_for_a_step_that_never_runs_fails_the_launch(tmp_path: Path, options: str) -> None:
+    config = "launch.client_timeout = 5\ntimeouts.idle_pair = 0.5"
+    status, log = run_launch(__file__, tmp_path, options, config)
     assert status == 1, log
     assert "3 accepted messages are unhandled, such as one from Relay/0" in log
 
@@ -211,7 +223,24 @@ def test_stale_votes_of_a_distant_joiner_do_not_extend_the_run(tmp_path: Path) -
 
 
 def test_backlog_that_grows_by_a_fan_out_does_not_time_out(tmp_path: Path) -> None:
-    assert launch_model(tmp_path, "input fan-out", timeout=5) == [250] * 20
+    assert launch_model(tmp_path, "input long fan-out", timeout=5) == [250] * 20
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("long", 250),
+        pytest.param(
+            "copies",
+            600,
+            marks=pytest.mark.xfail(strict=True, reason="it looks like an endless producer"),
+        ),
+    ],
+)
+def test_input_that_waits_for_room_in_a_state_is_handled(
+    tmp_path: Path, options: str, expected: int
+) -> None:
+    assert launch_model(tmp_path, f"input chain retry {options}", timeout=5) == [expected] * 3
 
 
 if __name__ == "__main__":

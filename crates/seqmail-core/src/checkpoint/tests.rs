@@ -238,7 +238,7 @@ fn encoding_is_stable() {
     (history.summary.vote_end, history.summary.has_set_voters) = (8, true);
     history.initial_votes.add_votes((1, Some(2)), 3, 4, true);
     (history.voter_ends, history.base_counts) = ([(SENDER, 9)].into(), [(SENDER, 10)].into());
-    assert_eq!(get_digest(&write_file(&[&cut.list_records()])), (367, 13135637505972622222));
+    assert_eq!(get_digest(&write_file(&[&cut.list_records()])), (368, 17382094725165778604));
 }
 
 /// Also replaces each block's checksum, which covers the version.

@@ -16,6 +16,7 @@ static EMPTY_HISTORY: VoteHistory = VoteHistory {
         has_set_voters: false,
         is_unnumbered: false,
         is_discarding: false,
+        send_source: None,
     },
     initial_votes: InitialVotes::new(),
     voter_ends: BTreeMap::new(),

@@ -1,11 +1,11 @@
 //! What may still run while a run finishes.
 //!
 //! Messages are handled as usual. Timers and steps could make new ones without end, so only those
-//! run that bring a step actor or a voter up to a common step.
+//! run that bring a step actor or a voter up to a common step, and those that retry a refused send.
 
 use crate::id::GroupId;
 use crate::image::ActorImage;
-use crate::turn::Application;
+use crate::turn::{Application, Pacing};
 
 pub(crate) struct FinishRule {
     step_limit: u64,
@@ -23,7 +23,10 @@ impl FinishRule {
 
     /// Whether the actor's timers and steps may run.
     #[cold]
-    pub fn allows(&self, actor: &ActorImage) -> bool {
+    pub fn allows(&self, actor: &ActorImage, pacing: Pacing) -> bool {
+        if self.step_limit > 0 && matches!(pacing, Pacing::Recipient(_)) {
+            return true;
+        }
         let group = actor.id.group;
         if self.vote_groups.iter().any(|(_, step_group)| *step_group == group) {
             return actor.estimate_next_step() < self.step_limit;

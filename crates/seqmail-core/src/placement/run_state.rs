@@ -27,7 +27,7 @@ pub enum RunPhase {
     /// The shards are being filled from a checkpoint, and serve nothing else.
     Restoring { checkpoint_id: u64 },
     /// Messages are handled. A step or timer runs only if its actor steps or votes, and has not
-    /// reached step `step_limit`.
+    /// reached step `step_limit`. A timer that waits for one recipient runs unless that is 0.
     Finishing { step_limit: u64 },
 }
 

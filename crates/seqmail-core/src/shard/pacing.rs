@@ -48,7 +48,7 @@ impl<'a> Room<'a> {
     }
 
     pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
-        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor))
+        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor, pacing))
             && !matches!(pacing, Pacing::Recipient(id) if self.admission.is_awaiting_graph(id.group))
             && self.has_room(actor, pacing)
     }

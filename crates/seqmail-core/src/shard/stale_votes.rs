@@ -138,16 +138,12 @@ impl ShardHost {
         Ok(())
     }
 
-    /// Records what has caused the turn's votes, for the finish. Call before its receipts are recorded.
+    /// Records what has caused the turn's sends, for the finish. Call before its receipts are recorded.
     #[inline]
     pub(super) fn record_vote_source(&self, slot: Slot, turn: &Turn, log: &mut ShardLog) {
-        let Some(vote_end) = turn.context.numbering.vote_end else {
-            // If its class gains steps, the history shows that its messages were no votes.
-            if !turn.context.recipients.is_empty() {
-                log.record_vote_summary(slot, |_| {});
-            }
+        if turn.context.recipients.iter().all(|recipient| recipient.group == CLIENT_GROUP) {
             return;
-        };
+        }
         let (mailbox, actor) =
             (&self.cells[slot as usize].mailbox, &log.image.actors[slot as usize]);
         let groups = (mailbox.envelopes.range(..mailbox.handled_count as usize))
@@ -159,8 +155,11 @@ impl ShardHost {
             None => VoteSource::ActorMessages(groups.max().unwrap_or(actor.id.group)),
         };
         log.record_vote_summary(slot, |summary| {
-            summary.source = Some(source);
-            summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
+            summary.send_source = Some(source);
+            if let Some(vote_end) = turn.context.numbering.vote_end {
+                summary.source = Some(source);
+                summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
+            }
         });
     }
 

@@ -30,9 +30,11 @@ pub struct VoteSummary {
     pub is_unnumbered: bool,
     /// The actor has had no voters for so long that it keeps only its newest votes.
     pub is_discarding: bool,
+    /// The kind of the last turn that sent anything to an actor.
+    pub send_source: Option<VoteSource>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VoteSource {
     Step,
     Timer,

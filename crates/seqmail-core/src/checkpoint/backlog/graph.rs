@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::checkpoint::ActorRecord;
 use crate::id::{ActorId, CLIENT_GROUP, GroupId};
@@ -15,8 +15,12 @@ pub(super) struct Graph {
     /// `VoteHistory::base_counts`, by voter and recipient.
     base_counts: FxHashMap<(ActorId, ActorId), u64>,
     pub queues: Vec<VoteQueue>,
+    /// How many more messages the actors that wait for room have handled than they have sent.
+    pub unforwarded_count: u64,
     /// The highest next step among each group's actors that have stepped.
     pub group_steps: FxHashMap<GroupId, u64>,
+    /// The distinct values of `VoteSummary::send_source` in each group.
+    group_sources: FxHashMap<GroupId, FxHashSet<VoteSource>>,
 }
 
 /// An actor, a client, or an address that only has messages queued.
@@ -110,9 +114,16 @@ impl Graph {
         (&self.vertices[queue.voter as usize], &self.vertices[queue.recipient as usize])
     }
 
+    pub fn has_refused_sends(&self) -> bool {
+        self.vertices.iter().any(|vertex| vertex.awaits_room)
+    }
+
     pub fn add_actor(&mut self, actor: &ActorRecord, application: &Application) {
         let (id, history) = (actor.id, actor.vote_history.as_deref());
         let summary = history.map(|history| history.summary).unwrap_or_default();
+        if let Some(source) = summary.send_source {
+            self.group_sources.entry(id.group).or_default().insert(source);
+        }
         let base_counts = history.iter().flat_map(|history| &history.base_counts);
         self.base_counts.extend(base_counts.map(|(voter, count)| ((*voter, id), *count)));
         let voter_pairs =
@@ -154,6 +165,10 @@ impl Graph {
             awaits_room: actor.timers.iter().any(|it| matches!(it.pacing, Pacing::Recipient(_))),
             ..Vertex::default()
         };
+        if vertex.awaits_room {
+            let count = actor.handled_total.saturating_sub(actor.accepted_total);
+            self.unforwarded_count = self.unforwarded_count.saturating_add(count);
+        }
         let index = self.find_index(id);
         self.vertices[index as usize] = vertex;
     }
@@ -230,8 +245,12 @@ impl Graph {
             true if !vertex.is_clock && !is_behind[index] => Condition::All(&vertex.missing_voters),
             _ => Condition::Constant(vertex.is_clock),
         });
+        let input_groups = self.find_input_groups();
         let relays_input = self.find_least_set(|_, vertex| match vertex {
             _ if vertex.is_input_source() => Condition::Constant(true),
+            Vertex {
+                uses_steps: false, source: Some(VoteSource::ActorMessages(group)), ..
+            } if input_groups.contains(group) => Condition::Constant(true),
             Vertex { uses_steps: true, .. }
             | Vertex { has_timer: true, .. }
             | Vertex { source: Some(VoteSource::Timer), .. } => Condition::Constant(false),
@@ -264,22 +283,52 @@ impl Graph {
 
     /// Follows the missing votes of the `waiting` actors. Returns the step limit that lets their
     /// voters run `step_count` steps, and whether one of these waits for an ordinary message.
-    pub fn trace_missing_votes(&self, mut waiting: Vec<u32>, step_count: u64) -> (u64, bool) {
-        let mut is_visited = vec![false; self.vertices.len()];
+    pub fn trace_missing_votes(&self, waiting: Vec<u32>, step_count: u64) -> (u64, bool) {
+        let (live, stuck) = waiting.iter().partition(|it| self.vertices[**it as usize].may_step);
         let (mut step_limit, mut awaits_relay) = (0, false);
-        waiting.retain(|index| self.vertices[*index as usize].may_step);
-        while let Some(index) = waiting.pop() {
-            let vertex = &self.vertices[index as usize];
-            if mem::replace(&mut is_visited[index as usize], true) {
-                continue;
-            } else if vertex.is_ready || vertex.is_clock {
+        for vertex in self.list_awaited_voters(live) {
+            if vertex.is_ready || vertex.is_clock {
                 step_limit = step_limit.max(vertex.position.saturating_add(step_count));
             } else {
                 awaits_relay |= !vertex.uses_steps && !vertex.may_step;
             }
-            waiting.extend(&vertex.missing_voters);
         }
+        // The cut does not show who sends to a relay that has no pair.
+        awaits_relay |= self
+            .list_awaited_voters(stuck)
+            .iter()
+            .any(|vertex| !vertex.uses_steps && !vertex.relays_input && vertex.senders.is_empty());
         (step_limit, awaits_relay)
+    }
+
+    /// Returns the `waiting` actors, and all whose votes they need, directly or not.
+    fn list_awaited_voters(&self, mut waiting: Vec<u32>) -> Vec<&Vertex> {
+        let (mut is_visited, mut vertices) = (vec![false; self.vertices.len()], Vec::new());
+        while let Some(index) = waiting.pop() {
+            if !mem::replace(&mut is_visited[index as usize], true) {
+                let vertex = &self.vertices[index as usize];
+                waiting.extend(&vertex.missing_voters);
+                vertices.push(vertex);
+            }
+        }
+        vertices
+    }
+
+    /// Returns the groups whose actors only pass on the messages of clients. Unlike a pair, this
+    /// evidence is never reclaimed.
+    fn find_input_groups(&self) -> FxHashSet<GroupId> {
+        let mut groups = FxHashSet::default();
+        loop {
+            let is_input = |source: &VoteSource| match source {
+                VoteSource::ActorMessages(group) => groups.contains(group),
+                _ => *source == VoteSource::ClientMessages,
+            };
+            let mut others = self.group_sources.iter().filter(|(id, _)| !groups.contains(*id));
+            match others.find(|(_, sources)| sources.iter().all(is_input)) {
+                Some((&group, _)) => groups.insert(group),
+                None => return groups,
+            };
+        }
     }
 
     /// Returns, by index, the least set that has every vertex whose condition it satisfies.

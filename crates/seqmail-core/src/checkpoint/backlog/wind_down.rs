@@ -27,6 +27,10 @@ pub struct WindDown {
     /// The least that has remained of the generation, and of all work.
     min_lengths: [u128; 2],
     has_timed_out: bool,
+    /// When the current timeout for retries started, and `Graph::unforwarded_count` at that time. For
+    /// the first, it is the highest count so far.
+    retry_period: (Duration, u64),
+    is_retry_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,6 +60,8 @@ impl WindDown {
             generation_count: 0,
             min_lengths: [0; 2],
             has_timed_out: false,
+            retry_period: (Duration::ZERO, 0),
+            is_retry_over: false,
         }
     }
 
@@ -70,14 +76,20 @@ impl WindDown {
         if has_long_turn || backlog.handled_count != self.last_handled.0 {
             self.last_handled = (backlog.handled_count, run_time);
         }
-        let is_settled = backlog.messages.is_empty();
+        self.update_retry_period(backlog.graph.unforwarded_count, run_time);
+        let is_retrying = self.is_retrying(backlog);
+        let is_settled = backlog.messages.is_empty() && !is_retrying;
         let is_idle = run_time - self.last_handled.1 >= IDLE_TIMEOUT;
-        if if is_settled { !self.is_target_fixed } else { is_idle } {
+        let is_target_due = if is_settled { !self.is_target_fixed } else { is_idle || is_retrying };
+        if is_target_due {
             self.target_step = self.target_step.max(backlog.find_target_step());
         }
         self.is_target_fixed |= is_settled;
         let plan = backlog.build_plan(self.target_step);
-        if plan.work.is_empty() {
+        if is_retrying {
+            self.progress_time = run_time;
+            return WindDownAction::Continue { step_limit: plan.step_limit.map(|it| it.max(1)) };
+        } else if plan.work.is_empty() {
             return WindDownAction::Finish;
         } else if self.record_progress(&plan) || has_long_turn {
             self.progress_time = run_time;
@@ -97,7 +109,25 @@ impl WindDown {
     /// Whether a cut after `WindDownAction::Finish` is still one of a finished run.
     pub fn is_finished(&self, backlog: &Backlog) -> bool {
         let plan = backlog.build_plan(self.target_step);
-        plan.work.is_empty() || (self.has_timed_out && plan.count_required_messages() == 0)
+        let is_abandoned = self.has_timed_out && plan.count_required_messages() == 0;
+        (plan.work.is_empty() || is_abandoned) && !self.is_retrying(backlog)
+    }
+
+    /// An actor that waits for room may hold refused input, or may produce without end. So retries run
+    /// for one timeout, and for another after each in which the held input has shrunk.
+    fn update_retry_period(&mut self, unforwarded_count: u64, run_time: Duration) {
+        let (start, start_count) = &mut self.retry_period;
+        if start.is_zero() {
+            *start_count = unforwarded_count.max(*start_count);
+        }
+        if run_time - *start >= self.timeout {
+            self.is_retry_over |= !(1..*start_count).contains(&unforwarded_count);
+            self.retry_period = (run_time, unforwarded_count);
+        }
+    }
+
+    fn is_retrying(&self, backlog: &Backlog) -> bool {
+        !self.is_retry_over && backlog.graph.has_refused_sends()
     }
 
     /// Returns whether less remains than before. A total alone would hide the progress of a stage
