@@ -48,7 +48,7 @@ impl fmt::Display for NodeId {
 
 /// One `create` or `restore`. Table versions, epochs, positions and message numbers start again in
 /// each, so they compare only within one. Every cluster of format version 1 or 2 has the default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct CreationId(pub u64);
 
 impl fmt::Display for CreationId {

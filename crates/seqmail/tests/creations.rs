@@ -66,14 +66,21 @@ fn end_first_creation(cluster: &mut TestCluster) -> TempDir {
     leftover
 }
 
-/// Lists a new address in place of node 2's, with the same cluster id and key.
+/// Lists a new address in place of node 2's.
 fn replace_last_address(cluster: &mut TestCluster) {
+    let addresses = [&cluster.file.get_addresses()[..2], &[allocate_address()]].concat();
+    cluster.file = replace_addresses(&cluster.file, &addresses);
+}
+
+/// Returns a file with the same cluster id and key.
+fn replace_addresses(file: &ClusterFile, addresses: &[String]) -> ClusterFile {
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("cluster.toml");
-    cluster.file.save_new(&path).unwrap();
-    let text = fs::read_to_string(&path).unwrap();
-    fs::write(&path, text.replace(&cluster.file.get_addresses()[2], &allocate_address())).unwrap();
-    cluster.file = ClusterFile::load(&path).unwrap();
+    file.save_new(&path).unwrap();
+    let mut content: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
+    content["addresses"] = addresses.to_vec().into();
+    fs::write(&path, content.to_string()).unwrap();
+    ClusterFile::load(&path).unwrap()
 }
 
 /// Waits until a client of the new cluster has been rejected by the node at `file`'s last address.
@@ -140,6 +147,46 @@ fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
     for _ in 0..10 {
         wait_until_rejected(&cluster.file);
         wait_for_totals(&cluster, 100);
+    }
+}
+
+#[test]
+fn clients_and_emptied_nodes_choose_the_creation_of_most_addresses() {
+    let mut cluster = start_cluster();
+    add_to_counters(&cluster, 7);
+    let old_addresses = cluster.file.get_addresses().to_vec();
+    let addresses: Vec<_> = (0..5).map(|_| allocate_address()).collect();
+    let new_file = replace_addresses(&cluster.file, &addresses);
+    let mixed_file = replace_addresses(&cluster.file, &[&old_addresses[..], &addresses].concat());
+    let directory = TempDir::new().unwrap();
+    let start_node = |cluster: &TestCluster, file, index: usize, machine: String| {
+        let options = NodeOptions {
+            data_directory: directory.path().join(&machine),
+            address: Some(addresses[index].clone()),
+            machine: Some(machine),
+            ..cluster.build_options(0)
+        };
+        Node::start(&cluster.app, file, options).unwrap()
+    };
+    let mut nodes: Vec<_> =
+        (0..5).map(|index| start_node(&cluster, &new_file, index, index.to_string())).collect();
+    Client::create_cluster(&new_file, TIMEOUT).unwrap();
+
+    // Both creations work, and each client starts at a random address.
+    cluster.file = mixed_file.clone();
+    (0..20).for_each(|_| add_to_counters(&cluster, 5));
+    cluster.file = new_file.clone();
+    wait_for_totals(&cluster, 100);
+    for attempt in 0..6 {
+        nodes.pop().unwrap().stop().unwrap();
+        nodes.push(start_node(&cluster, &mixed_file, 4, format!("replacement-{attempt}")));
+        let client = cluster.connect("checker");
+        wait_until("the emptied node has joined", || {
+            let table = client.get_status().ok()?.table?;
+            let mut members = table.members.values();
+            members.any(|member| member.machine == format!("replacement-{attempt}")).then_some(())
+        });
+        client.wait_until_redundant().unwrap();
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::{NodeFailure, SLOW_THRESHOLD};
+use crate::creation_survey::CreationVotes;
 use crate::format::client::{Request, RequestId, Response};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
@@ -30,6 +31,12 @@ pub(super) struct Links {
     hello: Hello,
     /// The client has used the creation in `hello`, and never follows another.
     pub is_creation_final: bool,
+    /// When the client first met a creation.
+    survey_start: Option<Instant>,
+    /// Most listed addresses have had the creation in `hello`.
+    is_creation_chosen: bool,
+    /// A node of another creation has answered since the last count.
+    has_new_conflict: bool,
     links: BTreeMap<ConnectionId, Link>,
     peers: BTreeMap<String, Peer>,
     /// The first mismatch since the last successful handshake.
@@ -71,6 +78,9 @@ impl Links {
             now,
             hello,
             is_creation_final: false,
+            survey_start: None,
+            is_creation_chosen: false,
+            has_new_conflict: false,
             links: BTreeMap::new(),
             peers: BTreeMap::new(),
             mismatch: None,
@@ -290,19 +300,37 @@ impl Links {
             _ => None,
         };
         peer.failure = Some(failure);
+        self.has_new_conflict |= peer.creation_id.is_some();
     }
 
     pub fn get_creation_id(&self) -> Option<CreationId> {
         self.hello.creation_id
     }
 
-    /// The first node to answer may be a leftover one, so a client that has not used its creation
-    /// follows one that more nodes have. Returns the connections that must then be closed.
-    pub fn follow_creation(&mut self, creation_id: CreationId) -> Option<Vec<ConnectionId>> {
-        let count_nodes = |id| self.peers.values().filter(|peer| peer.creation_id == id).count();
-        if self.is_creation_final
-            || count_nodes(Some(creation_id)) <= count_nodes(self.hello.creation_id)
-        {
+    /// Whether the client has met a creation, and must not use its table yet.
+    pub fn is_surveying(&self) -> bool {
+        self.hello.creation_id.is_some() && !self.is_creation_chosen
+    }
+
+    /// Changes to the creation that most listed addresses have, until the client has used one. Returns
+    /// the connections that must then be closed.
+    pub fn follow_creation(&mut self, seed_addresses: &[String]) -> Option<Vec<ConnectionId>> {
+        let has_new_vote = std::mem::take(&mut self.has_new_conflict) && !self.is_creation_final;
+        if !self.is_surveying() && !has_new_vote {
+            return None;
+        }
+        let elapsed = self.now - *self.survey_start.get_or_insert(self.now);
+        let seeds = seed_addresses.iter().filter_map(|address| self.peers.get(address));
+        let votes: CreationVotes = seeds.filter_map(|peer| peer.creation_id).collect();
+        let mut pending_count = 0;
+        for address in votes.select_addresses(seed_addresses) {
+            let connection = self.connect_shared(address);
+            let is_dialing = connection.is_some_and(|id| self.get_node(id).is_none());
+            pending_count += usize::from(is_dialing && self.peers[address].failure.is_none());
+        }
+        let creation_id = votes.find_winner(pending_count, elapsed)?;
+        self.is_creation_chosen = true;
+        if self.hello.creation_id == Some(creation_id) {
             return None;
         }
         (self.hello.creation_id, self.mismatch) = (Some(creation_id), None);

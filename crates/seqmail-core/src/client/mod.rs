@@ -40,7 +40,7 @@ use self::snapshot::Snapshot;
 pub use self::snapshot::{SnapshotKind, SnapshotStep};
 use crate::checkpoint::ImportBatch;
 use crate::format::client::{Administration, ReadKind, Response};
-use crate::format::handshake::{HandshakeError, Hello};
+use crate::format::handshake::Hello;
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, ConnectionId, CreationId, ShardId};
 use crate::io::{CloseReason, NetworkEvent};
@@ -277,10 +277,7 @@ impl ClientCore {
             NetworkEvent::Received { connection, frame } => {
                 if let Err(failure) = self.handle_frame(connection, &frame) {
                     self.links.close(connection);
-                    self.handle_failure(connection, failure.clone());
-                    if let NodeFailure::Handshake(HandshakeError::Creation { peer, .. }) = failure {
-                        self.follow_creation(peer);
-                    }
+                    self.handle_failure(connection, failure);
                 }
             }
             NetworkEvent::Receiving { connection } => self.links.record_progress(connection),
@@ -306,6 +303,7 @@ impl ClientCore {
             self.last_tick = self.links.now;
             self.handle_tick();
         }
+        self.follow_creation();
         let Self { links, routing, events, .. } = self;
         if let Some(session) = &mut self.session {
             session.flush(links, routing);
@@ -346,6 +344,7 @@ impl ClientCore {
             || !self.reads.is_empty()
             || !self.node_calls.is_empty()
             || self.awaits_table()
+            || self.links.is_surveying()
             || self.creation.is_some();
         if self.needs_flush() {
             self.links.now
@@ -394,7 +393,7 @@ impl ClientCore {
         let Self { links, routing, events, .. } = self;
         match response {
             Response::Table(table) => {
-                if routing.adopt_table(*table)? {
+                if !links.is_surveying() && routing.adopt_table(*table)? {
                     self.handle_table_change();
                 }
             }
@@ -434,8 +433,11 @@ impl ClientCore {
         Ok(())
     }
 
-    fn follow_creation(&mut self, creation_id: CreationId) {
-        let Some(connections) = self.links.follow_creation(creation_id) else { return };
+    fn follow_creation(&mut self) {
+        let Some(connections) = self.links.follow_creation(self.routing.get_seed_addresses())
+        else {
+            return;
+        };
         for connection in connections {
             self.links.close(connection);
             let cause = "the client has changed to another creation of the cluster".to_owned();

@@ -136,7 +136,7 @@ impl Routing {
             links.is_awaiting_table(connection) && links.now - time < PULL_TIMEOUT
         });
         let is_due = self.poll_time.is_none_or(|time| links.now - time >= interval);
-        if is_pulling || (!is_due && self.table.is_some()) {
+        if is_pulling || links.is_surveying() || (!is_due && self.table.is_some()) {
             return;
         }
         if let Some(connection) = links.find_newer_table(self.get_version()) {

@@ -41,9 +41,9 @@ pub enum HandshakeError {
     #[error("the peer belongs to cluster {peer:016x}, not to cluster {local:016x}")]
     ClusterId { local: u64, peer: u64 },
     #[error(
-        "the peer belongs to creation {peer} of the cluster, not to creation {local}: one of them \
-         is from before a later create or restore; empty that node's data directory, or connect \
-         that client again"
+        "the peer belongs to creation {peer} of the cluster, not to creation {local}: each create \
+         or restore is a creation, and either can be the later one; stop the nodes of the obsolete \
+         one, and connect its clients again"
     )]
     Creation { local: CreationId, peer: CreationId },
     #[error("the peer runs application {peer:?}, and this program is {local:?}")]

@@ -6,6 +6,8 @@ use std::time::Duration;
 use super::batch::FrameBatch;
 use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
+use crate::config::NodeConfig;
+use crate::creation_survey::CreationVotes;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
@@ -60,6 +62,34 @@ impl Links {
             }
             connections.into_iter().for_each(|connection| self.close_connection(connection));
         }
+    }
+
+    /// Returns whether most listed addresses have `creation_id`, and dials those that it lacks a vote of.
+    pub fn survey_creations(
+        &mut self,
+        now: Instant,
+        creation_id: CreationId,
+        config: &NodeConfig,
+    ) -> bool {
+        let (start, asked_addresses) = self.survey.get_or_insert_with(|| (now, BTreeSet::new()));
+        let elapsed = now - *start;
+        let seeds = self.links.values().filter(|link| link.is_seed);
+        let votes: CreationVotes =
+            seeds.filter_map(|link| link.established.as_ref()?.creation_id).collect();
+        let addresses: Vec<_> = (votes.select_addresses(&config.seed_addresses))
+            .filter(|address| {
+                **address != config.address && asked_addresses.insert((*address).clone())
+            })
+            .collect();
+        if !addresses.is_empty() {
+            addresses.into_iter().for_each(|address| self.contact_address(now, address));
+            // That has turned the existing links to those addresses into votes.
+            return self.survey_creations(now, creation_id, config);
+        }
+        let pending = self.connections.values().filter(|connection| {
+            matches!(connection.state, State::Handshaking { address: Some(_), peer: None, .. })
+        });
+        votes.find_winner(pending.count(), elapsed) == Some(creation_id)
     }
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.

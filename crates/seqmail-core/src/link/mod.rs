@@ -115,6 +115,8 @@ pub(crate) struct Links {
     /// The backlog below which a background message waits for its link's next frame.
     pub max_deferred_bytes: usize,
     pub loopback: VecDeque<(PeerMessage, Bytes)>,
+    /// When the node began to choose a creation, and the addresses that it has dialed for that.
+    survey: Option<(Instant, BTreeSet<String>)>,
     pub commands: VecDeque<NetworkCommand>,
     pub events: VecDeque<LinkEvent>,
 }
@@ -162,6 +164,7 @@ impl Links {
             control: ControlChannels::new(silence_timeout),
             connections: FxHashMap::default(),
             next_connection: 0,
+            survey: None,
             due: BTreeSet::new(),
             pacer: FramePacer::new(config.node_id),
 

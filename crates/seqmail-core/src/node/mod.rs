@@ -104,6 +104,8 @@ pub struct Node {
     /// Peers of which something was dropped on the current connection. It is reset once they are
     /// admitted again, so that both ends rebuild their state.
     fenced_peers: BTreeSet<NodeId>,
+    /// A first table that does not list this node, until its creation is chosen.
+    offered_table: Option<Box<Table>>,
     /// The most graph maps in any peer's table.
     known_graph_count: usize,
     /// `None` while the actors must not run, or the node lacks a table or a peer's graph map.
@@ -187,6 +189,7 @@ impl Node {
             is_joined: false,
             join_versions: Vec::new(),
             fenced_peers: BTreeSet::new(),
+            offered_table: None,
             known_graph_count: 0,
             admission: None,
             admission_count: 0,

@@ -58,30 +58,31 @@ impl Node {
         self.handle_frame_messages(peer, &header, messages, false)
     }
 
-    /// A node without a table has peers of any creation, so it takes nothing else from them. A node
-    /// of an earlier creation may still dial this address, but the cluster file no longer lists it.
+    /// A node without a table has peers of any creation, so it takes nothing else from them.
     fn fetch_first_table(
         &mut self,
         peer: NodeId,
         header: &FrameHeader,
         messages: impl Iterator<Item = Result<(PeerMessage, Bytes), DecodeError>>,
     ) -> Result<(), DecodeError> {
-        let is_seed = self.links.get_link(peer).is_some_and(|link| link.is_seed);
         for result in messages {
             let (message, body) = result?;
             match message {
-                PeerMessage::Table(TableMessage::Full(table))
-                    if is_seed || table.members.contains_key(&self.config.node_id) =>
-                {
-                    self.tables.install_table(*table, &mut self.storage);
-                    self.apply_table();
-                }
+                PeerMessage::Table(TableMessage::Full(table)) => self.offered_table = Some(table),
                 // It only waits for a table, and ends with its connection.
                 PeerMessage::Replication { message: ReplicationMessage::Probe { .. }, .. } => {
                     self.handle_peer_message(peer, message, body)?
                 }
                 message => self.fenced_peers.extend(depends_on_shards(&message).then_some(peer)),
             }
+        }
+        let chosen_table = self.offered_table.take_if(|table| {
+            table.members.contains_key(&self.config.node_id)
+                || self.links.survey_creations(self.now, table.creation_id, &self.config)
+        });
+        if let Some(table) = chosen_table {
+            self.tables.install_table(*table, &mut self.storage);
+            self.apply_table();
         }
         self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
         Ok(())
