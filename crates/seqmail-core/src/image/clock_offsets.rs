@@ -36,13 +36,38 @@ impl ClockOffsets {
 }
 
 impl ShardLog {
-    /// Delays the relative timers after the clock of the primary `node_id` has jumped ahead.
+    /// Moves the relative timers after the clock of the primary `node_id` has jumped.
     pub fn follow_clock_step(&mut self, node_id: NodeId, now: WallTime, step_micros: i64) {
+        self.set_clock_offset(
+            node_id,
+            self.image.clock_offsets.timer_offset.saturating_add(step_micros),
+        );
+        self.adopt_timers(node_id, now);
+    }
+
+    /// Corrects the offset of the new primary `node_id` if its samples of all other replicas show that
+    /// its clock has jumped ahead since. If theirs have jumped back instead, timers are only late.
+    pub fn check_own_clock(
+        &mut self,
+        node_id: NodeId,
+        samples: impl Iterator<Item = (NodeId, ClockSample)>,
+    ) {
+        let clocks = &self.image.clock_offsets;
+        let bounds = samples.map(|(peer, sample)| {
+            [sample.max, sample.min].map(|lead| clocks.get_offset(peer).saturating_sub(lead))
+        });
+        if let Some([min_offset, max_offset]) = bounds.min()
+            && min_offset > clocks.get_offset(node_id).saturating_add(2 * TOLERANCE_MICROS)
+        {
+            self.set_clock_offset(node_id, max_offset);
+        }
+    }
+
+    fn set_clock_offset(&mut self, node_id: NodeId, offset: i64) {
         let mut clocks = self.image.clock_offsets.clone();
         clocks.replicas.retain(|(other, _)| *other != node_id);
-        clocks.replicas.push((node_id, clocks.timer_offset.saturating_add(step_micros)));
+        clocks.replicas.push((node_id, offset));
         self.record_clock_offsets(clocks);
-        self.adopt_timers(node_id, now);
     }
 
     /// Converts the relative timers to the clock of the new primary `node_id`.

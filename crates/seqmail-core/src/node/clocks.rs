@@ -27,19 +27,24 @@ struct PeerClock {
     sample: Option<ClockSample>,
 }
 
+impl PeerClocks {
+    pub fn get_sample(&self, peer: NodeId) -> Option<ClockSample> {
+        self.peers.get(&peer)?.sample
+    }
+}
+
 impl Node {
-    /// Keeps relative timers from firing early if the wall clock has jumped ahead. A jump back is not
-    /// followed: a preemption between the two readings looks like one, and would fire timers early.
+    /// Keeps the delays of relative timers if the wall clock has jumped.
     #[inline]
     pub(super) fn detect_clock_step(&mut self, now: Now) {
         let offset = now.wall.wrapping_sub(now.monotonic.0);
         let old_offset = self.clocks.local_offset.replace(offset).unwrap_or(offset);
         let step_micros = offset.wrapping_sub(old_offset) as i64;
-        if step_micros > TOLERANCE_MICROS {
+        if step_micros.abs() > TOLERANCE_MICROS {
             self.clocks.peers.clear();
             for (host, log) in self.shards.iter_mut().filter_map(|local| local.get_host()) {
                 log.follow_clock_step(self.config.node_id, now.wall, step_micros);
-                host.shift_turn_starts(step_micros as u64, now.wall);
+                host.follow_clock_step(step_micros, now.wall, log);
             }
         }
     }

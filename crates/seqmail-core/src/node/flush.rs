@@ -195,6 +195,9 @@ impl Node {
         let log = &mut local.replica.copy.log;
         let host = local.host.get_or_insert_with(|| {
             tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
+            let replicas = table.assignments[shard.to_index()].iter_replicas();
+            let samples = replicas.filter_map(|peer| Some((peer, self.clocks.get_sample(peer)?)));
+            log.check_own_clock(self.config.node_id, samples);
             log.adopt_timers(self.config.node_id, self.wall_time);
             self.clocks.last_update = None;
             let application = self.application.clone();

@@ -69,13 +69,15 @@ use crate::link::Links;
 use crate::outbox::Outbox;
 use crate::placement::ShardMap;
 use crate::status::{ActorFault, ShardStatus};
-use crate::time::Instant;
+use crate::time::{Instant, WallTime};
 use crate::turn::{Application, Behavior};
 
 pub(crate) struct ShardHost {
     pub shard: ShardId,
     pub primary_epoch: Epoch,
     started_at: Instant,
+    /// When the wall clock last jumped, by the clock since then.
+    clock_stepped_at: WallTime,
     slots: FxHashMap<ActorId, Slot>,
     /// Indexed by slot, like the image's actors.
     cells: Vec<Cell>,
@@ -154,6 +156,7 @@ impl ShardHost {
             shard,
             primary_epoch,
             started_at: now,
+            clock_stepped_at: 0,
             slots: FxHashMap::default(),
             cells: Vec::new(),
             scheduler: Scheduler::default(),

@@ -44,10 +44,14 @@ impl ShardHost {
         self.scheduler.wake_due_timers(now, &mut self.cells)
     }
 
-    /// Converts the running turns' start times to a clock that has jumped ahead to `now`.
-    pub fn shift_turn_starts(&mut self, step_micros: u64, now: WallTime) {
-        for Cell { schedule, .. } in &mut self.cells {
-            schedule.started_at = schedule.started_at.saturating_add(step_micros).min(now);
+    /// Converts the schedule to a clock that has jumped to `now`. The timers of `log` already follow it.
+    pub fn follow_clock_step(&mut self, step_micros: i64, now: WallTime, log: &ShardLog) {
+        self.clock_stepped_at = now;
+        for ((slot, Cell { schedule, .. }), actor) in
+            (0..).zip(&mut self.cells).zip(&log.image.actors)
+        {
+            schedule.started_at = schedule.started_at.saturating_add_signed(step_micros).min(now);
+            self.scheduler.watch_timers(slot, schedule, &actor.timers);
         }
     }
 
@@ -454,11 +458,13 @@ impl ShardHost {
         (schedule.unrecorded_since, schedule.is_save_due) = (None, false);
         let fired = turn.timer.map(|timer| (timer.id, None));
         if fired.is_some() || !turn.context.timer_changes.is_empty() {
-            // The clock may have jumped ahead since the handler read it.
+            // The clock may have jumped since the handler read it.
             let started_at = schedule.started_at;
+            let max_start = if started_at <= self.clock_stepped_at { now } else { WallTime::MAX };
             let correct_due = move |timer: Timer| {
-                let min_due = timer.delay.map_or(0, |delay| started_at.saturating_add(delay));
-                Timer { due: timer.due.max(min_due), ..timer }
+                let Some(delay) = timer.delay else { return timer };
+                let due = timer.due.min(max_start.saturating_add(delay));
+                Timer { due: due.max(started_at.saturating_add(delay)), ..timer }
             };
             let changes = (turn.context.timer_changes.iter())
                 .map(move |(id, timer)| (*id, timer.map(correct_due)));

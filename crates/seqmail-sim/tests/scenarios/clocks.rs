@@ -88,3 +88,33 @@ fn relative_timer_keeps_its_delay_when_the_clock_of_its_machine_jumps_ahead() {
         world.inject(Fault::PowerLoss(primary))
     });
 }
+
+#[test]
+fn relative_timer_keeps_its_delay_when_the_clock_of_its_machine_jumps_back() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+        world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+        world.run_for(seconds(2))?;
+        world.inject(Fault::ClockStep(world.get_primary(actor), -60 * MINUTE_MICROS))?;
+        world.run_for(DELAY - seconds(2) - MAX_ERROR)?;
+        assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 0);
+        world.run_for(2 * MAX_ERROR)?;
+        assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 1);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_when_the_backup_clock_jumps_just_before_a_failover() {
+    for is_power_loss_total in [false, true] {
+        check_delay_is_kept(|world, _| {
+            let [primary, backup, _] = world.get_replicas(ShardId(0)).map(Option::unwrap);
+            let failing = (0..5).filter(|machine| is_power_loss_total || *machine == primary);
+            world.inject_all(failing.clone().map(Fault::PowerLoss))?;
+            world.inject(Fault::ClockStep(backup, 60 * MINUTE_MICROS))?;
+            let mut returning = failing.filter(|machine| *machine != primary);
+            returning.try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))
+        });
+    }
+}

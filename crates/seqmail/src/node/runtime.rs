@@ -293,7 +293,14 @@ impl Clock {
 
     /// Read it with the state locked, so that the core never sees time go back.
     pub fn get_now(self) -> Now {
-        Now { monotonic: self.get_monotonic(), wall: to_wall_time(SystemTime::now()) }
+        loop {
+            let now =
+                Now { monotonic: self.get_monotonic(), wall: to_wall_time(SystemTime::now()) };
+            // A preemption between the two readings would look like a jump of the wall clock.
+            if self.get_monotonic() - now.monotonic < Duration::from_millis(1) {
+                return now;
+            }
+        }
     }
 
     pub fn get_monotonic(self) -> time::Instant {
