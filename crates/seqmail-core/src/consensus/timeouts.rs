@@ -32,6 +32,15 @@ pub struct Timeouts {
 }
 
 impl Timeouts {
+    /// Lengthens the defaults that wait for a disk, so that they tolerate a stall of `failure_timeout`.
+    pub fn for_failure_timeout(failure_timeout: Duration) -> Self {
+        let defaults = Self::default();
+        let [candidacy, leader_write, disk_stall] =
+            [defaults.candidacy, defaults.leader_write, defaults.disk_stall]
+                .map(|timeout| timeout.max(failure_timeout));
+        Self { candidacy, leader_write, disk_stall, ..defaults }
+    }
+
     /// Replaces each default by the result of `adjust`.
     pub fn adjust_defaults(mut adjust: impl FnMut(Duration) -> Duration) -> Self {
         let mut adjust_millis = |milliseconds| adjust(Duration::from_millis(milliseconds));

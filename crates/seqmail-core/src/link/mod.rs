@@ -136,9 +136,9 @@ impl Link {
     /// counts as an echo delay. A first echo does not: it also waited for the dial and the peer's start.
     fn record_progress(&mut self, now: Instant, is_measured: bool) {
         let Some(established) = &mut self.established else { return };
-        established.last_progress_at = now;
+        let previous_progress_at = mem::replace(&mut established.last_progress_at, now);
         if let Some(since) = self.unanswered_since.filter(|_| is_measured) {
-            self.echo_delay.record(now - since);
+            self.echo_delay.record(now - since.max(previous_progress_at));
         }
         // A node whose disk hangs is as useless as a silent one.
         if !established.is_disk_stalled {
@@ -318,6 +318,18 @@ impl Links {
     pub fn restart_timeouts(&mut self, now: Instant) {
         for link in self.links.values_mut() {
             link.unanswered_since = link.unanswered_since.map(|_| now);
+        }
+    }
+
+    /// Counts only the peers' silence against them, because this node's disk is no better than theirs.
+    pub fn ignore_disk_stalls(&mut self) {
+        for link in self.links.values_mut() {
+            if let (Some(since), Some(established)) =
+                (&mut link.unanswered_since, &link.established)
+                && established.is_disk_stalled
+            {
+                *since = established.last_progress_at.max(*since);
+            }
         }
     }
 

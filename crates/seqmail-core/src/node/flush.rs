@@ -72,11 +72,13 @@ impl Node {
     fn handle_tick(&mut self) {
         let is_disk_stalled = self.is_disk_stalled();
         let now = self.now;
-        // A node that was paused, or whose disk has stalled, cannot tell whether others are late.
+        // A node that was paused cannot tell whether others are late.
         let was_paused = now - mem::replace(&mut self.last_tick_at, now)
             > TICK_INTERVAL + self.config.timeouts.failure / 4;
-        if was_paused || is_disk_stalled {
+        if was_paused {
             self.links.restart_timeouts(now);
+        } else if is_disk_stalled {
+            self.links.ignore_disk_stalls();
         }
         // A frame requests an echo by itself, so only a link that has been idle needs this.
         if self.links.has_idle_unmonitored_link(now) {

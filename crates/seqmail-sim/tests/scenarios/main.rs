@@ -17,6 +17,7 @@ mod ownership;
 mod reclamation;
 mod regressions;
 mod schedule;
+mod slow_disks;
 mod slow_links;
 mod stale_disks;
 mod standbys;

@@ -130,7 +130,9 @@ impl Node {
             seed_addresses: cluster.get_addresses().to_vec(),
             limits: options.limits.clone(),
             timeouts: options.timeouts.clone(),
-            controller_timeouts: Default::default(),
+            controller_timeouts: seqmail_core::consensus::Timeouts::for_failure_timeout(
+                options.timeouts.failure,
+            ),
         };
         let application = Arc::new(app.build_application());
         let location = Location { machine: machine.clone(), address: address.clone() };

@@ -1,0 +1,30 @@
+//! Failure detection beside disks that are slow or hang.
+
+use seqmail_sim::{DiskCondition, Fault, assert_scenario};
+
+use crate::support::*;
+
+#[test]
+fn silent_machine_is_evicted_while_every_disk_is_slow() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.inject_all((0..5).map(|node| Fault::Disk(node, DiskCondition::Slow(millis(600)))))?;
+        world.run_load(seconds(2))?;
+        let silent = (world.find_leader().unwrap() + 1) % 5;
+        world.inject(Fault::Pause(silent))?;
+        assert!(world.run_for_at_most(millis(2400), |world| !is_up(world, silent))?);
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn stalled_disk_does_not_extend_its_own_timeout() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.run_load(millis(500))?;
+        let node = (world.find_leader().unwrap() + 1) % 5;
+        world.inject(Fault::Disk(node, DiskCondition::Hung))?;
+        assert!(world.run_for_at_most(millis(1400), |world| !is_up(world, node))?);
+        world.check_convergence()
+    });
+}
