@@ -21,8 +21,8 @@ unanswered ones then counted as failed, and the early leader won.
 
 **Rejected.** Creation times would pick the later creation even if it had fewer nodes, but a wrong clock would then silently pick the earlier.
 
-**Limit.** If only nodes of an old creation answer, or most do, nothing shows that it is the old one. In a tie, an
-empty node and a new client wait until the operator stops one side.
+**Limit.** If only nodes of an old creation answer, or most do, nothing shows that it is the old one. A tie goes to the
+creation with more admitted nodes. Waiting in every tie was tried first, and stopped a cluster of three at its next disk replacement.
 
 **Cost.** A new client opens up to 17 more connections, and waits a second if half of them are silent.
 

@@ -5,7 +5,8 @@
 **Symptom.** A backup's clock was an hour behind, and was corrected just before a failover. The timers that moved to it fired at once. So did those of a
 machine that booted with its clock an hour ahead after a total power loss.
 
-**Cause.** A new primary trusted the offset that its predecessor had recorded for it, up to 5 s or a reboot earlier.
+**Cause.** A new primary trusted the offset that its predecessor had recorded for it, up to 5 s or a reboot earlier. A second report has the
+same symptom without any jump: a node that had just rejoined took over before its clock was measured, and an unknown offset counted as 0.
 
 **Fix.** It compares its samples of the other replicas' clocks with their recorded offsets. If all show that it has jumped ahead, it
 corrects its own offset first.

@@ -300,6 +300,7 @@ impl Cluster {
                     node: None,
                     code: None,
                     is_control: false,
+                    is_joined: false,
                     expected_node_id: None,
                 };
                 let hello = own_hello.accept_peer(&frame);

@@ -93,7 +93,11 @@ pub fn start_operations(client: &mut ClientCore, tick: u64, node_address: &str) 
         }
         _ => {
             let is_draining = tick % 32 == 15;
-            client.administer(Administration::SetDraining { node_id: NodeId(1), is_draining });
+            client.administer(Administration::SetDraining {
+                node_id: NodeId(1),
+                is_draining,
+                min_machine_count: 0,
+            });
         }
     }
 }

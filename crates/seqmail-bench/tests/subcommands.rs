@@ -218,7 +218,10 @@ fn a_cluster_is_created_extended_drained_and_verified() {
 
     shell.stop_node("c");
     shell.stop_node("d");
-    shell.expect_error("status", "24 of 24 shards are not serving");
+    // The error names only the first finding, which changes once the controller awaits c and d.
+    let output = shell.run_command("status");
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stdout).contains("24 of 24 shards are not serving"));
     let mut files = read_tree(&shell.get_path("c")).into_iter();
     let (path, bytes) = files.find(|(path, _)| path.ends_with("segment-000000")).unwrap();
     let mut bytes = bytes.unwrap();

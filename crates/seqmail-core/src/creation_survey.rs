@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::format::handshake::Hello;
 use crate::id::CreationId;
 
 /// So many addresses are asked while all answers agree.
@@ -15,14 +16,32 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// The same once two answers differ.
 const CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
-pub(crate) struct CreationVotes(BTreeMap<CreationId, usize>);
+#[derive(Clone, Copy)]
+pub(crate) struct CreationVote {
+    pub creation_id: CreationId,
+    /// Breaks a tie: a leftover node that has restarted is admitted by nobody.
+    is_joined: bool,
+}
 
-impl FromIterator<CreationId> for CreationVotes {
-    fn from_iter<I: IntoIterator<Item = CreationId>>(creation_ids: I) -> Self {
-        let mut votes = Self::default();
-        creation_ids.into_iter().for_each(|id| *votes.0.entry(id).or_default() += 1);
-        votes
+/// For each creation, the number of its votes, and how many of those are from joined nodes.
+#[derive(Default)]
+pub(crate) struct CreationVotes(BTreeMap<CreationId, (usize, usize)>);
+
+impl CreationVote {
+    pub fn from_hello(hello: &Hello) -> Option<Self> {
+        Some(Self { creation_id: hello.creation_id?, is_joined: hello.is_joined })
+    }
+}
+
+impl FromIterator<CreationVote> for CreationVotes {
+    fn from_iter<I: IntoIterator<Item = CreationVote>>(votes: I) -> Self {
+        let mut totals = Self::default();
+        for vote in votes {
+            let (count, joined_count) = totals.0.entry(vote.creation_id).or_default();
+            *count += 1;
+            *joined_count += usize::from(vote.is_joined);
+        }
+        totals
     }
 }
 
@@ -38,11 +57,13 @@ impl CreationVotes {
 
     /// Returns the creation with the most votes, whatever the `pending_count` others may answer.
     pub fn find_winner(&self, pending_count: usize, elapsed: Duration) -> Option<CreationId> {
-        let (&winner, &winner_count) = self.0.iter().max_by_key(|(_, count)| **count)?;
+        let (&winner, &winner_counts) = self.0.iter().max_by_key(|(_, count)| **count)?;
         let others = self.0.iter().filter(|(id, _)| **id != winner);
-        let other_count = others.map(|(_, count)| *count).max().unwrap_or(0);
+        let (other_count, joined_count) =
+            others.map(|(_, counts)| *counts).max().unwrap_or_default();
         let timeout = if other_count == 0 { ANSWER_TIMEOUT } else { CONFLICT_TIMEOUT };
         let pending_count = if elapsed < timeout { pending_count } else { 0 };
-        (winner_count > other_count + pending_count).then_some(winner)
+        (winner_counts > (other_count + pending_count, joined_count + pending_count))
+            .then_some(winner)
     }
 }

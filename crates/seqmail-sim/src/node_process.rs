@@ -190,7 +190,9 @@ impl NodeProcess {
             timeouts: self.timeouts.as_ref().unwrap_or(&environment.config.timeouts).clone(),
             controller_timeouts: match self.timeouts.is_some() && environment.rng.bool() {
                 true => draw_controller_timeouts(&mut environment.rng),
-                false => Default::default(),
+                false => seqmail_core::consensus::Timeouts::for_failure_timeout(
+                    environment.config.timeouts.failure,
+                ),
             },
         };
         tracing::info!("starts as {}", config.node_id);

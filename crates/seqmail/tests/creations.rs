@@ -1,7 +1,8 @@
 //! Two creations of a cluster with one cluster file, and commands that must not trust a cached table.
 
-use std::fs;
+use std::net::TcpListener;
 use std::time::Duration;
+use std::{fs, thread};
 
 use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
@@ -226,4 +227,35 @@ fn commands_do_not_succeed_on_a_cached_table() {
     (0..2).for_each(|index| cluster.start_node(index));
     client.set_timeout(TIMEOUT);
     client.continue_run().unwrap();
+}
+
+#[test]
+fn concurrent_drains_leave_enough_machines() {
+    let app = App::new("creations", 1).register::<Counter>();
+    let mut cluster = TestCluster::prepare_nodes(app, Default::default(), 4);
+    cluster.start_all();
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    let client = cluster.connect("operator");
+    client.wait_until_redundant().unwrap();
+    let table = client.get_status().unwrap().table.unwrap();
+    // Each command waits for this address, so all check the same table.
+    let silent_listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let silent_address = silent_listener.local_addr().unwrap().to_string();
+    let addresses = [cluster.file.get_addresses(), &[silent_address]].concat();
+    let file = replace_addresses(&cluster.file, &addresses);
+    let drain_node = |node_id| {
+        let client = Client::connect_anonymous(&file).unwrap();
+        client.set_timeout(TIMEOUT);
+        client.drain(node_id)
+    };
+    let errors: Vec<_> = thread::scope(|scope| {
+        let drains: Vec<_> =
+            table.members.keys().map(|id| scope.spawn(|| drain_node(*id))).collect();
+        drains.into_iter().filter_map(|drain| drain.join().unwrap().err()).collect()
+    });
+    assert_eq!(errors.len(), 3, "{errors:?}");
+    assert!(
+        errors.iter().all(|error| matches!(error, ClientError::TooFewMachines { .. })),
+        "{errors:?}"
+    );
 }

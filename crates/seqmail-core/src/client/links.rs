@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use super::{NodeFailure, SLOW_THRESHOLD};
-use crate::creation_survey::CreationVotes;
+use crate::creation_survey::{CreationVote, CreationVotes};
 use crate::format::client::{Request, RequestId, Response};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
@@ -66,7 +66,7 @@ struct Peer {
     shared: Option<ConnectionId>,
     failure: Option<NodeFailure>,
     /// From the node's last handshake, until a connection fails in another way.
-    creation_id: Option<CreationId>,
+    vote: Option<CreationVote>,
     retry_time: Instant,
     retry_delay: Duration,
     silence_timeout: Duration,
@@ -219,12 +219,13 @@ impl Links {
         if link.node.is_some() {
             return Ok(true);
         }
+        let peer = self.peers.get_mut(&link.address).expect("each link has a peer");
+        peer.vote = CreationVote::from_hello(&Hello::decode(frame)?);
         let Hello { node, code, creation_id, .. } = self.hello.accept_peer(frame)?;
         self.hello.creation_id = self.hello.creation_id.or(creation_id);
         link.code = code;
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
-        let peer = self.peers.get_mut(&link.address).expect("each link has a peer");
-        (peer.failure, peer.creation_id) = (None, creation_id);
+        peer.failure = None;
         self.mismatch = None;
         Ok(false)
     }
@@ -295,12 +296,11 @@ impl Links {
         if failure == NodeFailure::Silent && link.node.is_some() {
             peer.silence_timeout = (peer.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
         }
-        peer.creation_id = match failure {
-            NodeFailure::Handshake(HandshakeError::Creation { peer, .. }) => Some(peer),
-            _ => None,
-        };
+        let is_conflict =
+            matches!(failure, NodeFailure::Handshake(HandshakeError::Creation { .. }));
+        peer.vote = peer.vote.filter(|_| is_conflict);
         peer.failure = Some(failure);
-        self.has_new_conflict |= peer.creation_id.is_some();
+        self.has_new_conflict |= is_conflict;
     }
 
     pub fn get_creation_id(&self) -> Option<CreationId> {
@@ -321,7 +321,7 @@ impl Links {
         }
         let elapsed = self.now - *self.survey_start.get_or_insert(self.now);
         let seeds = seed_addresses.iter().filter_map(|address| self.peers.get(address));
-        let votes: CreationVotes = seeds.filter_map(|peer| peer.creation_id).collect();
+        let votes: CreationVotes = seeds.filter_map(|peer| peer.vote).collect();
         let mut pending_count = 0;
         for address in votes.select_addresses(seed_addresses) {
             let connection = self.connect_shared(address);
@@ -334,7 +334,11 @@ impl Links {
             return None;
         }
         (self.hello.creation_id, self.mismatch) = (Some(creation_id), None);
-        for peer in self.peers.values_mut().filter(|peer| peer.creation_id == Some(creation_id)) {
+        for peer in self
+            .peers
+            .values_mut()
+            .filter(|peer| peer.vote.is_some_and(|vote| vote.creation_id == creation_id))
+        {
             (peer.failure, peer.retry_time) = (None, self.now);
         }
         Some(self.links.keys().copied().collect())
@@ -394,7 +398,7 @@ impl Links {
         self.peers.entry(address.to_owned()).or_insert(Peer {
             shared: None,
             failure: None,
-            creation_id: None,
+            vote: None,
             retry_time: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             silence_timeout: MIN_SILENCE_TIMEOUT,

@@ -98,6 +98,7 @@ impl ClientCore {
                     node: None,
                     code: None,
                     is_control: false,
+                    is_joined: false,
                     expected_node_id: None,
                 },
                 now,

@@ -181,8 +181,10 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
         }
         Administration::DeclareAddressLost { .. } => {}
-        Administration::SetDraining { node_id, is_draining } => {
-            if let Some(member) = table.members.get_mut(node_id) {
+        Administration::SetDraining { node_id, is_draining, min_machine_count } => {
+            if table.count_machines_without(*node_id) >= *min_machine_count
+                && let Some(member) = table.members.get_mut(node_id)
+            {
                 member.is_draining = *is_draining;
             }
         }

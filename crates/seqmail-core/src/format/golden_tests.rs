@@ -163,6 +163,7 @@ impl Listing {
             PeerMessage::Administer(Administration::SetDraining {
                 node_id: NODE,
                 is_draining: true,
+                min_machine_count: 0,
             }),
             PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
             PeerMessage::Clock(ClockMessage::Request { sent_at: 1 }),
@@ -295,7 +296,8 @@ impl Listing {
 
     fn add_requests(&mut self) {
         let (request_id, snapshot_id, shard) = (1, 2, SHARD);
-        let set_draining = Administration::SetDraining { node_id: NODE, is_draining: true };
+        let set_draining =
+            Administration::SetDraining { node_id: NODE, is_draining: true, min_machine_count: 0 };
         let batch = ImportBatch { checkpoint_id: 2, shard, previous_item_count: 3, records: BODY };
         self.add_enum(&[
             Request::GetTable { known_version: u64::MAX },
@@ -437,6 +439,7 @@ fn build_hello() -> Hello {
         node: Some(node),
         code,
         is_control: false,
+        is_joined: false,
         expected_node_id: Some(OTHER_NODE),
     }
 }

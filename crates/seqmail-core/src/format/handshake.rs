@@ -21,6 +21,8 @@ pub struct Hello {
     pub is_control: bool,
     /// The node that the sender has dialed for a link. It closes the connection if another answers.
     pub expected_node_id: Option<NodeId>,
+    /// The sender is a node that its controller has admitted since it started.
+    pub is_joined: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -62,14 +64,18 @@ impl Hello {
         buffer
     }
 
-    /// Decodes the peer's first frame and checks it against `self`.
-    pub fn accept_peer(&self, frame: &[u8]) -> Result<Self, HandshakeError> {
+    pub(crate) fn decode(frame: &[u8]) -> Result<Self, HandshakeError> {
         let (version, body) = frame.split_first_chunk().ok_or(DecodeError("truncated hello"))?;
         let version = u32::from_le_bytes(*version);
         if version != WIRE_VERSION {
             return Err(HandshakeError::FormatVersion(version));
         }
-        let peer: Self = decode_value(body)?;
+        Ok(decode_value(body)?)
+    }
+
+    /// Decodes the peer's first frame and checks it against `self`.
+    pub fn accept_peer(&self, frame: &[u8]) -> Result<Self, HandshakeError> {
+        let peer = Self::decode(frame)?;
         if peer.cluster_id != self.cluster_id {
             return Err(HandshakeError::ClusterId {
                 local: self.cluster_id,

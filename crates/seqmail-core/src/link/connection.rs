@@ -7,7 +7,7 @@ use super::batch::FrameBatch;
 use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
 use crate::config::NodeConfig;
-use crate::creation_survey::CreationVotes;
+use crate::creation_survey::{CreationVote, CreationVotes};
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
@@ -56,7 +56,7 @@ impl Links {
         if self.hello.creation_id.replace(creation_id).is_none() {
             let mut connections: BTreeSet<_> = self.connections.keys().copied().collect();
             for link in self.links.values().filter_map(|link| link.established.as_ref()) {
-                if link.creation_id == Some(creation_id) {
+                if link.vote.is_some_and(|vote| vote.creation_id == creation_id) {
                     connections.remove(&link.connection);
                 }
             }
@@ -75,7 +75,7 @@ impl Links {
         let elapsed = now - *start;
         let seeds = self.links.values().filter(|link| link.is_seed);
         let votes: CreationVotes =
-            seeds.filter_map(|link| link.established.as_ref()?.creation_id).collect();
+            seeds.filter_map(|link| link.established.as_ref()?.vote).collect();
         let addresses: Vec<_> = (votes.select_addresses(&config.seed_addresses))
             .filter(|address| {
                 **address != config.address && asked_addresses.insert((*address).clone())
@@ -165,7 +165,7 @@ impl Links {
             self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
         }
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
-        let creation_id = hello.as_ref().ok().and_then(|hello| hello.creation_id);
+        let vote = hello.as_ref().ok().and_then(CreationVote::from_hello);
         let expected_node_id = hello.as_ref().ok().and_then(|hello| hello.expected_node_id);
         match hello.map(|hello| hello.node) {
             // The dialer closes it, so it must not replace a link or pass for one.
@@ -187,7 +187,7 @@ impl Links {
                     self.events.push_back(LinkEvent::PeerExited(hello.node_id));
                 }
                 self.get_link_mut(hello.node_id).is_seed |= is_dialer && dialed_peer.is_none();
-                self.establish_link(now, connection, hello, creation_id, is_dialer);
+                self.establish_link(now, connection, hello, vote, is_dialer);
             }
             Ok(_) => self.close_connection(connection),
             Err(error) => {
@@ -272,7 +272,8 @@ impl Links {
         let expected_node_id =
             if let State::Handshaking { peer, .. } = state { peer } else { None };
         self.connections.insert(connection, Connection { state, backlog: 0 });
-        let hello = Hello { is_control, expected_node_id, ..self.hello.clone() };
+        let is_joined = self.join_version > 0;
+        let hello = Hello { is_control, expected_node_id, is_joined, ..self.hello.clone() };
         self.send_frame(connection, hello.encode().into());
         connection
     }
@@ -300,7 +301,7 @@ impl Links {
         now: Instant,
         connection: ConnectionId,
         hello: NodeHello,
-        creation_id: Option<CreationId>,
+        vote: Option<CreationVote>,
         is_dialer: bool,
     ) {
         let peer = hello.node_id;
@@ -327,7 +328,7 @@ impl Links {
         link.established = Some(Established {
             connection,
             hello,
-            creation_id,
+            vote,
             is_dialer,
             progress: Progress::default(),
             is_echo_owed: false,

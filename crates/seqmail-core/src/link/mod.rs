@@ -24,11 +24,12 @@ use self::control::{ControlAction, ControlChannels};
 use self::pacer::FramePacer;
 use self::progress::Progress;
 use crate::config::NodeConfig;
+use crate::creation_survey::CreationVote;
 use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
-use crate::id::{ConnectionId, CreationId, NodeId};
+use crate::id::{ConnectionId, NodeId};
 use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
@@ -80,7 +81,7 @@ pub(crate) struct Link {
 struct Established {
     connection: ConnectionId,
     hello: NodeHello,
-    creation_id: Option<CreationId>,
+    vote: Option<CreationVote>,
     is_dialer: bool,
     progress: Progress,
     is_echo_owed: bool,

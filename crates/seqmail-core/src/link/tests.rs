@@ -32,6 +32,7 @@ pub(crate) fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> 
         node: Some(NodeHello { node_id, incarnation, address, machine, table_version: 0 }),
         code: None,
         is_control: false,
+        is_joined: false,
         expected_node_id,
     }
 }

@@ -166,6 +166,7 @@ impl Node {
             node: Some(node),
             code: None,
             is_control: false,
+            is_joined: false,
             expected_node_id: None,
         };
         let config = Arc::new(config);

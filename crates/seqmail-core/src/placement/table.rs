@@ -1,6 +1,6 @@
 //! The placement table: membership, the replicas of each shard, and the map from actors to shards.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -126,6 +126,15 @@ impl Table {
     /// Whether the node is up and may be given replicas.
     pub fn is_eligible(&self, node_id: NodeId) -> bool {
         self.members.get(&node_id).is_some_and(|member| member.is_up && !member.is_draining)
+    }
+
+    /// Counts the machines that have an eligible node other than `node_id`.
+    pub fn count_machines_without(&self, node_id: NodeId) -> usize {
+        let others = self
+            .members
+            .iter()
+            .filter(|(other, _)| **other != node_id && self.is_eligible(**other));
+        others.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len()
     }
 
     /// Whether the node may give or take a shard for load, which it does one shard at a time.

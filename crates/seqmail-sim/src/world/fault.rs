@@ -224,7 +224,8 @@ impl World {
                 self.administrator.cancel_operation(operation);
             }
             if is_draining != was_draining {
-                let change = Administration::SetDraining { node_id, is_draining };
+                let change =
+                    Administration::SetDraining { node_id, is_draining, min_machine_count: 0 };
                 let administrator = &mut self.administrator;
                 let operation = administrator
                     .start_operation(&mut self.environment, |core| core.administer(change));

@@ -28,3 +28,20 @@ fn stalled_disk_does_not_extend_its_own_timeout() {
         world.check_convergence()
     });
 }
+
+#[test]
+fn leader_tolerates_a_disk_stall_within_the_failure_timeout() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.timeouts.failure = seconds(20);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        world.inject_all((0..5).map(|node| Fault::Disk(node, DiskCondition::Hung)))?;
+        world.inject(Fault::Kill((leader + 1) % 5))?;
+        assert!(!world.run_for_at_most(seconds(5), |world| world.find_leader() != Some(leader))?);
+        world.check_convergence()
+    });
+}

@@ -79,8 +79,16 @@ impl Client {
     /// timeout the moves continue, and another call waits again.
     pub fn drain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("drain");
-        check_drain(&*self.fetch_current_table(deadline)?, node_id)?;
-        self.administer(Administration::SetDraining { node_id, is_draining: true }, deadline)?;
+        let table = self.fetch_table_for_change(deadline, |table| is_draining(table, node_id))?;
+        let min_machine_count = check_drain(&table, &table, node_id)?;
+        self.administer(
+            Administration::SetDraining { node_id, is_draining: true, min_machine_count },
+            deadline,
+        )?;
+        let later_table = self.wait_for_table(deadline, 1)?;
+        if !is_draining(&later_table, node_id) {
+            check_drain(&table, &later_table, node_id)?;
+        }
         self.poll_nodes(deadline, |table, answers| {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let Some(table) = table else { return Some("no node has a table".to_owned()) };
@@ -116,10 +124,14 @@ impl Client {
     /// Lets a drained node take replicas again.
     pub fn undrain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("undrain");
-        if !self.fetch_current_table(deadline)?.members.contains_key(&node_id) {
+        let table = self.fetch_table_for_change(deadline, |table| !is_draining(table, node_id))?;
+        if !table.members.contains_key(&node_id) {
             return Err(ClientError::UnknownNode(node_id));
         }
-        self.administer(Administration::SetDraining { node_id, is_draining: false }, deadline)
+        self.administer(
+            Administration::SetDraining { node_id, is_draining: false, min_machine_count: 0 },
+            deadline,
+        )
     }
 
     pub(super) fn wait_for_creation(
@@ -180,14 +192,16 @@ impl Client {
     }
 }
 
-fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
+fn is_draining(table: &Table, node_id: NodeId) -> bool {
+    table.members.get(&node_id).is_some_and(|member| member.is_draining)
+}
+
+/// Returns the number of machines that must remain according to `table`, if `later_table` has them.
+fn check_drain(table: &Table, later_table: &Table, node_id: NodeId) -> Result<usize, ClientError> {
     if !table.members.contains_key(&node_id) {
         return Err(ClientError::UnknownNode(node_id));
     }
-    let remaining =
-        table.members.iter().filter(|(other, _)| **other != node_id && table.is_eligible(**other));
-    let remaining_count =
-        remaining.map(|(_, member)| &member.machine).collect::<BTreeSet<_>>().len();
+    let remaining_count = later_table.count_machines_without(node_id);
     // A drain must not take away the controller's tolerance of one lost machine.
     let (required_count, purpose) = if table.controllers.contains(&node_id) {
         (table.controllers.len().clamp(2, 3), "the controller needs")
@@ -202,7 +216,7 @@ fn check_drain(table: &Table, node_id: NodeId) -> Result<(), ClientError> {
             purpose,
         });
     }
-    Ok(())
+    Ok(required_count)
 }
 
 /// Lists what keeps the node from being removed.

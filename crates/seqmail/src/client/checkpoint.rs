@@ -78,7 +78,8 @@ impl Client {
     fn set_run_phase(&self, name: &'static str, phase: RunPhase) -> Result<(), CheckpointError> {
         self.check_fence()?;
         let deadline = self.shared.start_deadline(name);
-        let mut expected = self.fetch_current_table(deadline)?.run;
+        let mut expected =
+            self.fetch_table_for_change(deadline, |table| table.run.phase == phase)?.run;
         while expected.phase != phase {
             if expected.is_restoring() {
                 return Err(CheckpointError::RestoreIncomplete);

@@ -160,14 +160,15 @@ impl Client {
         self.wait_for_table(deadline, 1)
     }
 
-    /// Returns a table that the controller's leader and a majority of its members have confirmed as
-    /// their newest. A command that finds nothing to change reports success on this alone.
-    pub(super) fn fetch_current_table(
+    /// Returns the newest table. A command reports success without a request if that `has_change`, so
+    /// the controller's leader and a majority of its members must then have confirmed it as their newest.
+    pub(super) fn fetch_table_for_change(
         &self,
         deadline: Deadline,
+        has_change: impl Fn(&Table) -> bool,
     ) -> Result<Arc<Table>, ClientError> {
         self.poll_nodes(deadline, |table, answers| {
-            (!table.is_some_and(|table| is_table_current(table, answers)))
+            (!table.is_some_and(|table| !has_change(table) || is_table_current(table, answers)))
                 .then(|| describe_controller(&self.shared.lock().core, &self.shared.seed_addresses))
         })?;
         self.wait_for_table(deadline, 1)

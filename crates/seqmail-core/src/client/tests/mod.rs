@@ -199,6 +199,7 @@ impl Script {
                 let table_version = node.table.as_ref().map_or(0, |table| table.version);
                 let hello = Hello {
                     is_control: false,
+                    is_joined: false,
                     expected_node_id: None,
                     cluster_id: CLUSTER_ID,
                     creation_id: node.table.as_ref().map(|table| table.creation_id),

@@ -184,8 +184,11 @@ fn mismatch_is_reported_only_if_no_node_accepts_the_client() {
 fn administration_is_repeated_until_the_table_shows_it() {
     let mut script = Script::with_cluster(None);
     let node_id = NodeId(2);
-    let operation_id =
-        script.client.administer(Administration::SetDraining { node_id, is_draining: true });
+    let operation_id = script.client.administer(Administration::SetDraining {
+        node_id,
+        is_draining: true,
+        min_machine_count: 0,
+    });
     assert!(matches!(script.take_request().1, Request::Administer(_)));
     script.advance(250);
     assert!(matches!(script.take_request().1, Request::Administer(_)));

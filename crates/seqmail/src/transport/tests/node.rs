@@ -42,6 +42,7 @@ fn rejects_missing_key_oversized_frame_and_malformed_frame() {
                 node,
                 code: None,
                 is_control: false,
+                is_joined: false,
                 expected_node_id: None,
             }
             .encode(),
