@@ -200,6 +200,11 @@ fn a_cluster_is_created_extended_drained_and_verified() {
     shell.start_node("b", &addresses[1]);
     shell.expect_error("create --timeout 0.3", &addresses[2]);
     shell.start_node("c", &addresses[2]);
+    wait_until("the nodes listen", || {
+        addresses
+            .iter()
+            .try_for_each(|address| std::net::TcpStream::connect(address).ok().map(drop))
+    });
     shell.expect_error("status", "run `create`");
     shell.expect_success("create");
     shell.wait_for_status(is_redundant);
