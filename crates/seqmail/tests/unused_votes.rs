@@ -123,6 +123,7 @@ fn wait_for_discards(client: &Client) {
 #[track_caller]
 fn check_reader(client: &Client, first_step: u64) {
     let reader = wait_until("the reader has run its steps", || {
+        assert_eq!(read_faults(client).next(), None);
         client.read(READER).unwrap().filter(|reader| reader.steps.len() as u64 >= STEP_COUNT)
     });
     assert_eq!(reader.steps, Vec::from_iter(first_step..first_step + STEP_COUNT));
@@ -181,4 +182,17 @@ fn actor_that_is_not_set_up_or_has_skipped_keeps_its_votes() {
         client.send(SOURCE, &false).unwrap();
         wait_for_source(&client, first_step + 2 * STEP_COUNT);
     }
+}
+
+/// A known issue: nothing distinguishes a long pause from a removal.
+#[test]
+#[should_panic(expected = "discarded earlier votes")]
+fn actor_that_resumes_after_a_long_pause_without_voters_takes_every_vote() {
+    let (_cluster, client) = start_cluster();
+    client.send(READER, &(None, None)).unwrap();
+    client.send(SOURCE, &false).unwrap();
+    wait_for_source(&client, STEP_COUNT);
+    wait_for_discards(&client);
+    client.send(READER, &(None, Some(SOURCE.into()))).unwrap();
+    check_reader(&client, 0);
 }

@@ -283,8 +283,8 @@ fn actors_of_version_1_continue_at_their_step_and_discard_an_ignored_vote_of_tha
     check_steps(&client, 0, 0, &[2, 2, 2, 1, 2]);
 }
 
-#[test]
-fn rewired_actor_of_version_1_continues_without_step_numbers_until_it_skips() {
+/// Actor 0 has run two steps, and has had voter 2 only in the second.
+fn restore_rewired_actor() -> (TestCluster, Client) {
     let (_cluster, client) = start_cluster();
     run_turn(&client, 0, vec![SetVoters(vec![1]), Plan(vec![vec![SetVoters(vec![1, 2])]])]);
     run_turn(&client, 1, (0..2).map(|step| Inferred(vec![0], step)).collect());
@@ -292,7 +292,21 @@ fn rewired_actor_of_version_1_continues_without_step_numbers_until_it_skips() {
     check_steps(&client, 0, 0, &[1, 2]);
     let directory = TempDir::new().unwrap();
     let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
-    let (_cluster, client) = restore_cluster(&checkpoint);
+    restore_cluster(&checkpoint)
+}
+
+/// A known issue: version 1 has not stored the step.
+#[test]
+#[should_panic(expected = "(None, [2, 2])")]
+fn rewired_actor_of_version_1_has_step_numbers() {
+    let (_cluster, client) = restore_rewired_actor();
+    (1..=2).for_each(|key| run_turn(&client, key, vec![Inferred(vec![0], 2)]));
+    check_steps(&client, 0, 0, &[1, 2, 2]);
+}
+
+#[test]
+fn rewired_actor_of_version_1_continues_without_step_numbers_until_it_skips() {
+    let (_cluster, client) = restore_rewired_actor();
     let read_step = |index: usize| {
         wait_until("the step has run", || {
             client.read(Address::<Module>::new(0)).unwrap()?.steps.get(index).cloned()
