@@ -206,22 +206,23 @@ fn failover_adds_no_step_to_a_period() {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
         config.workload.step_graph =
-            StepGraph { step_period: seconds(20), ..build_graph(&[&[1], &[0]], 5) };
+            StepGraph { step_period: seconds(20), ..build_graph(&[&[1], &[], &[0]], 5) };
         config
     };
     assert_scenario(build_config, |world| {
         world.create_cluster()?;
         world.start_steps();
         world.run_for(seconds(2))?;
-        let actor = get_vertex(world, 0);
-        let turn_count = world.get_confirmed_turn_count(actor) + 1;
-        world
-            .run_until("a period starts", |it| it.get_confirmed_turn_count(actor) == turn_count)?;
+        let [actor, recipient] = [0, 2].map(|index| get_vertex(world, index));
+        let count_votes = |world: &World| world.get_pair_totals(actor, recipient).admitted_count;
+        let vote_count = count_votes(world) + 1;
+        world.run_until("a period starts", |world| count_votes(world) == vote_count)?;
+        world.run_for(seconds(1))?;
         world.inject(Fault::PowerLoss(world.get_primary(actor)))?;
         world.run_for(seconds(10))?;
-        assert_eq!(world.get_confirmed_turn_count(actor), turn_count);
+        assert_eq!(count_votes(world), vote_count);
         world.run_for(seconds(15))?;
-        assert_eq!(world.get_confirmed_turn_count(actor), turn_count + 1);
+        assert_eq!(count_votes(world), vote_count + 1);
         world.check_convergence()
     });
 }
