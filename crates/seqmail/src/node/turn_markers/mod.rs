@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicU64, compiler_fence};
 
 use memmap2::{MmapMut, MmapRaw};
+use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
 use seqmail_core::format::crash::Crash;
 use seqmail_core::id::{ActorId, Incarnation, NodeId};
 
@@ -179,6 +180,8 @@ impl Marker {
 /// Writes real zeros, because a store to a hole of a full disk raises SIGBUS.
 fn map_file(path: &Path) -> io::Result<MmapRaw> {
     let mut file = File::options().read(true).append(true).create(true).open(path)?;
+    // So does any store on a full Btrfs, unless the file is overwritten in place. Others refuse the flag.
+    let _ = ioctl_getflags(&file).and_then(|flags| ioctl_setflags(&file, flags | IFlags::NOCOW));
     let missing_bytes = (FILE_BYTES as u64).saturating_sub(file.metadata()?.len());
     io::copy(&mut io::Read::take(io::repeat(0), missing_bytes), &mut file)?;
     MmapRaw::map_raw(&file)
@@ -221,6 +224,20 @@ mod tests {
         markers.end_all_turns();
         assert_eq!(open("a", 4).1, crashes);
         assert_eq!(open("b", 5).1, []);
+    }
+
+    /// Only a `TMPDIR` on Btrfs has the flag.
+    #[test]
+    fn file_is_overwritten_in_place_where_that_is_optional() {
+        let directory = tempfile::tempdir().unwrap();
+        let has_flag = |file| ioctl_getflags(file).is_ok_and(|flags| flags.contains(IFlags::NOCOW));
+        let probe = tempfile::tempfile_in(&directory).unwrap();
+        let _ = ioctl_setflags(&probe, IFlags::NOCOW);
+        open_markers(directory.path(), "a", 1);
+        assert_eq!(
+            has_flag(File::open(directory.path().join(FILE_NAME)).unwrap()),
+            has_flag(probe)
+        );
     }
 
     #[test]
