@@ -227,6 +227,18 @@ fn hand_written_state_can_depend_on_its_elements() {
     assert!(ByHand::load(&standalone[..100]).is_err());
 }
 
+/// A known issue, so this is expected to fail.
+#[test]
+#[should_panic(expected = "a state that cannot load was saved")]
+fn later_save_of_a_hand_written_state_that_cannot_load_is_refused() {
+    let mut host = Host::new(ByHand { checksum: 1, bytes: vec![1].into() });
+    host.save_and_check();
+    host.actor.checksum = 2;
+    let should_verify = ByHand::HAS_FALLIBLE_ROUND_TRIP;
+    let result = host.saver.save_state(&host.actor, should_verify, &mut Vec::new());
+    assert!(result.is_err(), "a state that cannot load was saved");
+}
+
 #[test]
 fn message_encoding_is_that_of_a_vector_and_keeps_the_changes() {
     let mut host = build_host(&[1000]);
