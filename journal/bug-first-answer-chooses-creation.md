@@ -16,8 +16,9 @@ table trusted any listed address.
 
 **Fix.** `creation_survey.rs`: both ask several listed addresses before they use a table, and take the creation that most have.
 
-**Failed attempt.** The client first went on changing to whichever creation led so far. A change closes all connections, the
-unanswered ones then counted as failed, and the early leader won.
+**Failed attempts.** The client first went on changing to whichever creation led so far. A change closes all connections, the
+unanswered ones then counted as failed, and the early leader won. A node first asked any peer for the winner's table, and always asked the
+leftover node, whose frames were the most frequent.
 
 **Rejected.** Creation times would pick the later creation even if it had fewer nodes, but a wrong clock would then silently pick the earlier.
 

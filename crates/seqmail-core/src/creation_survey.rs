@@ -20,7 +20,7 @@ const CONFLICT_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) struct CreationVote {
     pub creation_id: CreationId,
     /// Breaks a tie: a leftover node that has restarted is admitted by nobody.
-    is_joined: bool,
+    pub is_joined: bool,
 }
 
 /// For each creation, the number of its votes, and how many of those are from joined nodes.

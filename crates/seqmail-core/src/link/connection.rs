@@ -64,13 +64,8 @@ impl Links {
         }
     }
 
-    /// Returns whether most listed addresses have `creation_id`, and dials those that it lacks a vote of.
-    pub fn survey_creations(
-        &mut self,
-        now: Instant,
-        creation_id: CreationId,
-        config: &NodeConfig,
-    ) -> bool {
+    /// Returns the creation that most listed addresses have, and dials those that it lacks a vote of.
+    pub fn survey_creations(&mut self, now: Instant, config: &NodeConfig) -> Option<CreationId> {
         let (start, asked_addresses) = self.survey.get_or_insert_with(|| (now, BTreeSet::new()));
         let elapsed = now - *start;
         let seeds = self.links.values().filter(|link| link.is_seed);
@@ -84,12 +79,12 @@ impl Links {
         if !addresses.is_empty() {
             addresses.into_iter().for_each(|address| self.contact_address(now, address));
             // That has turned the existing links to those addresses into votes.
-            return self.survey_creations(now, creation_id, config);
+            return self.survey_creations(now, config);
         }
         let pending = self.connections.values().filter(|connection| {
             matches!(connection.state, State::Handshaking { address: Some(_), peer: None, .. })
         });
-        votes.find_winner(pending.count(), elapsed) == Some(creation_id)
+        votes.find_winner(pending.count(), elapsed)
     }
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.

@@ -29,7 +29,7 @@ use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
-use crate::id::{ConnectionId, NodeId};
+use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
@@ -145,6 +145,10 @@ impl Link {
         if !established.is_disk_stalled {
             self.unanswered_since = self.unanswered_since.map(|_| now);
         }
+    }
+
+    pub fn get_creation_id(&self) -> Option<CreationId> {
+        Some(self.established.as_ref()?.vote?.creation_id)
     }
 
     pub fn get_hello(&self) -> Option<&NodeHello> {
@@ -290,6 +294,9 @@ impl Links {
         link.table_version = link.table_version.max(header.table_version);
         link.idle_percent = (header.idle_percent, header.table_version);
         established.is_disk_stalled = header.is_disk_stalled;
+        if let Some(vote) = &mut established.vote {
+            vote.is_joined = header.join_version > 0;
+        }
         established.is_echo_owed |= header.is_echo_requested;
         let had_echo = established.progress.has_echo();
         if established.progress.handle_header(header) {

@@ -76,15 +76,29 @@ impl Node {
                 message => self.fenced_peers.extend(depends_on_shards(&message).then_some(peer)),
             }
         }
-        let chosen_table = self.offered_table.take_if(|table| {
-            table.members.contains_key(&self.config.node_id)
-                || self.links.survey_creations(self.now, table.creation_id, &self.config)
-        });
-        if let Some(table) = chosen_table {
+        let winner = match &self.offered_table {
+            Some(table) if table.members.contains_key(&self.config.node_id) => {
+                Some(table.creation_id)
+            }
+            Some(_) => self.links.survey_creations(self.now, &self.config),
+            None => None,
+        };
+        if let Some(table) = self.offered_table.take_if(|table| Some(table.creation_id) == winner) {
             self.tables.install_table(*table, &mut self.storage);
             self.apply_table();
         }
-        self.tables.pull_from(self.now, peer, header.table_version, &self.config, &mut self.links);
+        // One request is outstanding at a time, so a busier peer of another creation could get them all.
+        if winner.is_none()
+            || self.links.get_link(peer).and_then(|link| link.get_creation_id()) == winner
+        {
+            self.tables.pull_from(
+                self.now,
+                peer,
+                header.table_version,
+                &self.config,
+                &mut self.links,
+            );
+        }
         Ok(())
     }
 

@@ -118,3 +118,34 @@ fn relative_timer_keeps_its_delay_when_the_backup_clock_jumps_just_before_a_fail
         });
     }
 }
+
+#[test]
+fn relative_timer_keeps_its_delay_when_one_clock_jumps_ahead_during_a_power_loss() {
+    check_delay_is_kept(|world, actor| {
+        let primary = world.get_primary(actor);
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.inject(Fault::ClockStep(primary, 60 * MINUTE_MICROS))?;
+        (0..5).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(6))?;
+        world.inject(Fault::PowerLoss(primary))
+    });
+}
+
+/// A known issue: such a jump looks exactly like a long outage.
+#[test]
+#[should_panic(expected = "the timer has fired early")]
+fn relative_timer_keeps_its_delay_when_all_clocks_jump_ahead_during_a_power_loss() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+        world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+        world.run_for(seconds(1))?;
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world.inject_all((0..5).map(|machine| Fault::ClockStep(machine, MINUTE_MICROS)))?;
+        (0..5).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(10))?;
+        let sent_count = world.get_pair_totals(actor, recipient).admitted_count;
+        assert_eq!(sent_count, 0, "the timer has fired early");
+        Ok(())
+    });
+}
