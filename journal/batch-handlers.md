@@ -28,7 +28,7 @@ be divided while it runs. Abandoning it after a timeout would leak a thread at e
 documented limit, and the simulator's batch handler fails a shared call that has a slow actor, which exercises the splitting.
 
 That was incomplete. A batch also has turns of other kinds, and turns that only save, which finish with the call although they are not in it.
-This is the suspected cause of about 3 failures in 10,000 seeds, and is not fixed.
+That caused about 3 failures in 10,000 seeds. Such a batch is now [abandoned](bug-k1-batch-hang.md), and the limit is gone.
 
 | Planted bug | Failing seeds of 300 | Properties |
 |-|-:|-|

@@ -1,18 +1,20 @@
 //! Expected failures: bounds of time, memory and disk space that do not hold yet.
 
 use std::path::Path;
+use std::sync::RwLock;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use seqmail::testing::{TestCluster, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
+use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, ReplyTo, StepActor, Votes};
 use serde::{Deserialize, Serialize};
 
 const SUBJECT: Address<Cell> = Address::new(0);
 const STEP_COUNT: u64 = 50;
 const BURST_MIB: u64 = 24;
 
+static GATE: RwLock<()> = RwLock::new(());
 static IS_HUNG: AtomicBool = AtomicBool::new(false);
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +59,8 @@ enum Command {
     Count,
     Hang,
     EmitBurst,
+    Block,
+    Get(ReplyTo<u64>),
 }
 
 impl Actor for Worker {
@@ -78,6 +82,8 @@ impl Actor for Worker {
                 IS_HUNG.store(true, Relaxed);
                 std::thread::park();
             },
+            Command::Block => drop(GATE.read()),
+            Command::Get(reply_to) => context.reply(*reply_to, &self.count).unwrap(),
             Command::EmitBurst => {
                 (0..BURST_MIB).for_each(|_| context.send_to(sender, &vec![0; 1 << 20][..]).unwrap())
             }
@@ -150,4 +156,30 @@ fn journal_files_are_deleted_after_a_burst() {
             (0..cluster.nodes.len()).map(|index| cluster.get_data_directory(index));
         directories.all(|directory| measure_bytes(&directory) < BURST_MIB << 20)
     });
+}
+
+#[test]
+#[should_panic(expected = "the healthy turn has waited")]
+fn actors_that_block_together_do_not_delay_a_healthy_one() {
+    let (_cluster, client) = start_cluster();
+    let table = client.get_status().unwrap().table.unwrap();
+    let mut workers = (0..)
+        .map(Address::<Worker>::new)
+        .filter(|it| table.shard_map.get_shard((*it).into()).0 == 0);
+    let (_gate, start) = (GATE.write().unwrap(), Instant::now());
+    let _sends: Vec<_> =
+        (&mut workers).take(400).map(|it| client.start_send(it, &Command::Block)).collect();
+    client.request(workers.next().unwrap(), Command::Get).unwrap();
+    let delay = start.elapsed();
+    assert!(delay < Duration::from_millis(250), "the healthy turn has waited {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "the reply waits behind the outputs")]
+fn reply_arrives_beside_unacknowledged_outputs() {
+    let ((_cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
+    client.send(worker, &Command::EmitBurst).unwrap();
+    client.receive().unwrap();
+    client.set_timeout(Duration::from_secs(3));
+    client.request(worker, Command::Get).expect("the reply waits behind the outputs");
 }
