@@ -32,7 +32,8 @@ scenario caught each:
   step can now at most double it, from 5 s.
 - A step was late from the arrival of its last vote. The slowest actor of a lock-step model always has its next votes, so
   12 s steps were `behind by 12 s`. That rule would also have missed a model that falls behind its clock actor, whose
-  neighbors' votes are always fresh. The age of the oldest vote now counts, with the same allowance.
+  neighbors' votes are always fresh. The age of the oldest vote counts instead, with the same allowance, while its
+  backlog grows (`bug-untrue-step-verdicts.md`).
 
 Ten seconds without room to send was a stall at first. But a paused sender resumes only when half of the backlog is gone,
 which can take minutes in a pipeline that is working. That is now `behind`. The stall is reported at the recipient: a

@@ -74,6 +74,10 @@ pub(super) fn describe_delay(delay: &Delay, machine: Option<&str>, app: &App) ->
         DelayCause::Mailbox { actor } => {
             format!("a message in the mailbox of {} for {time}", locate(actor))
         }
+        DelayCause::Rate { actor, turn_duration } => {
+            let (actor, turn_time) = (locate(actor), format_seconds(turn_duration.as_secs_f64()));
+            format!("{time} lost against the step rate, with a step of {actor} taking {turn_time}")
+        }
         DelayCause::Timer { actor } => format!("a timer of {} overdue by {time}", locate(actor)),
     }
 }

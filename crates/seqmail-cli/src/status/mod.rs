@@ -3,6 +3,7 @@
 mod actors;
 mod delays;
 mod events;
+mod failure_times;
 mod findings;
 mod monitor;
 mod poller;

@@ -93,21 +93,23 @@ impl Monitor {
         self.timeline = Timeline::build(earlier_histories.chain([history]), launch_rows, &app);
         report.history = self.timeline.take_last(RECENT_EVENT_COUNT);
         let statuses = cluster.nodes.iter().flat_map(|node| &node.status);
-        let start_times = statuses.filter_map(|status| time.checked_sub(status.metrics.uptime));
+        let start_times =
+            statuses.clone().filter_map(|status| time.checked_sub(status.metrics.uptime));
         self.totals_start_time = self.totals_start_time.or(start_times.min());
         let (mut sum, mut increase_sum) = (None::<Rates>, Counters::default());
         let mut step_actor_sum = 0;
+        let uptime = statuses.map(|status| status.metrics.uptime).max().unwrap_or_default();
         for (row, node) in report.nodes.iter_mut().zip(&cluster.nodes) {
             let Some((interval, increase)) = self.add_sample(node) else { continue };
             let step_actor_count = row.load.as_ref().map_or(0, |load| load.step_actor_count);
             let mut rates = Rates::default();
             rates.add_node(interval, &increase);
-            row.rates = Some(rates.finish(&increase, step_actor_count));
+            row.rates = Some(rates.finish(&increase, step_actor_count, uptime));
             sum.get_or_insert_default().add_node(interval, &increase);
             increase_sum.add_difference(&increase, &Counters::default());
             step_actor_sum += step_actor_count;
         }
-        report.rates = sum.map(|sum| sum.finish(&increase_sum, step_actor_sum));
+        report.rates = sum.map(|sum| sum.finish(&increase_sum, step_actor_sum, uptime));
         report.totals = self.totals_start_time.map(|time| Totals::new(time, &self.totals));
         report
     }
@@ -142,22 +144,23 @@ impl Rates {
     }
 
     /// Sets the fields that are not sums over nodes.
-    fn finish(self, increase: &Counters, step_actor_count: u64) -> Self {
+    fn finish(self, increase: &Counters, step_actor_count: u64, uptime: Duration) -> Self {
         Self {
             steps_per_actor_second: (step_actor_count > 0)
                 .then(|| self.steps_per_second / step_actor_count as f64),
-            commit_latency: Latency::estimate(&increase.commit_latency),
-            mailbox_latency: Latency::estimate(&increase.mailbox_latency),
+            commit_latency: Latency::estimate(&increase.commit_latency, uptime),
+            mailbox_latency: Latency::estimate(&increase.mailbox_latency, uptime),
             ..self
         }
     }
 }
 
 impl Latency {
-    fn estimate(histogram: &Histogram) -> Option<Self> {
+    /// Interpolation within a wide bucket could exceed the `uptime` of the nodes.
+    fn estimate(histogram: &Histogram, uptime: Duration) -> Option<Self> {
         Some(Self {
-            p50_seconds: histogram.estimate_quantile(0.5)?.as_secs_f64(),
-            p99_seconds: histogram.estimate_quantile(0.99)?.as_secs_f64(),
+            p50_seconds: histogram.estimate_quantile(0.5)?.min(uptime).as_secs_f64(),
+            p99_seconds: histogram.estimate_quantile(0.99)?.min(uptime).as_secs_f64(),
         })
     }
 }

@@ -194,7 +194,7 @@ impl Report {
         for status in statuses {
             let member = table.and_then(|table| table.members.get(&status.node_id));
             let machine = member.map(|member| &member.machine);
-            let faults = status.shards.iter().flat_map(|shard| &shard.faults);
+            let faults = iter_current_shards(status, table).flat_map(|shard| &shard.faults);
             faults.for_each(|fault| report.add_fault(fault, machine, app));
         }
         report
@@ -339,20 +339,34 @@ fn build_row(cluster: &ClusterStatus, node: &NodeReport) -> NodeRow {
         machine: member.map(|member| member.machine.clone()),
         state,
         failure: node.failure.as_ref().map(ToString::to_string),
-        load: status.map(|status| sum_load(status, node.usage.and_then(|usage| usage.disk_space))),
+        load: status
+            .map(|status| sum_load(status, table, node.usage.and_then(|usage| usage.disk_space))),
         rates: None,
     }
 }
 
-fn sum_load(status: &NodeStatus, disk_space: Option<DiskSpace>) -> NodeLoad {
-    let standby_lag = status.shards.iter().map(|shard| shard.standby_lag).max();
-    let sum = |get_value: fn(&ShardStatus) -> u64| status.shards.iter().map(get_value).sum();
+/// Leaves out the shards that a newer `table` than the node's own has given to others.
+fn iter_current_shards<'a>(
+    status: &'a NodeStatus,
+    table: Option<&'a Table>,
+) -> impl Iterator<Item = &'a ShardStatus> + Clone {
+    let newer_table = table.filter(|table| table.version > status.table_version);
+    status.shards.iter().filter(move |entry| {
+        let assignment = newer_table.and_then(|table| table.get_assignment(entry.shard));
+        assignment.is_none_or(|assignment| assignment.primary == Some(status.node_id))
+    })
+}
+
+fn sum_load(status: &NodeStatus, table: Option<&Table>, disk_space: Option<DiskSpace>) -> NodeLoad {
+    let shards = iter_current_shards(status, table);
+    let standby_lag = shards.clone().map(|shard| shard.standby_lag).max();
+    let sum = |get_value: fn(&ShardStatus) -> u64| shards.clone().map(get_value).sum();
     let delay = find_longest_delay(&status.metrics.delays);
     NodeLoad {
         delay_seconds: delay.map_or(0.0, |delay| delay.duration.as_secs_f64()),
         delay_cause: delay.map(|delay| DelayCause::NAMES[delay.cause.get_index()]),
         is_late: delay.is_some_and(|delay| delay.severity > Severity::Normal),
-        shard_count: status.shards.len(),
+        shard_count: shards.clone().count(),
         actor_count: sum(|shard| shard.actor_count),
         step_actor_count: sum(|shard| shard.step_actor_count),
         mailbox_count: sum(|shard| shard.mailbox_count),

@@ -230,3 +230,41 @@ fn nodes_that_restart_together_are_one_event_and_each_restart_of_one_node_is_its
 ";
     assert_contains(&build_monitor().build_report(&poll).to_string(), &[expected]);
 }
+
+#[test]
+fn shards_that_a_node_has_lost_are_not_counted() {
+    let mut fixture = Fixture::new(3);
+    let lost_shards = fixture.get_node(0).shards.clone();
+    fixture.get_node(1).shards.extend(lost_shards);
+    fixture.table.version += 1;
+    let loads = fixture.build_report().nodes.into_iter().map(|node| node.load.unwrap().actor_count);
+    assert_eq!(Vec::from_iter(loads), [800; 3]);
+}
+
+#[test]
+fn latency_does_not_exceed_the_uptime() {
+    let (mut fixture, mut monitor) = (Fixture::new(3), build_monitor());
+    monitor.build_report(&build_poll(fixture.build_cluster()));
+    fixture.advance_time(47);
+    fixture.get_node(0).metrics.counters.mailbox_latency.record(Duration::from_secs(31), 1000);
+    let rates = monitor.build_report(&build_poll(fixture.build_cluster())).rates.unwrap();
+    assert_eq!(rates.mailbox_latency.unwrap().p99_seconds, 47.0);
+}
+
+#[test]
+fn overlapping_suspensions_are_one_stall() {
+    let mut poll = build_poll(Fixture::new(3).build_cluster());
+    let events = [0, 5, 60].map(|key| Event {
+        time: poll.time + Duration::from_secs(key),
+        location: None,
+        kind: EventKind::Fault {
+            fault: ActorFault::Suspended { actor: ActorId { group: 1, key }, error: "bug".into() },
+            duration: Duration::from_secs(10),
+            node_fault_count: 1,
+        },
+        is_ongoing: false,
+    });
+    let history = serde_json::json!({ "start_time": poll.time, "events": events });
+    poll.history = serde_json::from_value(history).unwrap();
+    assert_contains(&build_monitor().build_report(&poll).to_string(), &["2 stalls of 25.0 s"]);
+}

@@ -11,6 +11,7 @@ use seqmail::{ActorFault, App};
 use serde::Serialize;
 
 use super::delays::describe_delay;
+use super::failure_times::resolve_failures;
 use super::report::SequenceGap;
 use super::verdict::{Health, format_names};
 use crate::format::{Timestamp, escape_controls, format_seconds, format_table};
@@ -55,7 +56,8 @@ impl Timeline {
         let mut start_times = Vec::new();
         for history in histories {
             start_times.extend(history.get_start_time().map(Timestamp));
-            timeline.add_events(history.get_events(), app);
+            timeline.add_events(&resolve_failures(history.get_events()), app);
+            timeline.count_stalls(history.get_events());
         }
         let launch_times = launch_rows.iter().map(|row| row.time);
         timeline.since = start_times.into_iter().min().or(launch_times.min());
@@ -118,19 +120,27 @@ impl Timeline {
                 EventKind::RunPhase { .. } => {
                     (Health::Stopped, "the run stopped after a final checkpoint".to_owned(), None)
                 }
-                EventKind::Delay { worst, duration } => {
+                EventKind::Delay { worst, duration, .. } => {
                     let (cause, seconds) =
                         (describe_delay(worst, None, app), duration.as_secs_f64());
                     let time = format_seconds(seconds);
                     if worst.severity == Severity::Stalled {
-                        self.totals.stall_count += 1;
-                        self.totals.stalled_seconds += seconds;
                         (Health::Stalled, format!("stalled for {time}: {cause}"), Some(*duration))
                     } else {
                         self.totals.behind_seconds += seconds;
                         let text = format!("behind for {time}; at worst, {cause}");
                         (Health::Behind, text, Some(*duration))
                     }
+                }
+                EventKind::Unreachable { duration, .. } => {
+                    self.totals.node_failure_count += 1;
+                    let address = group[0].location.as_ref().map_or("", |it| &it.address);
+                    let time = format_seconds(duration.as_secs_f64());
+                    (
+                        Health::Degraded,
+                        format!("node {address} failed to answer for {time}"),
+                        Some(*duration),
+                    )
                 }
                 EventKind::Disk { change, .. } => {
                     let (state, text) = describe_disk_change(change);
@@ -144,13 +154,35 @@ impl Timeline {
             let locations = group.iter().filter_map(|event| event.location.as_ref());
             let machines: BTreeSet<_> = locations.map(|location| &location.machine).collect();
             self.events.push(EventRow {
-                time: Timestamp(group[0].time),
+                time: Timestamp(
+                    group.iter().map(get_start_time).fold(group[0].time, SystemTime::min),
+                ),
                 state,
                 machines: machines.into_iter().cloned().collect(),
                 text: escape_controls(&text),
                 seconds: cost.map(|cost| cost.as_secs_f64()),
                 is_ongoing: group.iter().any(|event| event.is_ongoing),
             });
+        }
+    }
+
+    /// Stalls and suspensions that overlap count as one stall.
+    fn count_stalls(&mut self, events: &[Event]) {
+        let mut counted_until = None;
+        for event in events {
+            let duration = match event.kind {
+                EventKind::Delay { worst, duration, .. } if worst.severity == Severity::Stalled => {
+                    duration
+                }
+                EventKind::Fault { fault: ActorFault::Suspended { .. }, duration, .. } => duration,
+                _ => continue,
+            };
+            let overlap =
+                counted_until.and_then(|end: SystemTime| end.duration_since(event.time).ok());
+            self.totals.stall_count += u64::from(overlap.is_none());
+            self.totals.stalled_seconds +=
+                duration.saturating_sub(overlap.unwrap_or_default()).as_secs_f64();
+            counted_until = counted_until.max(event.time.checked_add(duration));
         }
     }
 
@@ -170,16 +202,14 @@ impl Timeline {
             let silence = member.silence.unwrap_or_default();
             let failure_time = match change {
                 MemberChange::Failed => {
-                    let time = event.time.checked_sub(silence).unwrap_or(event.time);
-                    failure_times.insert(&location.address, time)
+                    failure_times.insert(&location.address, get_start_time(event))
                 }
                 _ => failure_times.remove(&*location.address),
             };
             let absence = failure_time.and_then(|time| event.time.duration_since(time).ok());
             downtime =
                 downtime.max(member.downtime).max(absence.filter(|_| !change.is_departure()));
-            let is_failure = change == MemberChange::Failed || member.recovery.is_some();
-            failure_count += u64::from(is_failure);
+            failure_count += u64::from(change == MemberChange::Failed);
             // The shards were unavailable from the node's last answer, or for at least their recovery.
             let add_silence = |duration: Option<Duration>| Some(duration?.saturating_add(silence));
             recoveries.extend(member.recovery.map(|it| Recovery {
@@ -220,6 +250,12 @@ fn is_same_row(first: &Event, second: &Event) -> bool {
         Some((change, if change.is_departure() { table_version } else { join_version }))
     };
     get_key(first).is_some() && get_key(first) == get_key(second)
+}
+
+/// A failure starts with the node's last answer.
+fn get_start_time(event: &Event) -> SystemTime {
+    let silence = get_member(event).and_then(|member| member.silence).unwrap_or_default();
+    event.time.checked_sub(silence).unwrap_or(event.time)
 }
 
 fn get_member(event: &Event) -> Option<&MemberEvent> {

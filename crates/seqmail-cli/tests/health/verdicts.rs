@@ -55,10 +55,11 @@ pub fn history_outlasts_restarts_without_a_monitor() {
     let mut workspace = Workspace::new(3);
     start_ring(&workspace.create_cluster());
     workspace.nodes[1] = None;
-    let failure =
-        ["host1: node ", " failed; its ", " shards paused for ", "had standbys again after"];
+    let failure = ["host1: node ", " failed; its ", " shards paused for "];
     workspace.wait_for_events("--data-dir data0 --data-dir data2", &failure);
     workspace.wait_for_status("degraded", 4);
+    let events = String::from_utf8(workspace.run_command("events").stdout).unwrap();
+    assert!(!events.contains("standbys"), "two machines have no standby:\n{events}");
     workspace.start_node(1);
     let restart = ["host1: node ", " restarted after ", " down"];
     // Each node saves on its own schedule, and this disk is one that outlasts the test.

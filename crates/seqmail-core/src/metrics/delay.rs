@@ -14,6 +14,7 @@ pub struct Delay {
     pub duration: Duration,
     pub severity: Severity,
     /// The primary of the shard, actor, recipient or voter that `cause` names, if it has one.
+    /// For a commit that waits for a silent replica, it is that replica.
     pub node_id: Option<NodeId>,
 }
 
@@ -36,6 +37,8 @@ pub enum DelayCause {
     Timer { actor: ActorId },
     /// A client acknowledges nothing, while its backlog restricts its senders.
     Client { client: ActorId },
+    /// Periods of a declared step rate have had no step. The latest step took `turn_duration`.
+    Rate { actor: ActorId, turn_duration: Duration },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,21 +53,33 @@ pub enum Severity {
 
 impl Delay {
     /// The highest rank explains the others. Of stalls that is the likeliest origin, which among
-    /// voters owes the lowest sequence number. Of other delays it is the longest.
+    /// voters owes the lowest sequence number. Of other delays it is a missed step rate, at the
+    /// actor with the slowest step, and then the longest.
     pub fn get_rank(&self) -> impl Ord + use<> {
         let sequence = match self.cause {
             DelayCause::Vote { sequence, .. } => sequence,
             _ => 0,
         };
         let origin = Reverse((self.cause.get_index(), sequence));
-        (self.severity, (self.severity == Severity::Stalled).then_some(origin), self.duration)
+        let turn_duration = match self.cause {
+            DelayCause::Rate { turn_duration, .. } if self.severity > Severity::Normal => {
+                Some(turn_duration)
+            }
+            _ => None,
+        };
+        (
+            self.severity,
+            (self.severity == Severity::Stalled).then_some(origin),
+            turn_duration,
+            self.duration,
+        )
     }
 }
 
 impl DelayCause {
     /// A stall with an earlier cause leads to stalls with later ones.
-    pub const NAMES: [&str; 8] =
-        ["commit", "turn", "client", "outbox", "vote", "room", "mailbox", "timer"];
+    pub const NAMES: [&str; 9] =
+        ["commit", "turn", "client", "outbox", "vote", "room", "mailbox", "timer", "rate"];
 
     /// Returns the index in `NAMES`.
     pub fn get_index(self) -> usize {
@@ -77,6 +92,7 @@ impl DelayCause {
             Self::Room { .. } => 5,
             Self::Mailbox { .. } => 6,
             Self::Timer { .. } => 7,
+            Self::Rate { .. } => 8,
         }
     }
 
@@ -90,6 +106,7 @@ impl DelayCause {
             | Self::Outbox { recipient: actor }
             | Self::Vote { voter: actor, .. }
             | Self::Mailbox { actor }
+            | Self::Rate { actor, .. }
             | Self::Timer { actor } => Some(actor),
         }
     }
@@ -102,7 +119,14 @@ pub struct WorstDelays([Option<Delay>; DelayCause::NAMES.len()]);
 impl WorstDelays {
     pub fn insert(&mut self, delay: Delay) {
         let worst = &mut self.0[delay.cause.get_index()];
-        if worst.is_none_or(|worst| delay.get_rank() > worst.get_rank()) {
+        // The lowest late vote is the origin of the others, also before they are a stall.
+        let get_key = |delay: Delay| match delay.cause {
+            DelayCause::Vote { sequence, .. } if delay.severity > Severity::Normal => {
+                (delay.severity, Reverse(sequence), delay.get_rank())
+            }
+            _ => (delay.severity, Reverse(0), delay.get_rank()),
+        };
+        if worst.is_none_or(|worst| get_key(delay) > get_key(worst)) {
             *worst = Some(delay);
         }
     }

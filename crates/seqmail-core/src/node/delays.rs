@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use super::Node;
 use crate::config::Timeouts;
-use crate::id::NodeId;
+use crate::id::{NodeId, ShardId};
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use crate::placement::RunPhase;
+use crate::shard::{DelayContext, DownstreamProgress, Room};
+
+/// A node is normally evicted well within this multiple of `Timeouts::failure`.
+const UNREACHABLE_FACTOR: u32 = 4;
 
 impl Node {
     /// Returns `Counters::turn_count` without visiting any actor.
@@ -26,6 +30,7 @@ impl Node {
         else {
             return Vec::new();
         };
+        let Some(admission) = &self.admission else { return Vec::new() };
         let (now, timeouts) = (self.get_now(), &self.config.timeouts);
         // The time for which the run was stopped is no delay, except for a timer's schedule.
         let running_time = now.monotonic - self.run_changed_at;
@@ -36,24 +41,62 @@ impl Node {
             let severity = assess_delay(cause, duration, idle_time.min(running_time), timeouts);
             worst.insert(Delay { cause, duration, severity, node_id: None });
         };
+        let application = &*self.application;
+        let shards = (self.shards.iter())
+            .filter_map(|local| Some((local.host.as_deref()?, &local.replica.copy.log)));
+        let downstream = &DownstreamProgress::build(now.monotonic, shards, application);
         for local in self.shards.iter() {
             let Some(host) = &local.host else { continue };
-            host.visit_delays(now, &local.replica.copy.log, &mut add_delay);
+            let log = &local.replica.copy.log;
+            let room = Room::new(admission, &self.config.limits, local.id, log);
+            host.visit_delays(
+                DelayContext { now, room, application, downstream },
+                log,
+                &mut add_delay,
+            );
             if let Some(since) = local.replica.get_uncommitted_since() {
                 let duration = now.monotonic - since;
                 add_delay(DelayCause::Commit { shard: local.id }, duration, duration);
             }
         }
-        self.outbox.visit_delays(now.monotonic, timeouts.park_delay, &mut add_delay);
+        self.outbox.visit_delays(now.monotonic, timeouts.park_delay, application, &mut add_delay);
         let mut delays = worst.into_sorted();
         for delay in &mut delays {
-            let shard = match delay.cause {
-                DelayCause::Commit { shard } => Some(shard),
-                cause => cause.get_actor().map(|actor| table.shard_map.get_shard(actor)),
+            let find_primary =
+                |actor| table.get_assignment(table.shard_map.get_shard(actor))?.primary;
+            delay.node_id = match delay.cause {
+                DelayCause::Commit { shard } => self.find_commit_blocker(shard),
+                cause => cause.get_actor().and_then(find_primary),
             };
-            delay.node_id = shard.and_then(|shard| table.get_assignment(shard)?.primary);
         }
         delays
+    }
+
+    /// Returns the stall of this node's shards, if a pause of its process for `duration` is one.
+    pub fn assess_pause(&self, duration: Duration) -> Option<Delay> {
+        let local = self.shards.iter().find(|local| local.host.is_some())?;
+        let cause = DelayCause::Commit { shard: local.id };
+        let severity = assess_delay(cause, duration, duration, &self.config.timeouts);
+        let delay = Delay { cause, duration, severity, node_id: Some(self.config.node_id) };
+        (severity == Severity::Stalled && self.run.phase == RunPhase::Running).then_some(delay)
+    }
+
+    /// Iterates over the partners that have long been silent and are not evicted, as happens
+    /// without a controller quorum, each with the length of its silence.
+    pub fn iter_unreachable_partners(&self) -> impl Iterator<Item = (NodeId, Duration)> {
+        let members = self.tables.table.iter().flat_map(|table| &table.members);
+        let partners = members
+            .filter(|(id, member)| self.is_joined && member.is_up && self.links.is_partner(**id));
+        (partners.filter_map(|(id, _)| Some((*id, self.get_peer_silence(*id)?))))
+            .filter(|(_, silence)| *silence / UNREACHABLE_FACTOR >= self.config.timeouts.failure)
+    }
+
+    /// Returns a silent replica of `shard`, or else its primary.
+    fn find_commit_blocker(&self, shard: ShardId) -> Option<NodeId> {
+        let assignment = self.tables.table.as_ref()?.get_assignment(shard)?;
+        let is_silent =
+            |id: &NodeId| self.get_peer_silence(*id) > Some(self.config.timeouts.failure);
+        assignment.iter_replicas().find(is_silent).or(assignment.primary)
     }
 }
 

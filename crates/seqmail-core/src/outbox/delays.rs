@@ -6,6 +6,7 @@ use super::Outbox;
 use crate::id::CLIENT_GROUP;
 use crate::metrics::DelayCause;
 use crate::time::Instant;
+use crate::turn::Application;
 
 impl Outbox {
     /// Calls `visit` with the cause, the age and the time without progress of each queue's oldest
@@ -14,13 +15,16 @@ impl Outbox {
         &self,
         now: Instant,
         park_delay: Duration,
+        application: &Application,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
         let queued = self.iter_used_lanes();
         let queued = queued.filter_map(|lane| Some((lane.queue.front()?, now - lane.acked_at)));
-        // A client reads when it chooses to, and a held pair's votes are early.
+        // A client reads when it chooses to, and a held pair's votes are early. So may be a
+        // voter's input, and its own mailbox shows it if that is late.
         let held = (self.holds.queues.iter())
             .filter(|((_, hold), _)| hold.sender.is_none() && hold.recipient.group != CLIENT_GROUP)
+            .filter(|((_, hold), _)| !application.takes_step_input(hold.recipient.group))
             .filter_map(|(_, queue)| Some((queue.first()?, Duration::ZERO)));
         for (delivery, idle_time) in queued.chain(held) {
             let age = now - self.chunks.get_written_at(delivery.chunk);

@@ -4,44 +4,55 @@ use std::time::Duration;
 
 use super::inspection::iter_missing_pairs;
 use super::scheduler::TurnState;
-use super::{Cell, ShardHost};
+use super::steps::StepState;
+use super::{Cell, DownstreamProgress, Room, ShardHost};
 use crate::id::CLIENT_GROUP;
 use crate::image::{ActorImage, ShardLog};
 use crate::metrics::DelayCause;
 use crate::time::{Instant, Now};
+use crate::turn::{Application, Pacing};
 
-/// A step actor is overdue after this multiple of its recent time between steps, so that a model
-/// with slow steps seems neither stalled nor behind.
+/// A step actor is overdue after this multiple of its period, or else of its recent time between
+/// steps, so that a model with slow steps seems neither stalled nor behind.
 const OVERDUE_STEP_FACTOR: u32 = 3;
+
+#[derive(Clone, Copy)]
+pub(crate) struct DelayContext<'a> {
+    pub now: Now,
+    pub room: Room<'a>,
+    pub application: &'a Application,
+    pub downstream: &'a DownstreamProgress,
+}
 
 impl ShardHost {
     /// Calls `visit` with the cause, the duration and the time without progress of each delay.
     pub fn visit_delays(
         &self,
-        now: Now,
+        context: DelayContext<'_>,
         log: &ShardLog,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
         for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
             // A suspension is a fault, and a client reads when it chooses to.
             if cell.schedule.state != TurnState::Suspended && actor.id.group != CLIENT_GROUP {
-                self.visit_actor_delays(now, cell, actor, visit);
+                self.visit_actor_delays(context, cell, actor, visit);
             }
         }
         for (slot, since) in &self.flow.idle_clients {
             let (client, idle_time) =
-                (self.cells[*slot as usize].schedule.id, now.monotonic - *since);
+                (self.cells[*slot as usize].schedule.id, context.now.monotonic - *since);
             visit(DelayCause::Client { client }, idle_time, idle_time);
         }
     }
 
     fn visit_actor_delays(
         &self,
-        now: Now,
+        context: DelayContext<'_>,
         cell: &Cell,
         actor: &ActorImage,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
+        let DelayContext { now, application, downstream, .. } = context;
         let turn_age = Duration::from_micros(now.wall.saturating_sub(cell.schedule.started_at))
             .min(now.monotonic - self.started_at);
         let is_running = cell.schedule.state == TurnState::Running;
@@ -54,20 +65,36 @@ impl ShardHost {
             visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO);
         }
         let step = cell.step.as_deref();
-        let overdue_time = step.map_or(Duration::ZERO, |step| step.interval * OVERDUE_STEP_FACTOR);
-        if let Some(arrival_time) = self.find_oldest_arrival(cell, actor)
+        let overdue_time = step.map_or(Duration::ZERO, |step| get_overdue_time(step, actor));
+        let is_ahead = is_ahead_of_steps(context, cell, actor);
+        if (step.is_some() || !is_ahead)
+            && let Some(arrival_time) = self.find_oldest_arrival(now.monotonic, cell, actor)
             && let age = (now.monotonic - arrival_time).saturating_sub(running_time)
             && age > overdue_time
         {
             visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
         }
+        if let Some(step) = step.filter(|_| !actor.voters.is_empty())
+            && let period @ 1.. = actor.get_step_period()
+        {
+            let next_start = if is_running { cell.schedule.started_at } else { now.wall };
+            let wait_time = self.get_wait_time(now.monotonic, step);
+            // A step may start at the end of its period, and the next at the end of the following one.
+            let overrun = running_time.saturating_sub(Duration::from_micros(period) * 2);
+            let lost_time = step.rate_lag.get_lost_time(next_start, period, wait_time) + overrun;
+            let turn_duration = step.rate_lag.turn_duration.max(running_time);
+            visit(DelayCause::Rate { actor: actor.id, turn_duration }, lost_time, Duration::ZERO);
+        }
         if is_running {
             let idle_time = if turn_age > overdue_time { turn_age } else { Duration::ZERO };
             visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time);
         } else if cell.schedule.is_waiting_for_room {
-            visit(DelayCause::Room { actor: actor.id }, turn_age, Duration::ZERO);
+            if !is_ahead {
+                visit(DelayCause::Room { actor: actor.id }, turn_age, Duration::ZERO);
+            }
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)
+            && let wait_time = downstream.limit_wait_time(actor, wait_time, application)
             && wait_time > overdue_time
             && let Some(index) =
                 iter_missing_pairs(actor).min_by_key(|index| actor.inbound.get_count(*index))
@@ -78,13 +105,46 @@ impl ShardHost {
         }
     }
 
-    /// Votes for an actor without voters wait for no step, and are not late.
-    fn find_oldest_arrival(&self, cell: &Cell, actor: &ActorImage) -> Option<Instant> {
-        let step = cell.step.as_deref();
-        if step.is_some_and(|step| actor.voters.is_empty() && !step.has_ordinary_message()) {
-            return None;
-        }
-        let envelope = cell.mailbox.envelopes.get(cell.mailbox.handled_count as usize)?;
-        Some(self.inbox.sections[envelope.section as usize].received_at)
+    /// A vote is late only if the steps have no declared rate, and fall ever further behind it.
+    fn find_oldest_arrival(
+        &self,
+        now: Instant,
+        cell: &Cell,
+        actor: &ActorImage,
+    ) -> Option<Instant> {
+        let has_late_votes = |step: &StepState| {
+            !actor.voters.is_empty()
+                && actor.get_step_period() == 0
+                && !step.is_waiting_for_room
+                && step.backlog_trend.is_growing(now)
+        };
+        let mut unhandled = cell.mailbox.envelopes.iter().skip(cell.mailbox.handled_count as usize);
+        let envelope = match cell.step.as_deref().filter(|step| !has_late_votes(step)) {
+            Some(step) if !step.has_ordinary_message() => None,
+            Some(step) => unhandled.find(|envelope| !step.is_vote(envelope.pair_index, actor)),
+            None => unhandled.next(),
+        };
+        Some(self.inbox.sections[envelope?.section as usize].received_at)
     }
+}
+
+pub(super) fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration {
+    match actor.get_step_period() {
+        0 => step.interval * OVERDUE_STEP_FACTOR,
+        period => Duration::from_micros(period) * OVERDUE_STEP_FACTOR,
+    }
+}
+
+/// Whether the actor's step or messages are held back only because their sends would be input for
+/// later steps. If those steps are slow, their own actors report it.
+fn is_ahead_of_steps(context: DelayContext<'_>, cell: &Cell, actor: &ActorImage) -> bool {
+    let blocker = match &cell.step {
+        _ if cell.schedule.has_blocked_messages => context.room.find_relay_blocker(actor, cell),
+        Some(step) if step.is_waiting_for_room => {
+            context.room.find_blocker(actor, Pacing::AllRecipients)
+        }
+        _ => return cell.is_relay(),
+    };
+    let is_voter = cell.step.is_some() || cell.is_relay();
+    blocker.map_or(is_voter, |blocker| context.application.takes_step_input(blocker.group))
 }

@@ -10,6 +10,7 @@ mod cut;
 mod delays;
 mod delivery;
 mod delivery_batch;
+mod downstream_progress;
 mod drain_rate;
 mod failures;
 mod flow;
@@ -26,6 +27,7 @@ mod scheduler;
 mod slow_batches;
 mod stale_votes;
 mod step_cohorts;
+mod step_lag;
 mod step_rate;
 mod steps;
 mod suspension;
@@ -40,6 +42,8 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::delays::DelayContext;
+pub(crate) use self::downstream_progress::DownstreamProgress;
 pub(crate) use self::pacing::Room;
 pub(crate) use self::requests::NameOwner;
 pub(crate) use self::step_cohorts::CohortId;

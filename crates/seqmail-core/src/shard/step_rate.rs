@@ -4,7 +4,6 @@
 //! agreeing on anything. A period without a step is lost: see `journal/step-rate.md`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use super::ShardHost;
 use crate::image::{ShardLog, Slot};
@@ -31,7 +30,6 @@ impl ShardHost {
         let step = cell.step.as_mut().expect("only a step actor has a step period");
         let due = (cell.schedule.started_at / period + 1).saturating_mul(period);
         step.deferred_until = Some(due);
-        step.interval = step.interval.max(Duration::from_micros(period));
         self.rate_waiters.entry((due, period)).or_default().push(slot);
     }
 

@@ -12,6 +12,7 @@ use smallvec::SmallVec;
 use self::vote_search::VoteSearch;
 use super::mailbox::Mailbox;
 use super::stale_votes::VoteScan;
+use super::step_lag::{BacklogTrend, RateLag};
 use crate::config::PAIR_ALLOWANCE;
 use crate::format::message::Message;
 use crate::id::GroupId;
@@ -46,6 +47,8 @@ pub(super) struct StepState {
     pub waiting_since: Instant,
     /// The longest recent time between steps.
     pub interval: Duration,
+    pub rate_lag: RateLag,
+    pub backlog_trend: BacklogTrend,
     /// The mailbox indexes of the running turn's messages, in the order of the turn.
     pub selection: SmallVec<[u32; 32]>,
 }
@@ -65,6 +68,8 @@ impl StepState {
             deferred_until: None,
             waiting_since: Instant::default(),
             interval: Duration::ZERO,
+            rate_lag: RateLag::default(),
+            backlog_trend: BacklogTrend::default(),
             selection: SmallVec::new(),
         }
     }
@@ -206,7 +211,7 @@ impl StepState {
         mailbox.mark_handled(&self.selection);
     }
 
-    fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
+    pub fn is_vote(&self, pair_index: u32, actor: &ActorImage) -> bool {
         self.is_voter_group(actor.inbound.get_peer(pair_index as usize).group)
     }
 

@@ -234,6 +234,11 @@ impl ShardHost {
             match &mut cell.step {
                 None => cell.mailbox.handled_count += turn.handled_count as u32,
                 Some(step) => {
+                    if turn.is_step {
+                        let (actor, started_at) =
+                            (&log.image.actors[slot as usize], cell.schedule.started_at);
+                        step.record_lag(now, started_at, &cell.mailbox, actor);
+                    }
                     step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox);
                     if turn.is_step || turn.context.voters.is_some() {
                         step.restart_wait(now.monotonic, self.started_at, turn.is_step);

@@ -85,6 +85,12 @@ pub struct Application {
 }
 
 impl Application {
+    /// Whether the actors of `group` are step actors, or can vote for some.
+    pub(crate) fn takes_step_input(&self, group: GroupId) -> bool {
+        !self.get_voter_groups(group).is_empty()
+            || self.groups.values().any(|other| other.voter_groups.contains(&group))
+    }
+
     /// Returns no groups unless the actors of `group` are step actors.
     pub fn get_voter_groups(&self, group: GroupId) -> &[GroupId] {
         self.groups.get(&group).map_or(&[], |group| &group.voter_groups)

@@ -2,7 +2,7 @@
 
 use seqmail_core::id::ShardId;
 use seqmail_core::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity};
-use seqmail_sim::{Fault, Reaction, World, assert_scenario};
+use seqmail_sim::{Fault, Reaction, Violation, World, WorldConfig, assert_scenario};
 
 use crate::steps::{build_graph, get_vertex};
 use crate::support::*;
@@ -194,8 +194,9 @@ fn a_model_that_falls_behind_its_clock_is_behind() {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
         // Voter 1 is the clock. The actor's own vote is always fresh.
-        config.workload.step_graph = build_graph(&[&[0, 1], &[]], 60);
+        config.workload.step_graph = build_graph(&[&[0, 1], &[]], 400);
         config.workload.step_graph.vertices[0].step_time = millis(200);
+        config.workload.step_graph.vertices[1].step_time = millis(20);
         config
     };
     assert_scenario(build_config, |world| {
@@ -208,6 +209,94 @@ fn a_model_that_falls_behind_its_clock_is_behind() {
         assert!(delay.duration > seconds(5), "{delay:?}");
         world.check_convergence()
     });
+}
+
+fn assert_no_late_delay(world: &mut World, second_count: u64) -> Result<(), Violation> {
+    let step_count = sum_counters(world).step_count;
+    for _ in 0..second_count * 3 {
+        world.run_for(millis(333))?;
+        assert_eq!(list_late_delays(world), []);
+    }
+    assert!(sum_counters(world).step_count > step_count);
+    Ok(())
+}
+
+/// Each actor votes only for the next one, at two steps a second.
+fn build_rated_ring(seed: u64) -> WorldConfig {
+    let mut config = build_five_machines(seed);
+    config.workload.step_graph = build_graph(&[&[5], &[0], &[1], &[2], &[3], &[4]], 80);
+    config.workload.step_graph.step_period = millis(500);
+    config
+}
+
+#[test]
+fn model_below_its_step_rate_stays_behind_and_names_its_slowest_actor() {
+    assert_scenario(build_rated_ring, |world| {
+        world.create_cluster()?;
+        let slow_actor = get_vertex(world, 2);
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        assert_no_late_delay(world, 2)?;
+        world.inject(Fault::SlowActor(slow_actor, seconds(4)))?;
+        world.run_for(seconds(3))?;
+        for elapsed_seconds in 4..40 {
+            world.run_for(seconds(1))?;
+            let worst = list_late_delays(world).into_iter().max_by_key(Delay::get_rank).unwrap();
+            assert!(
+                matches!(worst.cause, DelayCause::Rate { actor, .. } if actor == slow_actor),
+                "{worst:?}"
+            );
+            assert!(
+                worst.duration.abs_diff(seconds(elapsed_seconds) * 7 / 8) < seconds(2),
+                "{worst:?}"
+            );
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn each_hang_is_a_stall_and_the_early_votes_that_it_leaves_are_not_late() {
+    assert_scenario(build_rated_ring, |world| {
+        world.create_cluster()?;
+        let actor = get_vertex(world, 2);
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        let fault = Fault::SlowActor(actor, seconds(12));
+        world.inject(fault.clone())?;
+        for duration in [millis(11_500), seconds(12)] {
+            world.run_for(duration)?;
+            let worst = list_late_delays(world).into_iter().max_by_key(Delay::get_rank).unwrap();
+            assert_eq!(
+                (worst.cause, worst.severity),
+                (DelayCause::Turn { actor }, Severity::Stalled)
+            );
+        }
+        world.lift(&fault)?;
+        world.run_for(seconds(5))?;
+        assert_no_late_delay(world, 15)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn votes_that_were_sent_ahead_are_not_late() {
+    for (step_period, step_time) in [(millis(200), millis(0)), (millis(0), millis(200))] {
+        let build_config = |seed| {
+            let mut config = build_five_machines(seed);
+            config.workload.step_graph = build_graph(&[&[0, 1], &[]], 100);
+            config.workload.step_graph.step_period = step_period;
+            config.workload.step_graph.vertices[0].step_time = step_time;
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            world.start_steps();
+            world.run_for(seconds(3))?;
+            assert_no_late_delay(world, 15)?;
+            world.check_convergence()
+        });
+    }
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Turns samples of a node's delays and faults into events that have a duration.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 use std::time::{Duration, Instant};
 
-use super::history::EPISODE_GAP;
+use super::history::{EPISODE_GAP, is_worse_delay};
 use super::log::{EventId, EventLog};
 use super::recorder::Timestamp;
-use super::{Event, EventKind, Location};
+use super::{Event, EventKind, Location, Membership};
 use crate::metrics::{Delay, DelayCause, Severity};
 use crate::{ActorFault, ActorId, summarize_error};
 
@@ -18,6 +19,8 @@ pub(super) struct Episodes {
     /// The latest of each severity.
     delays: BTreeMap<Severity, Episode>,
     faults: BTreeMap<ActorId, Episode>,
+    unreachable: BTreeMap<Membership, Episode>,
+    observer: Option<Membership>,
     previous_sample_at: Option<Instant>,
 }
 
@@ -28,6 +31,40 @@ struct Episode {
 }
 
 impl Episodes {
+    /// Ends the episodes of an earlier membership.
+    pub fn set_observer(&mut self, observer: Option<Membership>, log: &mut EventLog) {
+        if mem::replace(&mut self.observer, observer) != observer {
+            let delays = mem::take(&mut self.delays).into_values();
+            for episode in delays.chain(mem::take(&mut self.unreachable).into_values()) {
+                log.update_event(episode.id, |event| event.is_ongoing = false);
+            }
+        }
+    }
+
+    /// `partners` are all that are unreachable now, each with the length of its silence.
+    pub fn record_unreachable(
+        &mut self,
+        now: Timestamp,
+        partners: Vec<(Membership, Location, Duration)>,
+        log: &mut EventLog,
+    ) {
+        self.unreachable.retain(|node, episode| {
+            let is_ongoing = partners.iter().any(|(partner, ..)| partner == node);
+            log.update_event(episode.id, |event| {
+                let EventKind::Unreachable { duration, .. } = &mut event.kind else { return };
+                (*duration, event.is_ongoing) = (now.monotonic - episode.started_at, is_ongoing);
+            });
+            is_ongoing
+        });
+        let Some(observer) = self.observer else { return };
+        for (node, location, duration) in partners {
+            let kind = EventKind::Unreachable { node, duration, observer };
+            self.unreachable
+                .entry(node)
+                .or_insert_with(|| Episode::start(now, duration, Some(location), kind, log));
+        }
+    }
+
     /// `sample` is the node's delay of the highest rank, with the location of its `node_id`.
     pub fn record_delay(
         &mut self,
@@ -45,22 +82,25 @@ impl Episodes {
         }
         let Some((delay, location)) = sample else { return };
         let age = match delay.cause {
-            // A timer can be overdue from before the run was restored.
-            DelayCause::Timer { .. } => delay.duration.min(sample_interval),
+            // A timer can be overdue from before the run was restored, and lost periods
+            // are a sum.
+            DelayCause::Timer { .. } | DelayCause::Rate { .. } => {
+                delay.duration.min(sample_interval)
+            }
             _ => delay.duration,
         };
         let is_continued =
             |episode: &&mut Episode| now.monotonic - episode.observed_at <= age + EPISODE_GAP;
         let Some(episode) = self.delays.get_mut(&delay.severity).filter(is_continued) else {
-            let kind = EventKind::Delay { worst: delay, duration: age };
+            let kind = EventKind::Delay { worst: delay, duration: age, observer: self.observer };
             self.delays.insert(delay.severity, Episode::start(now, age, location, kind, log));
             return;
         };
         episode.observed_at = now.monotonic;
         log.update_event(episode.id, |event| {
-            let EventKind::Delay { worst, duration } = &mut event.kind else { return };
+            let EventKind::Delay { worst, duration, .. } = &mut event.kind else { return };
             (*duration, event.is_ongoing) = (now.monotonic - episode.started_at, true);
-            if delay.get_rank() > worst.get_rank() {
+            if is_worse_delay(&delay, worst) {
                 (*worst, event.location) = (delay, location);
             }
         });

@@ -10,9 +10,9 @@ use std::{io, mem};
 use serde::{Deserialize, Serialize};
 
 use super::log::{EventCursor, EventUpdate, encode_history, read_history};
-use super::{DiskChange, Event, EventKind, Location, MemberEvent, Recovery};
+use super::{DiskChange, Event, EventKind, Location, MemberEvent, Membership, Recovery};
 use crate::NodeId;
-use crate::metrics::Severity;
+use crate::metrics::{Delay, DelayCause, Severity};
 
 /// Beyond it the oldest events are dropped.
 pub(super) const MAX_EVENT_COUNT: usize = 5000;
@@ -105,6 +105,10 @@ impl EventHistory {
                 Some(Entry::Occupied(entry)) => merge_event(entry.into_mut(), event),
             }
         }
+        episodes.retain(|episode| !is_seen_by_evicted_node(episode, &keyed));
+        let is_unreachable =
+            |event: &mut Event| matches!(event.kind, EventKind::Unreachable { .. });
+        self.events = merge_unreachable_periods(episodes.extract_if(.., is_unreachable));
         self.events.extend(keyed.into_values().chain(merge_episodes(episodes)));
         self.events.sort_by_key(|event| event.time);
         self.dropped_time = self.dropped_time.max(limit_events(&mut self.events, |event| event));
@@ -150,7 +154,7 @@ fn get_key(event: &Event) -> Option<EventKey> {
             DiskChange::LostWrites { incarnation } => EventKey::LostWrites { incarnation },
             DiskChange::Diverged(_) => EventKey::Diverged { node_id },
         },
-        EventKind::Delay { .. } => return None,
+        EventKind::Delay { .. } | EventKind::Unreachable { .. } => return None,
     })
 }
 
@@ -197,7 +201,9 @@ fn merge_recoveries(first: Option<Recovery>, second: Option<Recovery>) -> Option
 fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
     let (mut behind, mut stalled) = (Vec::<Event>::new(), Vec::new());
     for episode in episodes {
-        let EventKind::Delay { worst: delay, .. } = episode.kind else { continue };
+        let EventKind::Delay { worst: delay, observer: other_observer, .. } = episode.kind else {
+            continue;
+        };
         let merged = if delay.severity == Severity::Stalled { &mut stalled } else { &mut behind };
         let gap =
             |last: &Event| episode.time.duration_since(get_end_time(last)).unwrap_or_default();
@@ -205,11 +211,12 @@ fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
             merged.push(episode);
             continue;
         };
-        if let EventKind::Delay { worst, duration } = &mut last.kind {
+        if let EventKind::Delay { worst, duration, observer } = &mut last.kind {
             let total = get_end_time(&episode).duration_since(last.time).unwrap_or_default();
             *duration = total.max(*duration);
             last.is_ongoing |= episode.is_ongoing;
-            if delay.get_rank() > worst.get_rank() {
+            observer.take_if(|observer| Some(*observer) != other_observer);
+            if is_worse_delay(&delay, worst) {
                 (*worst, last.location) = (delay, episode.location);
             }
         }
@@ -223,7 +230,56 @@ fn merge_episodes(episodes: Vec<Event>) -> Vec<Event> {
     behind
 }
 
+/// Of two samples of a missed step rate, a period keeps the greater loss, and not the slower turn.
+pub(super) fn is_worse_delay(delay: &Delay, other: &Delay) -> bool {
+    match (delay.cause, other.cause) {
+        (DelayCause::Rate { .. }, DelayCause::Rate { .. }) if delay.duration != other.duration => {
+            delay.duration > other.duration
+        }
+        _ => delay.get_rank() > other.get_rank(),
+    }
+}
+
+/// A node that is paused or cut off sees a stall and silent partners, while the others take over
+/// its shards and run on. Its failure event has the real cost.
+fn is_seen_by_evicted_node(episode: &Event, events: &BTreeMap<EventKey, Event>) -> bool {
+    let (EventKind::Delay { observer: Some(observer), .. }
+    | EventKind::Unreachable { observer, .. }) = episode.kind
+    else {
+        return false;
+    };
+    let Membership { node_id, join_version } = observer;
+    let departure = events.get(&EventKey::Member { node_id, join_version, is_departure: true });
+    let Some(Event { time, kind: EventKind::Member(member), .. }) = departure else { return false };
+    let lead = time.duration_since(episode.time).unwrap_or_default();
+    lead.saturating_sub(member.silence.unwrap_or_default()) <= EPISODE_GAP
+        && get_end_time(episode) >= *time
+}
+
+/// Joins the overlapping periods of each node. `events` are sorted by time.
+fn merge_unreachable_periods(events: impl Iterator<Item = Event>) -> Vec<Event> {
+    let mut periods = BTreeMap::<_, Vec<Event>>::new();
+    for event in events {
+        let EventKind::Unreachable { node, .. } = event.kind else { continue };
+        let merged = periods.entry(node).or_default();
+        match merged.last_mut().filter(|last| event.time <= get_end_time(last)) {
+            Some(Event {
+                time, kind: EventKind::Unreachable { duration, .. }, is_ongoing, ..
+            }) => {
+                *duration =
+                    get_end_time(&event).duration_since(*time).unwrap_or_default().max(*duration);
+                *is_ongoing |= event.is_ongoing;
+            }
+            _ => merged.push(event),
+        }
+    }
+    periods.into_values().flatten().collect()
+}
+
 fn get_end_time(event: &Event) -> SystemTime {
-    let EventKind::Delay { duration, .. } = event.kind else { return event.time };
+    let (EventKind::Delay { duration, .. } | EventKind::Unreachable { duration, .. }) = event.kind
+    else {
+        return event.time;
+    };
     event.time.checked_add(duration).unwrap_or(event.time)
 }

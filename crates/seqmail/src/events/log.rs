@@ -12,7 +12,8 @@ use super::{Event, EventHistory};
 use crate::data_directory::{PathContext, write_atomically};
 
 pub(super) const FILE_NAME: &str = "events.json";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 only adds to version 1.
+const FORMAT_VERSION: u32 = 2;
 
 pub(crate) struct EventLog {
     start_time: Option<SystemTime>,
@@ -124,9 +125,9 @@ pub(super) fn read_history(data_directory: &Path) -> io::Result<EventHistory> {
         // The version comes first, because another version may have other keys.
         let HistoryFile::<serde::de::IgnoredAny> { format_version, .. } =
             serde_json::from_slice(&bytes)?;
-        if format_version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&format_version) {
             let message = format!(
-                "format_version is {format_version}, but this program reads version {FORMAT_VERSION}"
+                "format_version is {format_version}, but this program reads versions 1 to {FORMAT_VERSION}"
             );
             return Err(io::Error::new(ErrorKind::InvalidData, message));
         }

@@ -54,6 +54,8 @@ pub enum EventKind {
     Delay {
         worst: Delay,
         duration: Duration,
+        /// `None` in a file of version 1.
+        observer: Option<Membership>,
     },
     /// `node_fault_count` is the most faults that the node had meanwhile, of which it records a few.
     Fault {
@@ -65,6 +67,19 @@ pub enum EventKind {
         node_id: NodeId,
         change: DiskChange,
     },
+    /// A period in which `node` did not answer a partner, and was not evicted.
+    Unreachable {
+        node: Membership,
+        duration: Duration,
+        observer: Membership,
+    },
+}
+
+/// A node, from one admission until its eviction or restart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Membership {
+    pub node_id: NodeId,
+    pub join_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -116,7 +131,8 @@ pub struct Recovery {
     pub shard_count: u64,
     /// Until all of them committed again.
     pub outage: Option<Duration>,
-    /// Until each shard with a replica on the node had all the replicas that the machines allow.
+    /// Until each shard with a replica on the node had a standby again. It stays `None` if too few
+    /// machines remain for that.
     pub repair_time: Option<Duration>,
 }
 

@@ -144,6 +144,7 @@ impl Recorder {
                 continue;
             }
             let Some(sample) = poll(&mut sampler) else { return self.save_log() };
+            sampler.due_at = Some(Instant::now() + SAVE_INTERVAL);
             if let Some(sample) = sample {
                 is_joined = sample.status.is_joined;
                 self.record_sample(sample);
@@ -169,10 +170,14 @@ impl Recorder {
         }
     }
 
-    fn record_sample(&mut self, Sample { status, worst_delay }: Sample) {
+    fn record_sample(&mut self, sample: Sample) {
+        let Sample { status, worst_delay, membership, unreachable_partners } = sample;
         let (now, mut log) = (Timestamp::now(), lock_log(&self.log));
         let faults: Vec<_> = status.shards.iter().flat_map(|shard| &shard.faults).collect();
+        // A delay began before this sample, so it belongs to the previous sample's membership.
         self.episodes.record_delay(now, worst_delay, &mut log);
+        self.episodes.set_observer(membership, &mut log);
+        self.episodes.record_unreachable(now, unreachable_partners, &mut log);
         self.episodes.record_faults(now, &faults, &self.location, &mut log);
         if status.has_lost_writes && !mem::replace(&mut self.has_recorded_lost_writes, true) {
             let change = DiskChange::LostWrites { incarnation: status.incarnation.0 };

@@ -33,6 +33,8 @@ struct OpenRecovery {
     /// Indexes of the shards that have not committed since, and of those that still lack a replica.
     interrupted: Vec<usize>,
     damaged: Vec<usize>,
+    /// Whether a shard was left without a standby, for lack of a third machine.
+    lacks_standby: bool,
 }
 
 impl TableChanges {
@@ -99,8 +101,9 @@ impl TableChanges {
                 None => MemberChange::Added,
             };
             let event = self.build_event(change, node_id, member, view);
-            // A node that restarts quickly, or with the whole cluster, is never evicted.
-            if old.is_up(node_id) && member.is_up {
+            // A node that restarts quickly, or with the whole cluster, is never evicted. The nodes
+            // of a stopped run are meant to exit.
+            if old.is_up(node_id) && member.is_up && old.run.phase != RunPhase::Stopped {
                 self.add_interruption(event, old, view, log);
             } else {
                 log.add_event(event);
@@ -161,7 +164,13 @@ impl TableChanges {
         *recovery =
             event.is_ongoing.then_some(Recovery { shard_count, outage: None, repair_time: None });
         let (id, started_at) = (log.add_event(event), view.time.monotonic);
-        self.recoveries.push(OpenRecovery { id, started_at, interrupted, damaged });
+        self.recoveries.push(OpenRecovery {
+            id,
+            started_at,
+            interrupted,
+            damaged,
+            lacks_standby: false,
+        });
     }
 }
 
@@ -172,14 +181,19 @@ impl OpenRecovery {
         self.interrupted.retain(|index| {
             matches!(get_health(index), Some(ShardHealth::Stopped | ShardHealth::Recovering))
         });
-        self.damaged.retain(|index| get_health(index) != Some(ShardHealth::Redundant));
+        for index in
+            self.damaged.extract_if(.., |index| get_health(index) == Some(ShardHealth::Redundant))
+        {
+            self.lacks_standby |= table.assignments[index].standby.is_none();
+        }
         let elapsed: Duration = now.monotonic - self.started_at;
         log.update_event(self.id, |event| {
             if let EventKind::Member(MemberEvent { recovery: Some(recovery), .. }) = &mut event.kind
             {
                 recovery.outage =
                     recovery.outage.or(self.interrupted.is_empty().then_some(elapsed));
-                recovery.repair_time = self.damaged.is_empty().then_some(elapsed);
+                recovery.repair_time =
+                    (self.damaged.is_empty() && !self.lacks_standby).then_some(elapsed);
             }
             event.is_ongoing = !self.damaged.is_empty();
         });

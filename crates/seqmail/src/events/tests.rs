@@ -99,7 +99,7 @@ fn a_stall_that_many_nodes_observe_is_one_event_with_its_origin() {
         poll_observers(&mut history, &[&far, &near]);
     }
     let worst = build_delay(Severity::Stalled, 812, 40);
-    let kind = EventKind::Delay { worst, duration: Duration::from_secs(40) };
+    let kind = EventKind::Delay { worst, duration: Duration::from_secs(40), observer: None };
     let mut expected = Event { time: to_time(100), location: None, kind, is_ongoing: true };
     poll_observers(&mut history, &[&far, &near]);
     assert_eq!(history.get_events(), [expected.clone()]);
@@ -207,8 +207,35 @@ fn a_saved_history_is_read_back_and_another_version_is_refused() {
     history.end_events();
     assert_eq!(EventHistory::load(directory.path()).unwrap().get_events(), history.get_events());
 
-    std::fs::write(directory.path().join(FILE_NAME), r#"{"format_version":2,"history":0}"#)
+    std::fs::write(directory.path().join(FILE_NAME), r#"{"format_version":3,"history":0}"#)
         .unwrap();
     let error = EventHistory::load(directory.path()).unwrap_err().to_string();
-    assert!(error.contains("format_version is 2"), "{error}");
+    assert!(error.contains("format_version is 3"), "{error}");
+}
+
+#[test]
+fn history_of_version_1_is_read() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join(FILE_NAME), include_str!("version_1.json")).unwrap();
+    let history = EventHistory::load(directory.path()).unwrap();
+    let kinds: Vec<_> = history.get_events().iter().map(|event| &event.kind).collect();
+    assert!(kinds.iter().any(|kind| matches!(kind, EventKind::Member(_))));
+    assert!(kinds.iter().any(|kind| matches!(kind, EventKind::Delay { observer: None, .. })));
+}
+
+#[test]
+fn stall_that_only_an_evicted_node_saw_is_dropped() {
+    // An eviction at the end of the pause means that the whole cluster was paused.
+    for (evicted_at, expected_count) in [(101, 1), (119, 2)] {
+        let (mut paused, mut leader, mut table) = (Observer::new(), Observer::new(), build_table());
+        let (node_id, join_version) = (NodeId(3), table.members[&NodeId(3)].join_version);
+        paused.episodes.set_observer(Some(Membership { node_id, join_version }), &mut paused.log);
+        paused.observe_delay(120, Some(build_delay(Severity::Stalled, 1, 20)));
+        leader.observe_table(0, &table);
+        table.members.get_mut(&node_id).unwrap().is_up = false;
+        leader.observe_table(evicted_at, &table);
+        let mut history = EventHistory::default();
+        poll_observers(&mut history, &[&paused, &leader]);
+        assert_eq!(history.get_events().len(), expected_count, "{history:#?}");
+    }
 }

@@ -27,6 +27,7 @@ const DELAY_CAUSES = {
   vote: "missing vote",
   mailbox: "oldest message",
   timer: "overdue timer",
+  rate: "lost against the step rate",
 };
 
 const CHARTS = [

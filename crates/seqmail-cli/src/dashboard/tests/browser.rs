@@ -70,6 +70,24 @@ impl Browser {
         self.list_texts(selector).join("\n")
     }
 
+    pub fn set_viewport_width(&self, width: u32) {
+        let params =
+            json!({ "width": width, "height": 800, "deviceScaleFactor": 1, "mobile": false });
+        self.post(
+            "/goog/cdp/execute",
+            json!({ "cmd": "Emulation.setDeviceMetricsOverride", "params": params }),
+        );
+    }
+
+    /// Returns the text of each match of `selector` that extends past its scrolling container.
+    pub fn list_clipped_texts(&self, selector: &str) -> Value {
+        let script = "const getRight = (element) => element.getBoundingClientRect().right;
+            return [...document.querySelectorAll(arguments[0])]
+                .filter((element) => getRight(element) > getRight(element.closest('.scroll')) + 1)
+                .map((element) => element.innerText)";
+        self.post("/execute/sync", json!({ "script": script, "args": [selector] }))
+    }
+
     pub fn click(&self, selector: &str) {
         self.post(&format!("{}/click", self.find_element(selector)), json!({}));
     }

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use seqmail::events::{Event, EventKind, Location, MemberChange, MemberEvent, Recovery};
-use seqmail::metrics::{Delay, DelayCause, Severity};
+use seqmail::metrics::{Delay, DelayCause, MissingVote, Severity};
 use seqmail::{ActorId, App, NodeId};
 use serde_json::json;
 
@@ -92,6 +92,14 @@ fn two_hundred_nodes_with_six_hours_of_failures_fit_one_page() {
     let (duration, node_id) = (Duration::from_secs(21), Some(NodeId(151)));
     fixture.get_node(150).metrics.delays =
         vec![Delay { cause, duration, severity: Severity::Behind, node_id }];
+    let voter = ActorId { group: 1, key: u64::MAX };
+    fixture.get_node(150).metrics.missing_votes = vec![MissingVote {
+        voter,
+        sequence: 100_000,
+        waiter_count: 25,
+        waiter: voter,
+        wait_time: duration,
+    }];
     let mut dashboard = TestDashboard::start(&App::new("fixture", 1), fixture.build_cluster());
     let mut poll = build_poll(fixture.build_cluster());
     let start_time = poll.time - Duration::from_secs(6 * 3600);
@@ -105,7 +113,11 @@ fn two_hundred_nodes_with_six_hours_of_failures_fit_one_page() {
             table_version: index,
             downtime: None,
             silence: Some(Duration::from_secs(1)),
-            recovery: Some(Recovery { shard_count: 16, outage: Some(duration), repair_time: None }),
+            recovery: Some(Recovery {
+                shard_count: 16,
+                outage: Some(duration),
+                repair_time: Some(duration * 2),
+            }),
         }),
         is_ongoing: false,
     };
@@ -130,9 +142,16 @@ fn two_hundred_nodes_with_six_hours_of_failures_fit_one_page() {
     assert_eq!(rows.len(), 720);
     assert_contains(
         &rows[719],
-        &["6.0 h ago", "host0<img src=x", "its 16 shards paused for 22.0 s"],
+        &[
+            "6.0 h ago",
+            "host0<img src=x",
+            "its 16 shards paused for 22.0 s, and had standbys again after 43.0 s",
+        ],
     );
     assert!(browser.list_texts("img").is_empty());
+    browser.set_viewport_width(390);
+    assert_contains(&browser.get_text("#blocking-voters"), &["21 s"]);
+    assert_eq!(browser.list_clipped_texts("#events td, #lists td"), json!([]));
     assert_eq!(browser.take_errors(), json!([]));
 }
 

@@ -1,0 +1,74 @@
+//! When each node failed. The table shows a failure only once the controller has a quorum, which
+//! after the loss of most nodes is when they return.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use seqmail::events::{Event, EventKind, MemberChange, MemberEvent};
+
+/// A node records that it runs once a second, so its downtime can be too long by about that.
+const DOWNTIME_TOLERANCE: Duration = Duration::from_secs(2);
+
+/// Returns `events` with one event for each failure: `Failed` with the whole `silence` if the table
+/// has shown it, and `Unreachable` otherwise.
+pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
+    let (mut failures, mut others) = (Vec::<Event>::new(), Vec::new());
+    let mut unreachable = BTreeMap::new();
+    // The index in `failures` of each node that has not returned.
+    let mut absent_nodes = BTreeMap::new();
+    for mut event in events.iter().cloned() {
+        let member = match &mut event.kind {
+            EventKind::Member(member) => member,
+            &mut EventKind::Unreachable { node, duration, .. } => {
+                let earlier = unreachable.insert(node.node_id, (event, duration));
+                others.extend(earlier.map(|(event, _)| event));
+                continue;
+            }
+            _ => {
+                others.push(event);
+                continue;
+            }
+        };
+        let MemberEvent { change, node_id, downtime, .. } = *member;
+        if change == MemberChange::Failed || member.recovery.is_some() {
+            let failed =
+                MemberEvent { change: MemberChange::Failed, downtime: None, ..member.clone() };
+            member.recovery = None;
+            let mut failure = Event { kind: EventKind::Member(failed), ..event.clone() };
+            event.is_ongoing = false;
+            if let Some((period, duration)) = unreachable.remove(&node_id) {
+                let silence = event.time.duration_since(period.time).unwrap_or_default();
+                // A restarted node answers before it is admitted.
+                if silence.saturating_sub(duration)
+                    <= downtime.unwrap_or_default().max(DOWNTIME_TOLERANCE)
+                {
+                    extend_silence(&mut failure, period.time);
+                } else {
+                    others.push(period);
+                }
+            }
+            absent_nodes.insert(node_id, failures.len());
+            failures.push(failure);
+        }
+        if change != MemberChange::Failed {
+            let stopped_at = downtime.and_then(|downtime| event.time.checked_sub(downtime));
+            if let Some((index, stopped_at)) = absent_nodes.remove(&node_id).zip(stopped_at) {
+                extend_silence(&mut failures[index], stopped_at);
+            }
+            others.push(event);
+        }
+    }
+    others.extend(unreachable.into_values().map(|(event, _)| event));
+    failures.append(&mut others);
+    failures.sort_by_key(|event| event.time);
+    failures
+}
+
+fn extend_silence(failure: &mut Event, silent_since: SystemTime) {
+    if let EventKind::Member(MemberEvent { silence, .. }) = &mut failure.kind
+        && let Ok(estimate) = failure.time.duration_since(silent_since)
+        && silence.is_none_or(|measured| estimate.saturating_sub(measured) > DOWNTIME_TOLERANCE)
+    {
+        *silence = Some(estimate);
+    }
+}

@@ -1,0 +1,113 @@
+//! Whether a step actor keeps up with its declared step rate, or else with its voters. Only
+//! monitoring reads this.
+
+use std::time::Duration;
+
+use super::mailbox::Mailbox;
+use super::steps::StepState;
+use crate::image::ActorImage;
+use crate::time::{Instant, Now, WallTime};
+
+/// Lost periods are not made up, so they are forgotten once the rate has been kept for this long.
+const RECOVERY_MICROS: u64 = 2_000_000;
+
+/// The periods in which an actor with a step rate has started no step.
+#[derive(Default)]
+pub(super) struct RateLag {
+    /// The start of the last step, and the period then in force.
+    last_step: (WallTime, u64),
+    lost_time: Duration,
+    last_loss_at: WallTime,
+    pub turn_duration: Duration,
+}
+
+/// Tells votes that arrive faster than the steps take them from votes that were sent ahead, whose
+/// backlog shrinks or stays at a limit.
+#[derive(Default)]
+pub(super) struct BacklogTrend {
+    peak_count: u32,
+    /// When the backlog last grew by an eighth, newest first.
+    growth_times: [Option<Instant>; 3],
+}
+
+impl StepState {
+    /// Call at the end of each step, while its votes are still in `mailbox`.
+    #[inline]
+    pub fn record_lag(
+        &mut self,
+        now: Now,
+        started_at: WallTime,
+        mailbox: &Mailbox,
+        actor: &ActorImage,
+    ) {
+        let wait_time = now.monotonic - self.waiting_since;
+        self.rate_lag.record_step(started_at, now.wall, actor.get_step_period(), wait_time);
+        if let Some(oldest) = mailbox.envelopes.front() {
+            let vote_count = actor.inbound.get_pending_count(oldest.pair_index as usize);
+            self.backlog_trend.record_count(now.monotonic, vote_count);
+        }
+    }
+}
+
+impl RateLag {
+    /// `wait_time` is the monotonic time since the previous step ended, which bounds a clock jump.
+    #[inline]
+    fn record_step(
+        &mut self,
+        started_at: WallTime,
+        now: WallTime,
+        period: u64,
+        wait_time: Duration,
+    ) {
+        let skipped_time =
+            self.get_skipped_time(started_at, period).min(wait_time + self.turn_duration);
+        if !skipped_time.is_zero() {
+            (self.lost_time, self.last_loss_at) = (self.lost_time + skipped_time, started_at);
+        } else if started_at.abs_diff(self.last_loss_at) >= RECOVERY_MICROS {
+            self.lost_time = Duration::ZERO;
+        }
+        self.last_step = (started_at, period);
+        self.turn_duration = Duration::from_micros(now.saturating_sub(started_at));
+    }
+
+    /// `next_start` is the earliest time at which the next step can start, or has started.
+    pub fn get_lost_time(
+        &self,
+        next_start: WallTime,
+        period: u64,
+        wait_time: Duration,
+    ) -> Duration {
+        self.lost_time
+            + self.get_skipped_time(next_start, period).min(wait_time + self.turn_duration)
+    }
+
+    #[inline]
+    fn get_skipped_time(&self, next_start: WallTime, period: u64) -> Duration {
+        let (last_start, last_period) = self.last_step;
+        if period == 0 || period != last_period {
+            return Duration::ZERO;
+        }
+        Duration::from_micros(
+            (next_start / period).saturating_sub(last_start / period + 1) * period,
+        )
+    }
+}
+
+impl BacklogTrend {
+    /// Call in each step, with the pending votes of the voter whose vote is the oldest.
+    #[inline]
+    fn record_count(&mut self, now: Instant, vote_count: u32) {
+        if vote_count > self.peak_count + self.peak_count / 8 {
+            let [newest, previous, _] = self.growth_times;
+            *self = Self { peak_count: vote_count, growth_times: [Some(now), newest, previous] };
+        } else if vote_count + 1 < self.peak_count - self.peak_count / 4 {
+            *self = Self { peak_count: vote_count, ..Self::default() };
+        }
+    }
+
+    /// Whether the backlog has grown repeatedly, and its next growth is not overdue.
+    pub fn is_growing(&self, now: Instant) -> bool {
+        let [Some(newest), Some(previous), Some(oldest)] = self.growth_times else { return false };
+        now - newest <= (newest - previous).min(previous - oldest) * 3
+    }
+}

@@ -1,0 +1,150 @@
+"""The verdict and the history on real processes. Every bound follows from measured times."""
+
+import json
+import math
+import subprocess
+import sys
+import time
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import seqmail
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("monitoring")
+
+CORTEX_PATH = Path(__file__).parents[1] / "examples/cortex.py"
+STALL_SECONDS = 10
+# For the time of a failure. The nodes are down for twice as long.
+TOLERANCE_SECONDS = 4
+
+
+def get_history(cluster: LocalCluster) -> Any:
+    return json.loads(
+        cluster.wait_until(
+            lambda: cluster.run_command("events", "--json").stdout, allow_failures=True
+        )
+    )
+
+
+def wait_for_events(
+    cluster: LocalCluster,
+    text: str,
+    machine_count: int = 1,
+    min_seconds: float = 0,
+    latest_time: float = math.inf,
+) -> None:
+    """Waits until enough machines have an event with `text`, that cost and that start time."""
+
+    def has_events() -> bool:
+        events = [
+            event
+            for event in get_history(cluster)["events"]
+            if text in event["text"]
+            and (event["seconds"] or 0) >= min_seconds
+            and get_time(event) <= latest_time
+        ]
+        machines = {machine for event in events for machine in event["machines"]}
+        return len(machines) >= machine_count
+
+    cluster.wait_until(has_events, allow_failures=True)
+
+
+def wait_until_healthy(cluster: LocalCluster) -> None:
+    cluster.wait_until(lambda: cluster.run_command("status").returncode == 0, allow_failures=True)
+
+
+def get_time(event: Any) -> float:
+    return datetime.fromisoformat(event["time"]).timestamp()
+
+
+@pytest.mark.parametrize("machines", [[1, 2], [0, 1, 2]])
+def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
+    machines: list[int],
+) -> None:
+    with LocalCluster(app) as cluster:
+        wait_until_healthy(cluster)
+        for machine in machines:
+            cluster.pause(machine)
+        for machine in machines:
+            cluster.kill(machine)
+        kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
+        time.sleep(downtime)
+        if len(machines) == 2:
+            wait_for_events(cluster, "failed to answer", 2)
+        for machine in machines:
+            cluster.restart(machine)
+        wait_for_events(
+            cluster, "shards paused for", len(machines), downtime - 1, kill_time + TOLERANCE_SECONDS
+        )
+
+
+def test_paused_node_is_a_failure_and_no_stall() -> None:
+    with LocalCluster(app, 4) as cluster:
+        wait_until_healthy(cluster)
+        cluster.pause(1)
+        wait_for_events(cluster, "shards paused for")
+        time.sleep(STALL_SECONDS + 2)
+        cluster.unpause(1)
+        wait_for_events(cluster, "rejoined without a restart")
+        wait_until_healthy(cluster)
+        history = get_history(cluster)
+        assert history["totals"]["stall_count"] == 0, history
+
+
+def test_pause_of_all_nodes_is_a_stall() -> None:
+    with LocalCluster(app) as cluster:
+        wait_until_healthy(cluster)
+        for machine in range(3):
+            cluster.pause(machine)
+        time.sleep(STALL_SECONDS + 2)
+        for machine in range(3):
+            cluster.unpause(machine)
+        wait_for_events(cluster, "stalled for", 1, STALL_SECONDS)
+
+
+def test_cortex_is_never_reported_later_than_it_is(tmp_path: Path) -> None:
+    step_rate = 5
+    # The sensors run out of room, and the teacher's labels all fit.
+    (tmp_path / "config.toml").write_text(
+        "limits.actor_backlog_bytes = 12000\n"
+        f"application = {{column_count = 40, step_count = 100, step_rate = {step_rate}}}"
+    )
+    command = [sys.executable, str(CORTEX_PATH)]
+
+    def run_command(*arguments: str) -> Any:
+        options = ["--json", "--cluster=run/cluster.toml"]
+        result = subprocess.run(
+            [*command, *arguments, *options], cwd=tmp_path, capture_output=True, check=False
+        )
+        return json.loads(result.stdout or "{}")
+
+    start_time, checked_steps = time.monotonic(), []
+    with subprocess.Popen(
+        [*command, "launch", "--run-dir=run", "--config=config.toml"], cwd=tmp_path
+    ) as launcher:
+        try:
+            while launcher.poll() is None and time.monotonic() < start_time + 600:
+                state = run_command("inspect", "Column/0", "--timeout=2").get("state")
+                report = run_command("status")
+                if state and report:
+                    lost_seconds = (
+                        time.monotonic() - start_time - (state["step_count"] - 2) / step_rate
+                    )
+                    late = [delay for delay in report["delays"] if delay["severity"] != "normal"]
+                    assert all(delay["seconds"] <= lost_seconds for delay in late), report[
+                        "verdict"
+                    ]
+                    assert report["history"]["totals"]["stalled_seconds"] <= lost_seconds
+                    checked_steps.append(state["step_count"])
+        finally:
+            launcher.terminate()
+    assert launcher.returncode == 0
+    assert max(checked_steps) > STALL_SECONDS * step_rate
+
+
+if __name__ == "__main__":
+    app.main()
