@@ -13,7 +13,7 @@ a plain array. A list becomes one array only if the common dtype cannot change a
 finite, and text and times must survive the cast back. A field still accepts exact values of other kinds, such as 2.0
 for an integer, because programs of the last release send them.
 
-**Cost.** A few microseconds for each converted value or field. An array that already has the declared dtype is not
-converted.
+**Cost.** On a loaded machine, converting 50 `float64` to `float32` took 7.5 µs in place of 2.9, a record of two fields 22 in
+place of 3.4, and 100 such tuples 134 in place of 19. An array that already has the declared dtype is not converted.
 
 **Test.** `python/tests/test_array_conversion.py`.

@@ -164,8 +164,12 @@ class LocalCluster:
             self.close()
 
     def _raise_actor_failure(self) -> None:
-        if failures := self._observer.get_failures():
-            first_error = max(failures.values(), key=len)
+        """Unlike `get_failures`, it does not wait for the nodes that a test has stopped."""
+        statuses = [node["status"] for node in self._observer.get_node_reports() if node["status"]]
+        shards = [shard for status in statuses for shard in status["shards"]]
+        faults = [fault for shard in shards for fault in shard["faults"]]
+        if failures := [fault["Suspended"]["error"] for fault in faults if "Suspended" in fault]:
+            first_error = max(failures, key=len)
             raise SeqmailError(f"{len(failures)} actors are suspended, among them {first_error}")
 
 

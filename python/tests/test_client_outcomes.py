@@ -40,6 +40,16 @@ class Account:
             context.reply(self.requests.pop(), self.total)
 
 
+@app.actor(2, placement="graph")
+class Vertex(Account):
+    pass
+
+
+@app.actor(3, message=bytes)
+class ByteSink(Account):
+    pass
+
+
 @pytest.fixture(scope="module")
 def cluster() -> Iterator[LocalCluster]:
     with LocalCluster(app) as cluster:
@@ -175,3 +185,43 @@ def test_boolean_mask_is_rejected_as_keys(client: Client, convert: Callable[[Any
     with pytest.raises(ValueError, match="a key must be an integer"):
         client.read_many(Account, convert([False, True]))
     assert client.read_many(Account, convert([98, 99])) == [None, None]
+
+
+@pytest.mark.parametrize("length", [0, 256])
+def test_name_that_no_client_can_have_is_rejected(length: int) -> None:
+    with pytest.raises(ValueError, match="1 to 255 bytes"):
+        Address.for_client("n" * length)
+
+
+def test_calls_time_out_if_no_node_answers(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        client.place_graph(Vertex, [(0, 1)])
+        cluster.kill(0)
+        cluster.kill(1)
+        client.set_timeout(0.2)
+        calls: list[Callable[[], object]] = [
+            client.get_failures,
+            client.audit,
+            partial(client.place_graph, Vertex, [(0, 1)]),
+            partial(client.write_checkpoint, tmp_path / "checkpoints"),
+            partial(client.export_results, tmp_path / "results"),
+        ]
+        for call in calls:
+            with pytest.raises(seqmail.ClientTimeoutError):
+                call()
+
+
+@pytest.mark.xfail(strict=True, raises=seqmail.RefusedError, reason="a header byte counts too")
+def test_bytes_message_of_16_mib_is_accepted(client: Client) -> None:
+    client.send(Address(ByteSink, 0), bytes(16 << 20))
+
+
+def test_suspended_actor_is_listed_in_a_stopped_cluster(tmp_path: Path) -> None:
+    with LocalCluster(app) as cluster:
+        client, address = cluster.connect(), Address(Account, 0)
+        client.start_request(address, "not an amount")
+        with pytest.raises(seqmail.SeqmailError, match="1 actors are suspended"):
+            cluster.wait_until(lambda: None)
+        client.write_checkpoint(tmp_path, stop=True)
+        assert list(client.get_failures()) == [address]

@@ -24,8 +24,10 @@ impl Address {
 
     /// Returns the address of the client `name`.
     #[staticmethod]
-    fn for_client(name: &str) -> Self {
-        Self(ActorId::for_client(name))
+    pub fn for_client(name: &str) -> PyResult<Self> {
+        seqmail::Client::check_name(name)
+            .map_err(|error| PyValueError::new_err(error.to_string()))?;
+        Ok(Self(ActorId::for_client(name)))
     }
 
     #[getter]

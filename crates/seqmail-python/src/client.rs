@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use pyo3::PyClass;
 use pyo3::prelude::*;
 use pyo3::types::PyType;
-use seqmail::{ActorFault, ActorId, ClientError, ClusterFile, SendMode};
+use seqmail::{ActorId, ClientError, ClusterFile, SendMode};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
@@ -210,15 +210,10 @@ impl Client {
         }))
     }
 
-    /// Returns the error of each suspended actor on a reachable node.
+    /// Returns the error of each suspended actor. Waits until every shard answers.
     fn get_failures(&self, py: Python<'_>) -> PyResult<BTreeMap<Address, String>> {
-        let nodes = self.call(py, seqmail::Client::get_status)?.nodes.into_iter();
-        let shards = nodes.flat_map(|node| node.status).flat_map(|status| status.shards);
-        let get_failure = |fault| match fault {
-            ActorFault::Suspended { actor, error } => Some((Address(actor), error)),
-            _ => None,
-        };
-        Ok(shards.flat_map(|shard| shard.faults).filter_map(get_failure).collect())
+        let suspended = self.call(py, seqmail::Client::list_suspended_actors)?;
+        Ok(suspended.into_iter().map(|(actor, error)| (Address(actor), error)).collect())
     }
 
     /// Lets a suspended actor run again, starting with the input on which it failed.

@@ -218,7 +218,7 @@ impl Context {
 
     /// Appends `output` to the durable inbox of the client `client_name`, exactly once.
     fn emit(&self, client_name: &str, output: &Bound<'_, PyAny>) -> PyResult<()> {
-        self.send(Address(ActorId::for_client(client_name)), output)
+        self.send(Address::for_client(client_name)?, output)
     }
 
     /// Answers a request. The client takes the first reply, and discards it if nothing waits.

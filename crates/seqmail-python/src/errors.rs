@@ -1,7 +1,7 @@
 //! Converts the runtime's errors to the exceptions of `seqmail/_errors.py`.
 
 use pyo3::prelude::*;
-use seqmail::{ActorId, ClientError, SendError, SessionError};
+use seqmail::{ActorId, CheckpointError, ClientError, SendError, SessionError};
 
 use crate::address::Address;
 use crate::interpreter::import_cached;
@@ -35,7 +35,11 @@ pub fn convert_client_error(error: ClientError) -> PyErr {
 
 /// Keeps an exception that passed through Rust, and includes the causes of any other error.
 pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
-    error.into().downcast().unwrap_or_else(|error| SeqmailError::new_err(format!("{error:#}")))
+    let error = error.into();
+    if let Some(CheckpointError::Client(error)) = error.downcast_ref() {
+        return convert_client_error(error.clone());
+    }
+    error.downcast().unwrap_or_else(|error| SeqmailError::new_err(format!("{error:#}")))
 }
 
 #[cold]

@@ -210,12 +210,19 @@ impl Context<'_> {
 
     /// Appends `output` to the durable inbox of the client `client_name`. Unlike a side effect in
     /// the handler, it happens exactly once.
+    ///
+    /// # Panics
+    ///
+    /// If `client_name` does not have 1 to 255 bytes.
     #[inline]
     pub fn emit(
         &mut self,
         client_name: &str,
         output: &(impl Payload + ?Sized),
     ) -> Result<(), SendError> {
+        if let Err(error) = crate::Client::check_name(client_name) {
+            panic!("cannot emit: {error}");
+        }
         self.send_to(ActorId::for_client(client_name), output)
     }
 

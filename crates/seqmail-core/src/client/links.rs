@@ -21,6 +21,8 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 const MIN_SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A client with more connections than this is slower, and its intervals and timeouts grow.
 const LINKS_PER_TIMEOUT: usize = 500;
+/// A handshake takes three round trips. The transport gives up on it after 10 s.
+const MAX_HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_SILENCE_TIMEOUT: Duration = Duration::from_secs(64);
 /// Other nodes get this long to accept the client after one rejected it, because a single listed
 /// address may have been reused by another cluster.
@@ -70,6 +72,7 @@ struct Peer {
     retry_time: Instant,
     retry_delay: Duration,
     silence_timeout: Duration,
+    handshake_timeout: Duration,
 }
 
 impl Links {
@@ -153,8 +156,10 @@ impl Links {
         let is_silent = |link: &Link| {
             let wait_start = link.probe_time.or(link.node.is_none().then_some(link.progress_time));
             wait_start.is_some_and(|time| {
-                let timeout = self.peers[&link.address].silence_timeout * self.get_timeout_factor();
-                self.now - time.max(link.progress_time) >= timeout
+                let peer = &self.peers[&link.address];
+                let timeout =
+                    if link.node.is_some() { peer.silence_timeout } else { peer.handshake_timeout };
+                self.now - time.max(link.progress_time) >= timeout * self.get_timeout_factor()
             })
         };
         self.links.iter().filter(|(_, link)| is_silent(link)).map(|(id, _)| *id).collect()
@@ -215,6 +220,7 @@ impl Links {
         frame: &[u8],
     ) -> Result<bool, NodeFailure> {
         let Some(link) = self.links.get_mut(&connection) else { return Ok(false) };
+        let wait_time = self.now - link.progress_time;
         (link.progress_time, link.has_unanswered_write) = (self.now, false);
         if link.node.is_some() {
             return Ok(true);
@@ -226,6 +232,7 @@ impl Links {
         link.code = code;
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         peer.failure = None;
+        peer.handshake_timeout = (wait_time * 2).clamp(MIN_SILENCE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT);
         self.mismatch = None;
         Ok(false)
     }
@@ -295,6 +302,8 @@ impl Links {
         // A large frame on a slow network looks like silence, and must eventually get through.
         if failure == NodeFailure::Silent && link.node.is_some() {
             peer.silence_timeout = (peer.silence_timeout * 2).min(MAX_SILENCE_TIMEOUT);
+        } else if failure == NodeFailure::Silent {
+            peer.handshake_timeout = (peer.handshake_timeout * 2).min(MAX_HANDSHAKE_TIMEOUT);
         }
         let is_conflict =
             matches!(failure, NodeFailure::Handshake(HandshakeError::Creation { .. }));
@@ -402,6 +411,7 @@ impl Links {
             retry_time: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             silence_timeout: MIN_SILENCE_TIMEOUT,
+            handshake_timeout: MIN_SILENCE_TIMEOUT,
         })
     }
 }

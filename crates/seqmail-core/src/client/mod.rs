@@ -419,6 +419,7 @@ impl ClientCore {
                 self.reads.handle_not_primary(request_id, links.now);
                 self.imports.handle_not_primary(request_id, links.now);
             }
+            Response::Receiving => {}
             Response::Imported { request_id } => self.imports.handle_imported(request_id),
             Response::Snapshot { snapshot_id, shard, reply } => {
                 for snapshot in self.snapshots.values_mut() {

@@ -248,4 +248,6 @@ pub enum Response {
     Imported {
         request_id: RequestId,
     },
+    /// Parts of a long frame are arriving. It answers no request.
+    Receiving,
 }

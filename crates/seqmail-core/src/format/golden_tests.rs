@@ -362,6 +362,7 @@ impl Listing {
             Response::SessionHeld { attempt, holder: SessionId { instance: 3, attempt: 4 } },
             Response::Snapshot { snapshot_id: 2, shard: SHARD, reply: SnapshotReply::Failed },
             Response::Imported { request_id },
+            Response::Receiving,
         ]);
         let description = RunDescription {
             application_name: "a".into(),

@@ -8,6 +8,8 @@ use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
 use crate::config::NodeConfig;
 use crate::creation_survey::{CreationVote, CreationVotes};
+use crate::format::client::Response;
+use crate::format::encode_value;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
@@ -16,6 +18,7 @@ use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
+const RECEIVING_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Connection {
     state: State,
@@ -36,7 +39,10 @@ enum State {
         peer: NodeId,
     },
     Control(NodeId),
-    Client,
+    /// `unreported_since` is when the first unreported part of an incomplete frame arrived.
+    Client {
+        unreported_since: Option<Instant>,
+    },
 }
 
 impl Connection {
@@ -126,7 +132,19 @@ impl Links {
                 link.record_progress(now, is_partner && has_echo);
             }
             Some(&State::Control(peer)) => self.control.handle_arrival(peer, connection),
+            Some(State::Client { .. }) => self.report_receiving(now, connection),
             _ => {}
+        }
+    }
+
+    /// A client's probe is behind its long frame, so it would take this node for silent.
+    fn report_receiving(&mut self, now: Instant, connection: ConnectionId) {
+        if let Some(Connection { state: State::Client { unreported_since }, backlog: 0 }) =
+            self.connections.get_mut(&connection)
+            && now - *unreported_since.get_or_insert(now) >= RECEIVING_REPORT_INTERVAL
+        {
+            *unreported_since = Some(now);
+            self.send_to_client(connection, encode_value(&Response::Receiving));
         }
     }
 
@@ -149,7 +167,10 @@ impl Links {
                 self.control.handle_arrival(peer, connection);
                 return Some(Origin::Control(peer));
             }
-            State::Client => return Some(Origin::Client),
+            State::Client { ref mut unreported_since } => {
+                *unreported_since = None;
+                return Some(Origin::Client);
+            }
             State::Handshaking { ref address, peer, .. } => (address.is_some(), peer, false),
             State::DialingControl { peer, .. } => (true, Some(peer), true),
         };
@@ -165,7 +186,7 @@ impl Links {
         match hello.map(|hello| hello.node) {
             // The dialer closes it, so it must not replace a link or pass for one.
             Ok(_) if expected_node_id.is_some_and(|node_id| node_id != self.node_id) => {}
-            Ok(None) if !is_dialer => *state = State::Client,
+            Ok(None) if !is_dialer => *state = State::Client { unreported_since: None },
             Ok(Some(hello)) if is_control => {
                 let peer = dialed_peer.unwrap_or(hello.node_id);
                 self.establish_control(now, connection, peer, &hello);
@@ -335,7 +356,7 @@ impl Links {
     fn remove_connection(&mut self, connection: ConnectionId) -> Option<State> {
         let state = self.connections.remove(&connection)?.state;
         match state {
-            State::Client => self.events.push_back(LinkEvent::ClientClosed(connection)),
+            State::Client { .. } => self.events.push_back(LinkEvent::ClientClosed(connection)),
             State::Peer(peer) | State::Handshaking { peer: Some(peer), .. } => {
                 let is_partner = self.is_partner(peer);
                 let link = self.get_link_mut(peer);

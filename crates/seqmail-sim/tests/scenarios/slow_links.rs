@@ -1,7 +1,7 @@
 //! Links that need many failure timeouts for one shard's state.
 
 use seqmail_core::id::ShardId;
-use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
+use seqmail_sim::{Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -172,5 +172,33 @@ fn fetch_of_a_new_primary_resumes_after_resets() {
             world.get_assignment(subject.shard).is_active()
         })?;
         world.check_convergence()
+    });
+}
+
+#[test]
+fn client_transmits_a_long_send_once() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 3);
+        config.workload.max_payload_bytes = STATE_BYTES;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actor = world.add_actor(ShardId(0));
+        world.inject(Fault::SlowLinks(BYTES_PER_SECOND))?;
+        // The lengths are random. About one message in 300 takes 6 s on the link.
+        for _ in 0..10_000 {
+            world.take_traffic();
+            let message = world.send(0, &[actor]);
+            world.run_until("the send is accepted", |world| {
+                world.get_outcome(message) == SendOutcome::Accepted
+            })?;
+            let byte_count = world.take_traffic().1.byte_count as usize;
+            assert!(byte_count < STATE_BYTES + 50_000, "one send took {byte_count} bytes");
+            if byte_count > 6 * BYTES_PER_SECOND {
+                return Ok(());
+            }
+        }
+        panic!("no message was long");
     });
 }

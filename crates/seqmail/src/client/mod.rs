@@ -77,14 +77,20 @@ impl Client {
         name: &str,
         timeout: Duration,
     ) -> Result<Self, ClientError> {
-        if !(1..=MAX_NAME_BYTES).contains(&name.len()) {
-            return Err(ClientError::NameLength { length: name.len(), limit: MAX_NAME_BYTES });
-        }
+        Self::check_name(name)?;
         fence::check_fence(fence::find_fence(cluster).as_ref(), Some(name))?;
         let client = Self::start(cluster, Some(app.get_identity()), Some(name))?;
         client.set_timeout(timeout);
         client.wait_for_session(client.shared.start_deadline("connect"))?;
         Ok(client)
+    }
+
+    /// Fails if no client can connect under `name`, so that a message to it could never be received.
+    pub fn check_name(name: &str) -> Result<(), ClientError> {
+        match name.len() {
+            1..=MAX_NAME_BYTES => Ok(()),
+            length => Err(ClientError::NameLength { length, limit: MAX_NAME_BYTES }),
+        }
     }
 
     /// Returns a client for reads, status and administration of any application. It contacts no

@@ -18,7 +18,9 @@ use super::driver::{Deadline, Operation, State};
 use super::{Client, ClientError};
 use crate::events::EventHistory;
 use crate::query::Query;
-use crate::{ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealth, Table, Usage};
+use crate::{
+    ActorFault, ActorId, ActorInspection, CodecError, NodeId, NodeStatus, ShardHealth, Table, Usage,
+};
 
 /// How long `get_status` waits for a silent node.
 const NODE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -131,19 +133,49 @@ impl Client {
         self.poll_nodes(deadline, |table, answers| self.find_missing_redundancy(table, answers))
     }
 
-    /// Waits until every reachable node that is up has a table of at least `version`.
+    /// Returns the suspended actors with their errors. Waits until every shard's primary answers.
+    pub fn list_suspended_actors(&self) -> Result<Vec<(ActorId, String)>, ClientError> {
+        let deadline = self.shared.start_deadline("listing the suspended actors");
+        let mut suspended = Vec::new();
+        self.poll_nodes(deadline, |table, answers| {
+            let (state, seed_addresses) = (self.shared.lock(), &self.shared.seed_addresses);
+            let Some(table) = table else {
+                return Some(describe_missing_table(&state.core, seed_addresses));
+            };
+            let mut missing: BTreeSet<_> =
+                table.iter_assignments().map(|(shard, entry)| (shard, entry.primary)).collect();
+            suspended.clear();
+            for status in answers.iter().filter_map(|answer| answer.status.as_ref().ok()) {
+                let shards = (status.shards.iter())
+                    .filter(|shard| missing.remove(&(shard.shard, Some(status.node_id))));
+                for fault in shards.flat_map(|shard| &shard.faults) {
+                    if let ActorFault::Suspended { actor, error } = fault {
+                        suspended.push((*actor, error.clone()));
+                    }
+                }
+            }
+            let missing: Vec<_> = missing.into_iter().map(|(shard, _)| shard).collect();
+            (!missing.is_empty()).then(|| describe_shards(&state.core, &missing, seed_addresses))
+        })?;
+        Ok(suspended)
+    }
+
+    /// Waits until a node that is up answers, and each such node has a table of at least `version`.
     pub(super) fn wait_until_spread(
         &self,
         version: u64,
         deadline: Deadline,
     ) -> Result<(), ClientError> {
         self.poll_nodes(deadline, |table, answers| {
-            let table = table?;
-            let stale = answers.iter().find(|answer| {
-                let status = answer.status.as_ref();
-                status.is_ok_and(|status| {
-                    table.is_up(status.node_id) && status.table_version < version
-                })
+            let is_up = |answer: &&Answer| {
+                table.zip(answer.get_node_id()).is_some_and(|(table, node_id)| table.is_up(node_id))
+            };
+            let mut answers = answers.iter().filter(is_up).peekable();
+            if answers.peek().is_none() {
+                return Some("no node that is up has answered".to_owned());
+            }
+            let stale = answers.find(|answer| {
+                answer.status.as_ref().is_ok_and(|status| status.table_version < version)
             })?;
             Some(format!("node {} does not have table version {version}", stale.address))
         })
@@ -195,7 +227,7 @@ impl Client {
     pub(super) fn poll_nodes(
         &self,
         deadline: Deadline,
-        find_unmet_condition: impl Fn(Option<&Table>, &[Answer]) -> Option<String>,
+        mut find_unmet_condition: impl FnMut(Option<&Table>, &[Answer]) -> Option<String>,
     ) -> Result<(), ClientError> {
         loop {
             let (table, answers) = self.ask_nodes(|_| None, self.scale_by_nodes(NODE_TIMEOUT))?;

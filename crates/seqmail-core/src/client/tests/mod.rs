@@ -1,6 +1,7 @@
 //! `ClientCore` against scripted nodes. The script answers handshakes and `GetTable` by itself, and
 //! leaves every other request to the test.
 
+mod handshakes;
 mod operations;
 mod session;
 
