@@ -1,5 +1,6 @@
 """The Python nodes and clients of `seqmail-faults --python-script`. See `docs/fault-testing.md`."""
 
+import functools
 import json
 import os
 import random
@@ -31,7 +32,14 @@ from fault_session import (
 )
 from fault_settle import record_final_state
 
-from seqmail import Address, Client, ClientTimeoutError, RefusedError, UnknownOutcomeError
+from seqmail import (
+    Address,
+    Client,
+    ClientTimeoutError,
+    MissingReplyError,
+    RefusedError,
+    UnknownOutcomeError,
+)
 
 _CALL_INTERVAL_SECONDS = 0.005
 _CELL_READ_INTERVAL_SECONDS = 0.1
@@ -92,6 +100,21 @@ def _run_reader(client: Client, writer: HistoryWriter) -> None:
         pass
 
 
+def _resolve_request(session: Session, key: int, nonce: int, message: object) -> object:
+    """Waits until the send has an outcome, and raises the cause if the session has ended."""
+    wait = functools.partial(session.client.request, Address(Worker, key), message)
+    while True:
+        try:
+            return wait()
+        except UnknownOutcomeError as error:
+            if not isinstance(error.__cause__, ClientTimeoutError):
+                raise error.__cause__ or error from None
+            if isinstance(error, MissingReplyError):
+                raise
+            session.writer.append("SendEnded", key=key, nonce=nonce, outcome="Unknown")
+            wait = error.pending.wait
+
+
 def _run_requester(session: Session) -> None:
     writer = session.writer
     # `request` acknowledges by itself.
@@ -105,12 +128,10 @@ def _run_requester(session: Session) -> None:
         writer.flush()
         message = build_message(nonce, random.randrange(2), True, 100)
         try:
-            reply = session.client.request(address, message)
-        except UnknownOutcomeError as error:
-            session.resolve_send(key, nonce, error.pending)
+            reply = _resolve_request(session, key, nonce, message)
         except RefusedError:
             writer.append("SendEnded", key=key, nonce=nonce, outcome="Refused")
-        except ClientTimeoutError:
+        except MissingReplyError:
             writer.append("SendEnded", key=key, nonce=nonce, outcome="Accepted")
         else:
             writer.append("SendEnded", key=key, nonce=nonce, outcome="Accepted")
