@@ -16,6 +16,9 @@ use crate::time::Instant;
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
 /// This longer timeout matters when only the link to it has failed.
 pub(crate) const NON_PARTNER_TIMEOUT_FACTOR: u32 = 3;
+/// While other connections between two machines carry data, a silent one is probably in TCP's
+/// retransmission backoff. It gets this many failure timeouts, because an eviction would add load.
+pub(crate) const CONGESTION_TIMEOUT_FACTOR: u32 = 16;
 /// The share of the longest echo delay that is forgotten in each tick: half in about 5 s.
 const ECHO_DELAY_DECAY_DIVISOR: u32 = 144;
 
@@ -99,7 +102,14 @@ pub(crate) fn find_suspects(
         let member = table.members.get(&peer).filter(|member| member.is_up)?;
         let has_restarted =
             link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation);
-        (is_unresponsive(now, timeout, links, peer) || has_restarted)
+        // The controller sees only whether partners' connections work, and judges those itself.
+        let is_congested = || {
+            !links.is_partner(peer)
+                && !link.has_exited
+                && !link.is_echo_overdue(now, timeout * CONGESTION_TIMEOUT_FACTOR)
+                && links.has_recent_progress(now, timeout * 2, &member.machine, peer)
+        };
+        ((is_unresponsive(now, timeout, links, peer) && !is_congested()) || has_restarted)
             .then_some((peer, member.join_version))
     });
     suspects.collect()

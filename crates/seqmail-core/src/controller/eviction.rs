@@ -1,9 +1,13 @@
 //! Turns failure reports into evictions, so that one node's bad view or overload cannot cascade.
+//!
+//! The nodes of a machine share its network link. A cut stops all their connections to another
+//! machine, while congestion stalls a few at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use crate::config::NodeConfig;
-use crate::failure_detector::find_partners;
+use crate::consensus::StateMachine;
+use crate::failure_detector::{CONGESTION_TIMEOUT_FACTOR, find_partners};
 use crate::format::peer::ControlReport;
 use crate::id::NodeId;
 use crate::placement::Table;
@@ -29,57 +33,82 @@ pub(super) struct EvictionDecision {
     pub bad_links: BTreeSet<(NodeId, NodeId)>,
 }
 
+/// The current reports, by suspect.
+struct Suspicions<'a> {
+    table: &'a Table,
+    reporters: BTreeMap<NodeId, BTreeSet<NodeId>>,
+    /// The nodes that have sent a report, and so are running.
+    reporting: BTreeSet<NodeId>,
+    /// The nodes that are up on each machine with a suspect.
+    machine_nodes: BTreeMap<&'a str, Vec<NodeId>>,
+    /// Has an entry for each of `machine_nodes`.
+    partners: BTreeMap<NodeId, BTreeSet<NodeId>>,
+}
+
 impl Evictions {
     /// A suspect that most of its partners' machines report, and that sends no reports itself, is
-    /// evicted at once. Other evictions happen one at a time. A lasting report from a minority
+    /// evicted at once. Other evictions happen one machine at a time. A lasting report from a minority
     /// means a bad link, and evicting one of its ends lets the other's traffic move on.
     pub fn evaluate_reports(
         &mut self,
         now: Instant,
-        config: &NodeConfig,
+        leader: NodeId,
+        failure_timeout: Duration,
         table: &Table,
         reports: &[&ControlReport],
     ) -> EvictionDecision {
-        let reporters = collect_reporters(table, reports);
-        self.suspected_since.retain(|(suspect, reporter), _| {
-            reporters.get(suspect).is_some_and(|reporters| reporters.contains(reporter))
-        });
-        let partners = find_partners(table, reporters.keys().copied());
-        let admitted = reports.iter().filter(|report| is_admitted(table, report));
-        let reporting: BTreeSet<_> = admitted.map(|report| report.node_id).collect();
+        let suspicions = Suspicions::new(table, reports);
+        let Suspicions { reporters, reporting, .. } = &suspicions;
+        self.suspected_since
+            .retain(|(suspect, reporter), _| suspicions.is_reported(*suspect, *reporter));
         let EvictionDecision { mut evicted, mut bad_links } = EvictionDecision::default();
-        let mut candidates = Vec::new();
-        for (&suspect, reporters) in &reporters {
+        let (mut candidates, mut unreachable) = (Vec::new(), Vec::new());
+        for (&suspect, reporters) in reporters {
             let since = reporters.iter().fold(now, |since, reporter| {
                 since.min(*self.suspected_since.entry((suspect, *reporter)).or_insert(now))
             });
-            let is_confirmed = is_majority(table, reporters, &partners[&suspect]);
+            let has_majority = suspicions.has_majority(suspect, |_| true);
             let is_reporting = reporting.contains(&suspect);
-            // A suspect that cannot reach the leader needs some time to be heard through another member.
-            let may_be_running = is_reporting || now - since < config.timeouts.failure * 5;
+            let machine_count = count_machines(table, reporters);
+            let get_since = |reporter| self.suspected_since[&(suspect, reporter)];
+            let is_cut = |reporter: &NodeId| suspicions.is_link_cut(suspect, *reporter);
+            let cut_since = reporters.iter().copied().filter(is_cut).map(get_since).min();
+            // Against a running node, one machine shows only a bad link, and links that partly work
+            // may show only congestion.
+            let is_running = is_reporting || suspect == leader;
+            let is_confirmed =
+                has_majority && (!is_running || (machine_count > 1 && cut_since.is_some()));
             if is_confirmed && !is_reporting {
                 evicted.insert(suspect);
-            } else if !is_confirmed && now - since < config.timeouts.failure {
                 continue;
-            } else if !is_confirmed && may_be_running && is_last_replica(table, suspect) {
-                bad_links.extend(reporters.iter().map(|reporter| (*reporter, suspect)));
-            } else if is_confirmed
-                || now - since >= config.timeouts.failure * BAD_LINK_TIMEOUT_FACTOR
+            }
+            // A suspect that cannot reach the leader needs some time to be heard through another member.
+            let may_be_running = is_reporting || now - since < failure_timeout * 5;
+            if !is_confirmed && may_be_running && is_last_replica(table, suspect) {
+                if now - since >= failure_timeout {
+                    bad_links.extend(reporters.iter().map(|reporter| (*reporter, suspect)));
+                }
+                continue;
+            }
+            unreachable.extend(cut_since.map(|_| suspect));
+            let has_lasted = |since, factor| now - since >= failure_timeout * factor;
+            let is_lasting = |reporter| has_lasted(get_since(reporter), BAD_LINK_TIMEOUT_FACTOR);
+            if is_confirmed
+                || (has_majority && suspicions.has_majority(suspect, is_lasting))
+                || cut_since.is_some_and(|since| has_lasted(since, BAD_LINK_TIMEOUT_FACTOR))
+                || has_lasted(since, CONGESTION_TIMEOUT_FACTOR)
             {
-                candidates.push((
-                    count_machines(table, reporters),
-                    !is_reporting,
-                    suspect != config.node_id,
-                    suspect,
-                ));
+                let is_remote = !table.is_same_machine(suspect, leader);
+                candidates.push((machine_count, !is_reporting, is_remote, suspect));
             }
         }
         if evicted.is_empty()
             && now >= self.next_limited_eviction_at
             && let Some((.., suspect)) = candidates.into_iter().max()
         {
-            self.next_limited_eviction_at = now + config.timeouts.failure;
-            evicted.insert(suspect);
+            self.next_limited_eviction_at = now + failure_timeout;
+            unreachable.retain(|other| table.is_same_machine(*other, suspect));
+            evicted.extend(unreachable.into_iter().chain([suspect]));
         }
         for suspect in &evicted {
             let (address, reporter_count) =
@@ -88,6 +117,53 @@ impl Evictions {
             tracing::info!(address, reporter_count, is_reporting, "evicting a node");
         }
         EvictionDecision { evicted, bad_links }
+    }
+}
+
+impl<'a> Suspicions<'a> {
+    fn new(table: &'a Table, reports: &[&ControlReport]) -> Self {
+        let reporters = collect_reporters(table, reports);
+        let admitted = reports.iter().filter(|report| is_admitted(table, report));
+        let reporting = admitted.map(|report| report.node_id).collect();
+        let mut machine_nodes: BTreeMap<_, _> =
+            reporters.keys().map(|id| (table.members[id].machine.as_str(), Vec::new())).collect();
+        for (node_id, member) in table.members.iter().filter(|(_, member)| member.is_up) {
+            machine_nodes.entry(&member.machine).and_modify(|nodes| nodes.push(*node_id));
+        }
+        let partners = find_partners(table, machine_nodes.values().flatten().copied());
+        Self { table, reporters, reporting, machine_nodes, partners }
+    }
+
+    fn is_reported(&self, suspect: NodeId, reporter: NodeId) -> bool {
+        self.reporters.get(&suspect).is_some_and(|reporters| reporters.contains(&reporter))
+    }
+
+    /// A machine counts against `suspect` only if most of its running nodes that monitor it do.
+    fn has_majority(&self, suspect: NodeId, is_counted: impl Fn(NodeId) -> bool) -> bool {
+        let mut reporters = self.reporters[&suspect].clone();
+        reporters.retain(|reporter| is_counted(*reporter));
+        let get_machine = |node_id: &NodeId| &self.table.members[node_id].machine;
+        let mut margins = BTreeMap::<_, i32>::new();
+        for partner in &self.partners[&suspect] {
+            if self.reporting.contains(partner) || !self.reporters.contains_key(partner) {
+                let vote = if reporters.contains(partner) { 1 } else { -1 };
+                *margins.entry(get_machine(partner)).or_default() += vote;
+            }
+        }
+        reporters.retain(|id| margins.get(get_machine(id)).is_none_or(|margin| *margin > 0));
+        is_majority(self.table, &reporters, &self.partners[&suspect])
+    }
+
+    /// Whether no monitored connection works between the machines of `suspect` and `reporter`.
+    fn is_link_cut(&self, suspect: NodeId, reporter: NodeId) -> bool {
+        let nodes = &self.machine_nodes[self.table.members[&suspect].machine.as_str()];
+        nodes.iter().all(|&node_id| {
+            self.partners[&node_id].iter().all(|&partner| {
+                self.is_reported(node_id, partner)
+                    || self.is_reported(partner, node_id)
+                    || !self.table.is_same_machine(partner, reporter)
+            })
+        })
     }
 }
 
@@ -140,4 +216,91 @@ fn is_last_replica(table: &Table, node_id: NodeId) -> bool {
         assignment.primary == Some(node_id)
             && assignment.complete.iter().all(|id| *id == node_id || !table.is_up(*id))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::handshake::NodeHello;
+    use crate::id::Incarnation;
+    use crate::placement::build_genesis_table;
+
+    /// The nodes of machine `m` have the ids from `10 * m + 1`.
+    fn build_table(machine_count: u64, nodes_per_machine: u64) -> Table {
+        let ids = (0..machine_count).flat_map(|m| (1..=nodes_per_machine).map(move |n| 10 * m + n));
+        let hellos = ids.map(|id| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("host{id:02}:1"),
+            machine: format!("machine{}", id / 10),
+            table_version: 0,
+        });
+        build_genesis_table(&Vec::from_iter(hellos)).unwrap()
+    }
+
+    /// Returns the first eviction by leader 1, and the number of failure timeouts before it.
+    /// `is_suspected` takes the ids of a reporter and of one of its partners.
+    fn find_first_eviction(
+        table: &Table,
+        is_suspected: impl Fn(u64, u64) -> bool,
+    ) -> (Vec<u64>, u32) {
+        let build_report = |(node_id, partners): (NodeId, BTreeSet<NodeId>)| ControlReport {
+            node_id,
+            incarnation: Incarnation(0),
+            join: None,
+            suspects: (partners.into_iter())
+                .filter(|partner| is_suspected(node_id.0, partner.0))
+                .map(|partner| (partner, table.members[&partner].join_version))
+                .collect(),
+            shards: Vec::new(),
+            floors: None,
+        };
+        let partners = find_partners(table, table.members.keys().copied());
+        let reports: Vec<_> = partners.into_iter().map(build_report).collect();
+        let reports: Vec<_> = reports.iter().filter(|report| !report.is_empty()).collect();
+        let (mut evictions, timeout) = (Evictions::default(), Duration::from_secs(1));
+        let evaluate = |count| {
+            let now = Instant(0) + timeout * count;
+            let decision = evictions.evaluate_reports(now, NodeId(1), timeout, table, &reports);
+            (Vec::from_iter(decision.evicted.iter().map(|node_id| node_id.0)), count)
+        };
+        (0..100).map(evaluate).find(|(evicted, _)| !evicted.is_empty()).unwrap()
+    }
+
+    #[test]
+    fn cut_link_evicts_the_nodes_of_one_machine_together() {
+        let is_suspected = |reporter, partner| reporter / 10 + partner / 10 == 1;
+        let eviction = find_first_eviction(&build_table(3, 8), is_suspected);
+        assert_eq!(eviction, (Vec::from_iter(11..=18), BAD_LINK_TIMEOUT_FACTOR));
+    }
+
+    #[test]
+    fn stalled_connections_of_a_working_machine_link_get_the_congestion_timeout() {
+        let is_suspected = |reporter, partner| partner == 21 && reporter % 10 == 2;
+        let eviction = find_first_eviction(&build_table(3, 4), is_suspected);
+        assert_eq!(eviction, (vec![21], CONGESTION_TIMEOUT_FACTOR));
+    }
+
+    #[test]
+    fn running_node_on_a_working_machine_link_gets_time_to_redial() {
+        let is_suspected = |reporter, partner| partner == 21 || (reporter, partner) == (21, 12);
+        let eviction = find_first_eviction(&build_table(3, 4), is_suspected);
+        assert_eq!(eviction, (vec![21], BAD_LINK_TIMEOUT_FACTOR));
+    }
+
+    #[test]
+    fn silent_nodes_of_running_machines_are_evicted_at_once() {
+        let silent = [11, 22];
+        let is_suspected =
+            |reporter, partner| silent.contains(&partner) && !silent.contains(&reporter);
+        assert_eq!(find_first_eviction(&build_table(3, 4), is_suspected), (silent.to_vec(), 0));
+    }
+
+    #[test]
+    fn leader_is_not_evicted_at_once_by_its_only_partner() {
+        let mut table = build_table(3, 1);
+        table.members.get_mut(&NodeId(21)).unwrap().is_up = false;
+        let (_, timeout_count) = find_first_eviction(&table, |_, partner| partner == 1);
+        assert!(timeout_count >= BAD_LINK_TIMEOUT_FACTOR);
+    }
 }

@@ -364,7 +364,13 @@ impl Controller {
         }
         let may_rebalance = now - self.last_membership_change_at >= config.timeouts.rebalance_delay
             && now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
-        let decision = self.evictions.evaluate_reports(now, config, table, &reports);
+        let decision = self.evictions.evaluate_reports(
+            now,
+            config.node_id,
+            config.timeouts.failure,
+            table,
+            &reports,
+        );
         let administration = mem::take(&mut self.administration);
         let current_voters = consensus.get_voters();
         let next = plan::plan_table(

@@ -29,7 +29,7 @@ use crate::failure_detector::{EchoDelay, NON_PARTNER_TIMEOUT_FACTOR};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::format::peer::{FrameBuilder, FrameHeader, PeerMessage};
-use crate::id::{ConnectionId, CreationId, NodeId};
+use crate::id::{ConnectionId, CreationId, Incarnation, NodeId};
 use crate::io::{Frame, FramePart, NetworkCommand};
 use crate::placement::Table;
 use crate::status::LinkTraffic;
@@ -212,6 +212,22 @@ impl Links {
         self.links.get(&peer).is_some_and(|link| link.last_sent_at >= time)
     }
 
+    /// Whether a node of `machine` other than `excluded` has shown within `max_age` that it runs.
+    pub fn has_recent_progress(
+        &self,
+        now: Instant,
+        max_age: Duration,
+        machine: &str,
+        excluded: NodeId,
+    ) -> bool {
+        self.links.values().flat_map(|link| &link.established).any(|established| {
+            let Established { hello, last_progress_at, .. } = established;
+            hello.machine == machine
+                && hello.node_id != excluded
+                && now - *last_progress_at < max_age
+        })
+    }
+
     pub fn is_partner(&self, peer: NodeId) -> bool {
         self.partners.contains(&peer)
     }
@@ -341,8 +357,13 @@ impl Links {
         }
     }
 
-    /// Forgets the evidence against `peer`, which has just been admitted again.
-    pub fn clear_suspicion(&mut self, peer: NodeId) {
+    /// Forgets the evidence against `peer`, which has just been admitted again. A half-open
+    /// connection to a run before `incarnation` would count as such evidence.
+    pub fn clear_suspicion(&mut self, peer: NodeId, incarnation: Incarnation) {
+        let hello = self.get_link(peer).and_then(Link::get_hello);
+        if hello.is_some_and(|hello| hello.incarnation != incarnation) {
+            self.close_link(peer);
+        }
         if let Some(link) = self.links.get_mut(&peer) {
             (link.unanswered_since, link.has_exited) = (None, false);
             (link.next_dial_at, link.dial_count) = (Instant(0), 0);

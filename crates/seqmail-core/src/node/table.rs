@@ -65,7 +65,7 @@ impl Node {
                 .clone()
                 .filter(|entry| self.join_versions.binary_search(entry).is_err())
             {
-                self.links.clear_suspicion(entry.0);
+                self.links.clear_suspicion(entry.0, table.members[&entry.0].incarnation);
             }
             self.join_versions = join_versions.collect();
         }
