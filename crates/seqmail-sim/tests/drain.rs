@@ -1,5 +1,7 @@
 //! Drains that leave no machine for the node's controller role.
 
+use std::time::Duration;
+
 use seqmail_core::id::NodeId;
 use seqmail_sim::{Fault, Violation, World, WorldConfig, assert_scenario};
 
@@ -59,6 +61,31 @@ fn group_shrinks_to_four_after_an_eviction_and_drains_to_three() {
                 world.inject(Fault::Kill(node))?;
             }
             world.wait_until_delivered()?;
+            world.check_convergence()
+        },
+    );
+}
+
+#[test]
+fn drain_finishes_while_another_node_is_in_a_crash_loop() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 5),
+        |world| {
+            world.create_cluster()?;
+            let interval =
+                Duration::from_millis(500).min(world.get_config().timeouts.rebalance_delay / 2);
+            for restart_count in 0..20 {
+                world.inject(Fault::Kill(1))?;
+                world.lift(&Fault::Kill(1))?;
+                world.run_for(interval)?;
+                if restart_count == 0 {
+                    world.inject(Fault::Drain(0))?;
+                }
+            }
+            let mut replicas =
+                world.get_table().assignments.iter().flat_map(|it| it.iter_replicas());
+            assert!(replicas.all(|node_id| node_id != world.get_node_id(0)));
+            drop(replicas);
             world.check_convergence()
         },
     );

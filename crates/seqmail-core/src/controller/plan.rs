@@ -67,8 +67,13 @@ pub(super) fn plan_table(
         repair_assignment(ShardId(index as u16), assignment, &ring, &joined);
         avoid_bad_links(ShardId(index as u16), assignment, &ring, &decision.bad_links);
     }
-    if may_rebalance && next.members == table.members {
-        move_replicas(&mut assignments, &ring);
+    // A drain does not wait for a stable membership, which a node in a crash loop would prevent.
+    let is_draining = |node_id: NodeId| ring.is_up(node_id) && !ring.is_eligible(node_id);
+    if next.members == table.members
+        && (may_rebalance || ring.get_nodes().iter().copied().any(is_draining))
+    {
+        let may_move = |entry: &Assignment| may_rebalance || entry.iter_replicas().any(is_draining);
+        move_replicas(&mut assignments, &ring, may_move);
     }
     for ((shard, previous), assignment) in table.iter_assignments().zip(&mut assignments) {
         update_witness(shard, previous, assignment, &ring, &joined, table.version + 1);

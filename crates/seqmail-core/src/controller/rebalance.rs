@@ -49,7 +49,11 @@ pub(super) fn balance_homes(assignments: &mut [Assignment], table: &Table, ring:
     }
 }
 
-pub(super) fn move_replicas(assignments: &mut [Assignment], ring: &Ring) {
+pub(super) fn move_replicas(
+    assignments: &mut [Assignment],
+    ring: &Ring,
+    may_move: impl Fn(&Assignment) -> bool,
+) {
     let list_nodes =
         |entry: &Assignment| [entry.primary, entry.backup, entry.standby].into_iter().flatten();
     let mut move_counts = BTreeMap::<NodeId, usize>::new();
@@ -60,7 +64,7 @@ pub(super) fn move_replicas(assignments: &mut [Assignment], ring: &Ring) {
         *move_counts.entry(node_id).or_default() += 1;
     }
     for (index, assignment) in assignments.iter_mut().enumerate() {
-        if assignment.get_health() != ShardHealth::Redundant {
+        if assignment.get_health() != ShardHealth::Redundant || !may_move(assignment) {
             continue;
         }
         let preferred =
