@@ -32,6 +32,7 @@ fn main() -> ExitCode {
         recovery::launch_declares_an_unlisted_host_lost_and_fails_if_it_had_commits,
         recovery::declaration_needs_every_silent_address_of_the_cluster_file,
         recovery::one_node_of_a_running_machine_can_be_declared_lost,
+        recovery::copy_of_a_data_directory_joins_only_after_its_original_stops,
         recovery::old_disk_is_reported_and_repaired,
     ]
 }

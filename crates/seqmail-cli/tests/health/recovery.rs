@@ -83,6 +83,26 @@ pub fn one_node_of_a_running_machine_can_be_declared_lost() {
     wait_until("the table records the loss", || find_member().filter(|member| member.is_lost));
 }
 
+pub fn copy_of_a_data_directory_joins_only_after_its_original_stops() {
+    let mut workspace = Workspace::new(3);
+    let (client, address) = (workspace.create_cluster(), allocate_address());
+    copy_disk(&workspace, &[workspace.nodes[0].as_ref().unwrap().get_id()], "data0");
+    workspace.wait_for_status("healthy", 0);
+    let _copy = workspace.start_command(&format!(
+        "node --config config.toml --data-dir copy --machine host3 --address {address}"
+    ));
+    wait_until("a peer rejects the copy", || {
+        let log = fs::read_to_string(workspace.get_path("node.log")).unwrap();
+        log.contains("a copy of a running member's data directory").then_some(())
+    });
+    workspace.nodes[0] = None;
+    wait_until("the copy joins", || {
+        let table = client.get_status().ok()?.table?;
+        table.members.values().any(|member| member.address == address).then_some(())
+    });
+    client.wait_until_redundant().unwrap();
+}
+
 pub fn old_disk_is_reported_and_repaired() {
     let mut workspace = Workspace::new(3);
     let (client, dashboard) = (workspace.create_cluster(), workspace.start_dashboard());

@@ -13,7 +13,7 @@ use crate::format::encode_value;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
-use crate::placement::Table;
+use crate::placement::{Member, Table};
 use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
@@ -199,6 +199,10 @@ impl Links {
             Ok(Some(hello)) if hello.node_id != self.node_id => {
                 *state = State::Peer(hello.node_id);
                 let member = table.and_then(|table| table.members.get(&hello.node_id));
+                if member.is_some_and(|member| self.check_duplicate(now, member, &hello)) {
+                    self.close_connection(connection);
+                    return None;
+                }
                 if member.is_some_and(|member| member.incarnation != hello.incarnation) {
                     self.events.push_back(LinkEvent::PeerExited(hello.node_id));
                 }
@@ -292,6 +296,31 @@ impl Links {
         let hello = Hello { is_control, expected_node_id, is_joined, ..self.hello.clone() };
         self.send_frame(connection, hello.encode().into());
         connection
+    }
+
+    /// Returns whether `hello` may be from a copy of the data directory of `member`, which still runs.
+    /// It then probes the member's address, so that a node that has only moved is accepted later.
+    fn check_duplicate(&mut self, now: Instant, member: &Member, hello: &NodeHello) -> bool {
+        let timeout = self.silence_timeout;
+        let link = self.get_link_mut(hello.node_id);
+        if !member.is_up
+            || member.address == hello.address
+            || link.get_hello().is_some_and(|current| current.address == hello.address)
+            || link.has_exited
+            || link.is_echo_overdue(now, timeout)
+        {
+            return false;
+        }
+        if link.is_working(now, timeout) {
+            tracing::warn!(
+                address = hello.address,
+                member_address = member.address,
+                "rejected a node that runs on a copy of a running member's data directory"
+            );
+        }
+        link.unanswered_since.get_or_insert(now);
+        self.due.insert(hello.node_id);
+        true
     }
 
     /// Takes a control connection only from the process that is at the other end of the link.
