@@ -24,6 +24,15 @@ longer have a wait of their own. A floor beyond a fork counts as a lost commit a
 **Cost.** Each commit takes one more round trip and fsync. A silent witness stalls its shards until it is evicted, and two replicas that
 reach no third machine stop committing unless the table lists only two machines as up.
 
+Three alternating runs on a quiet 32-core machine, with eight nodes and 12,000 actors. `dae762a` has other fixes too.
+
+| | `606d2c2` | `dae762a` |
+|-|-|-|
+| `random`, million votes per CPU-second | 2.03, 2.13, 2.08 | 1.62, 1.73, 1.90 |
+| `random`, p50 in ms | 27.9, 28.9, 29.4 | 35.3, 31.5, 29.2 |
+| `lock-step`, steps a second | 35.9, 45.4, 45.7 | 35.9, 39.0, 43.5 |
+| One message between quiet nodes, p50 in ms | 0.97, 0.93, 0.87 | 1.29, 1.15, 1.12 |
+
 **Tests.** The scenario `record_that_only_two_machines_know_of_has_no_effect` replaces
 `commit_that_only_the_absent_replica_knows_of_is_no_lost_commit`, which required the loss to be reported as harmless. The history
 checker's `may_undo_commits` is gone, so a message that another shard handles confirms its turn in every seed.

@@ -55,6 +55,10 @@ impl CreationVotes {
         seeds.iter().step_by(stride.max(1))
     }
 
+    pub fn has_joined_voter(&self, creation_id: CreationId) -> bool {
+        self.0.get(&creation_id).is_some_and(|(_, joined_count)| *joined_count > 0)
+    }
+
     /// Returns the creation with the most votes, whatever the `pending_count` others may answer.
     pub fn find_winner(&self, pending_count: usize, elapsed: Duration) -> Option<CreationId> {
         let (&winner, &winner_counts) = self.0.iter().max_by_key(|(_, count)| **count)?;

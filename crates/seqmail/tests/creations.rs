@@ -259,3 +259,17 @@ fn concurrent_drains_leave_enough_machines() {
         "{errors:?}"
     );
 }
+
+#[test]
+fn emptied_node_takes_no_table_while_only_a_leftover_node_runs() {
+    let mut cluster = start_cluster();
+    let leftover = end_first_creation(&mut cluster);
+    fs::rename(leftover.path(), cluster.get_data_directory(2)).unwrap();
+    [2, 1].into_iter().for_each(|index| cluster.start_node(index));
+    // Longer than the survey waits for node 0, which may have the current creation.
+    thread::sleep(Duration::from_secs(3));
+    let file = replace_addresses(&cluster.file, &cluster.file.get_addresses()[..2]);
+    let client = Client::connect_anonymous(&file).unwrap();
+    let status = wait_until("node 1 answers", || client.get_status().ok()?.nodes.remove(1).status);
+    assert_eq!(status.table_version, 0);
+}

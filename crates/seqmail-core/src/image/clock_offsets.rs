@@ -63,7 +63,11 @@ impl ShardLog {
         }
     }
 
-    fn set_clock_offset(&mut self, node_id: NodeId, offset: i64) {
+    pub fn get_clock_offset(&self, node_id: NodeId) -> i64 {
+        self.image.clock_offsets.get_offset(node_id)
+    }
+
+    pub fn set_clock_offset(&mut self, node_id: NodeId, offset: i64) {
         let mut clocks = self.image.clock_offsets.clone();
         clocks.replicas.retain(|(other, _)| *other != node_id);
         clocks.replicas.push((node_id, offset));

@@ -90,7 +90,8 @@ impl Links {
         let pending = self.connections.values().filter(|connection| {
             matches!(connection.state, State::Handshaking { address: Some(_), peer: None, .. })
         });
-        votes.find_winner(pending.count(), elapsed)
+        // The choice is permanent, and of no use before that creation's controller admits nodes.
+        votes.find_winner(pending.count(), elapsed).filter(|winner| votes.has_joined_voter(*winner))
     }
 
     /// Gets a frame header, and so a table version, from whichever node is at `address`.

@@ -345,14 +345,18 @@ impl Links {
         }
     }
 
-    /// Counts only the peers' silence against them, because this node's disk is no better than theirs.
-    pub fn ignore_disk_stalls(&mut self) {
+    /// Gives the peers' disks twice as long as this node's pending write has taken. Beyond
+    /// `failure_timeout`, its disk is no better than a hung one, and only their silence counts.
+    pub fn excuse_disk_stalls(&mut self, write_age: Duration, failure_timeout: Duration) {
         for link in self.links.values_mut() {
             if let (Some(since), Some(established)) =
                 (&mut link.unanswered_since, &link.established)
                 && established.is_disk_stalled
             {
-                *since = established.last_progress_at.max(*since);
+                link.echo_delay.record(write_age);
+                if write_age > failure_timeout {
+                    *since = established.last_progress_at.max(*since);
+                }
             }
         }
     }

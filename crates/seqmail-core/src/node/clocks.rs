@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use super::Node;
 use crate::format::peer::{ClockMessage, PeerMessage};
-use crate::id::NodeId;
-use crate::image::{ClockSample, TOLERANCE_MICROS};
+use crate::id::{NodeId, ShardId};
+use crate::image::{ClockSample, ShardLog, TOLERANCE_MICROS};
+use crate::placement::Table;
 use crate::time::{Instant, Now};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -19,6 +20,9 @@ pub(super) struct PeerClocks {
     pub last_update: Option<(u64, Instant)>,
     /// The local wall time minus the monotonic time, at the last reading.
     local_offset: Option<u64>,
+    /// For each shard that this node did not run when its clock jumped: the offset that the shard had
+    /// recorded for the node, and the true one.
+    outdated_offsets: BTreeMap<ShardId, (i64, i64)>,
 }
 
 #[derive(Default)]
@@ -28,8 +32,23 @@ struct PeerClock {
 }
 
 impl PeerClocks {
-    pub fn get_sample(&self, peer: NodeId) -> Option<ClockSample> {
-        self.peers.get(&peer)?.sample
+    /// Corrects the offset of the new primary `node_id` if its clock has jumped ahead unrecorded.
+    pub fn correct_own_offset(
+        &mut self,
+        node_id: NodeId,
+        shard: ShardId,
+        table: &Table,
+        log: &mut ShardLog,
+    ) {
+        if let Some((recorded, offset)) = self.outdated_offsets.remove(&shard)
+            && recorded == log.get_clock_offset(node_id)
+            && offset > recorded
+        {
+            log.set_clock_offset(node_id, offset);
+        }
+        let replicas = table.assignments[shard.to_index()].iter_replicas();
+        let samples = replicas.filter_map(|peer| Some((peer, self.peers.get(&peer)?.sample?)));
+        log.check_own_clock(node_id, samples);
     }
 }
 
@@ -42,6 +61,14 @@ impl Node {
         let step_micros = offset.wrapping_sub(old_offset) as i64;
         if step_micros.abs() > TOLERANCE_MICROS {
             self.clocks.peers.clear();
+            for local in self.shards.iter().filter(|local| local.host.is_none()) {
+                let recorded = local.replica.copy.log.get_clock_offset(self.config.node_id);
+                let earlier =
+                    self.clocks.outdated_offsets.get(&local.id).filter(|(old, _)| *old == recorded);
+                let offset =
+                    earlier.map_or(recorded, |(_, offset)| *offset).saturating_add(step_micros);
+                self.clocks.outdated_offsets.insert(local.id, (recorded, offset));
+            }
             for (host, log) in self.shards.iter_mut().filter_map(|local| local.get_host()) {
                 log.follow_clock_step(self.config.node_id, now.wall, step_micros);
                 host.follow_clock_step(step_micros, now.wall, log);

@@ -77,8 +77,8 @@ impl Node {
             > TICK_INTERVAL + self.config.timeouts.failure / 4;
         if was_paused {
             self.links.restart_timeouts(now);
-        } else if is_disk_stalled {
-            self.links.ignore_disk_stalls();
+        } else if is_disk_stalled && let Some(started_at) = self.storage.get_write_started_at() {
+            self.links.excuse_disk_stalls(now - started_at, self.config.timeouts.failure);
         }
         // A frame requests an echo by itself, so only a link that has been idle needs this.
         if self.links.has_idle_unmonitored_link(now) {
@@ -197,9 +197,7 @@ impl Node {
         let log = &mut local.replica.copy.log;
         let host = local.host.get_or_insert_with(|| {
             tracing::debug!(%shard, epoch = primary_epoch.0, "started a primary");
-            let replicas = table.assignments[shard.to_index()].iter_replicas();
-            let samples = replicas.filter_map(|peer| Some((peer, self.clocks.get_sample(peer)?)));
-            log.check_own_clock(self.config.node_id, samples);
+            self.clocks.correct_own_offset(self.config.node_id, shard, table, log);
             log.adopt_timers(self.config.node_id, self.wall_time);
             self.clocks.last_update = None;
             let application = self.application.clone();

@@ -131,6 +131,16 @@ fn relative_timer_keeps_its_delay_when_one_clock_jumps_ahead_during_a_power_loss
     });
 }
 
+#[test]
+fn relative_timer_keeps_its_delay_when_all_other_clocks_jump_just_before_a_failover() {
+    check_delay_is_kept(|world, actor| {
+        let primary = world.get_primary(actor);
+        world.inject(Fault::PowerLoss(primary))?;
+        let others = (0..5).filter(|machine| *machine != primary);
+        world.inject_all(others.map(|machine| Fault::ClockStep(machine, 60 * MINUTE_MICROS)))
+    });
+}
+
 /// A known issue: such a jump looks exactly like a long outage.
 #[test]
 #[should_panic(expected = "the timer has fired early")]
