@@ -26,3 +26,4 @@ A power loss between a declaration and the voter's removal needs the declaration
 
 **Test.** `old_disk_does_not_rely_on_a_loss_that_it_has_recorded` in `crates/seqmail-sim/tests/scenarios/generations.rs`, and the simulator's `--histories`.
 The `generations` model finds this loss without the survey, and two more faults with the earlier rules for generations.
+With the survey and the rejection of generations disabled, 6 of the first 400 seeds of `--histories` fail. With them, 1,000 further seeds pass.

@@ -16,3 +16,4 @@ declaration and another lost machine together.
 
 **Test.** `disks_that_return_after_a_declaration_or_an_empty_mount_resume_their_shards` and
 `disk_that_is_mounted_late_replaces_the_empty_one_of_two_machines` in `crates/seqmail-sim/tests/scenarios/generations.rs`.
+Only the first fails without the fix.
