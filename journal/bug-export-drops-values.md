@@ -12,7 +12,7 @@ two values stayed different.
 
 **Fix.** `str` is used only for listed types whose text is exact. Any other object is rendered from its attributes, or from what `pickle`
 saves of it, and otherwise raises. Such text carries its type as far as the column, which keeps the type only if the field mixes types:
-keeping it always would have changed every list of objects with an enum. Colliding keys get their type's name. An underscore
+keeping it always would have changed every list of objects with an enum. An object's class is kept in the same way. Colliding keys get their type's name. An underscore
 would have depended on the order of insertion, and so put one key in different columns in different rows.
 
 Converting integer lists in `read_table` alone was rejected, because `pd.read_parquet` is the documented reader. Those lists are JSON text.

@@ -7,7 +7,7 @@
 | A ring at a twentieth of its declared rate was `healthy` | Steps were measured against their own recent intervals | The cause `rate` sums the periods without a step |
 | An actor that hung twice, or took 4 s a step, gave `healthy` or named a neighbor | The same allowance, and the longest wait ranked first | With a rate, the allowance is three periods. `rate` names the slowest step, and the lowest late vote ranks first |
 | `cortex.py` at full speed was `stalled` on its teacher | A broadcast that had passed on all its input waited for more | A wait counts from the last progress of the node's downstream actors |
-| `cortex.py`, and a one-way ring after a hang, stayed `behind` | Early votes, relays that wait for room, and their held input counted as late | None counts, except votes without a rate whose backlog keeps growing |
+| `cortex.py`, and a one-way ring after a hang, stayed `behind` | Early votes, relays and paced sources that wait for room, and their held input counted as late | None counts, except votes without a rate whose backlog keeps growing |
 
 Ignoring all waiting votes would have hidden a model that falls behind its clock actor. Gaps between arrival times cannot tell a clock from
 input that was sent ahead, because parking gives a chunk's messages one time. So each step records how its oldest voter's backlog changes.

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._render_objects import (
+    Instance,
     TaggedText,
     get_added_attributes,
     is_overridden,
@@ -23,7 +24,7 @@ _MAX_DEPTH = 100
 _SEGMENT_DEPTH = 10
 _MAX_KEY_DEPTH = 8
 # A mapping with one of these keys would be read as another value.
-_RESERVED_KEYS = frozenset({"$float", "$dtype", "$text", "$ref", "$segments"})
+_RESERVED_KEYS = frozenset({"$float", "$dtype", "$text", "$class", "$ref", "$segments"})
 _NUMERIC_TYPE_CODES = "?bBhHiIlLqQefd"
 _BUILTIN_TYPES = frozenset({str, int, float, bytes, list, tuple, dict})
 # Repeated objects may add this many items, and this factor times the items of the distinct ones.
@@ -41,9 +42,14 @@ def render_output(value: Any) -> str:
 
 
 def render_value(value: Any) -> str:
-    """Omits the types of arrays and of texts."""
+    """Omits the types of arrays, texts and objects."""
     text = json.dumps(_convert_root(value), default=_TypedArray.list_elements)
-    return json.dumps(json.loads(text, object_hook=lambda fields: fields.get("$text", fields)))
+    return json.dumps(json.loads(text, object_hook=_remove_type))
+
+
+def _remove_type(fields: dict[str, Any]) -> Any:
+    fields.pop("$class", None)
+    return fields.get("$text", fields)
 
 
 def _convert_root(value: Any) -> Any:
@@ -205,6 +211,11 @@ def _convert_builtin(value: Any) -> Any:
         return tag_text(value.hex(), value)
     if isinstance(value, _Converted):
         return value.result
+    if isinstance(value, Instance):
+        converted = _convert_mapping(value.fields)
+        if isinstance(converted.items, dict):
+            converted.items["$class"] = value.class_name
+        return converted
     if isinstance(value, Mapping):
         return _convert_mapping(value)
     if isinstance(value, list | tuple | deque | Set | ValuesView):

@@ -13,7 +13,7 @@ import sys
 import uuid
 from collections.abc import Mapping
 from types import ModuleType
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -57,6 +57,11 @@ class TaggedText(dict[str, str]):
     """A finished JSON value."""
 
 
+class Instance(NamedTuple):
+    class_name: str
+    fields: dict[Any, Any]
+
+
 def simplify_object(value: Any) -> Any:
     """Raises an exception if the content of `value` is inaccessible."""
     if inspect.ismethod(value) or inspect.isbuiltin(value):
@@ -84,8 +89,10 @@ def simplify_object(value: Any) -> Any:
         return value.tolist()
     has_own_reducer = is_overridden(value, "__reduce__") or is_overridden(value, "__reduce_ex__")
     if has_own_reducer or type(value) in copyreg.dispatch_table or _has_native_base(type(value)):
-        return _reduce_to_fields(value)
-    return _get_attributes(value)
+        fields = _reduce_to_fields(value)
+    else:
+        fields = _get_attributes(value)
+    return fields if isinstance(fields, TaggedText) else Instance(type(value).__qualname__, fields)
 
 
 def attach_attributes(content: Any, value: Any) -> Any:

@@ -114,6 +114,8 @@ def build_fields(key: int) -> dict[str, Any]:
         "mixed_keys": {1: key, "1": 7},
         "enum_keys": dict([(Column.LEFT, key), (Hemisphere.LEFT, 7)][:: 1 - 2 * key]),
         "object_keys": {Node(weights.copy(), []): 1},
+        "object_class": [KeyError("a"), ValueError("a")][key],
+        "element_class": [[KeyError("a")], [ValueError("a")]][key],
         "flag": Features(64 * key),
         "enum_type": [Column.LEFT, Hemisphere.LEFT][key],
         "bytes_or_text": [b"\x12\x34", "1234"][key],
@@ -213,6 +215,7 @@ def test_cells_hold_the_exact_values(export: Export) -> None:
         "enum_keys.LEFT (Hemisphere)": [7, 7],
         "flag": ["0", "64"],
         "time_unit": ["5 nanoseconds", "5 picoseconds"],
+        "object_class.$class": ["KeyError", "ValueError"],
         "options": ["{}", "{}"],
     }
     assert {name: table[name].tolist() for name in expected_columns} == expected_columns
@@ -220,7 +223,7 @@ def test_cells_hold_the_exact_values(export: Export) -> None:
 
 def test_inspect_shows_the_same_values(export: Export) -> None:
     state = json.loads(export.inspection)["state"]
-    assert state["namespace"]["weights"] == export.table["namespace.weights"][1].tolist()
+    assert state["namespace"] == {"weights": export.table["namespace.weights"][1].tolist()}
     assert (state["flag"], state["mixed_keys"]) == ("64", {"1": 7, "1 (int)": 1})
 
 

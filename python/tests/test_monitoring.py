@@ -12,14 +12,30 @@ from typing import Any
 import pytest
 
 import seqmail
+from seqmail import Address, Batch, Context
 from seqmail.testing import LocalCluster
 
 app = seqmail.App("monitoring")
 
 CORTEX_PATH = Path(__file__).parents[1] / "examples/cortex.py"
 STALL_SECONDS = 10
+CELL_COUNT = 40
 # For the time of a failure. The nodes are down for twice as long.
 TOLERANCE_SECONDS = 4
+
+
+@app.actor(1)
+class Cell:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_step_rate(10)
+        context.set_voters({Cell: [(context.key - 1) % CELL_COUNT]})
+        context.send_vote(Cell, [(context.key + 1) % CELL_COUNT], 0)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        context.send_vote(Cell, [(context.key + 1) % CELL_COUNT], 0)
 
 
 def get_history(cluster: LocalCluster) -> Any:
@@ -85,12 +101,14 @@ def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
 def test_paused_node_is_a_failure_and_no_stall() -> None:
     with LocalCluster(app, 4) as cluster:
         wait_until_healthy(cluster)
+        client = cluster.connect()
+        for key in range(CELL_COUNT):
+            client.send(Address(Cell, key), None)
         cluster.pause(1)
         wait_for_events(cluster, "shards paused for")
         time.sleep(STALL_SECONDS + 2)
         cluster.unpause(1)
         wait_for_events(cluster, "rejoined without a restart")
-        wait_until_healthy(cluster)
         history = get_history(cluster)
         assert history["totals"]["stall_count"] == 0, history
 

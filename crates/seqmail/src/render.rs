@@ -20,6 +20,9 @@ const DATA_KEY: &str = "$data";
 const TEXT_KEY: &str = "$text";
 const TYPE_KEY: &str = "$type";
 
+/// The key for the class of a Python object. It is shown only where classes differ.
+pub(crate) const CLASS_KEY: &str = "$class";
+
 /// The parts of a typed array. `data` is nested lists.
 pub(crate) struct TypedArray<'a> {
     pub dtype: &'a str,
@@ -69,16 +72,17 @@ pub(crate) fn convert_to_plain_json(value: Value) -> Value {
     remove_types(value, false)
 }
 
-pub(crate) fn remove_types(mut value: Value, keeps_text_types: bool) -> Value {
-    let convert_item = |item| remove_types(item, keeps_text_types);
-    if let Some((text, _)) = parse_text(&value).filter(|_| !keeps_text_types) {
+pub(crate) fn remove_types(mut value: Value, keeps_tags: bool) -> Value {
+    let convert_item = |item| remove_types(item, keeps_tags);
+    if let Some((text, _)) = parse_text(&value).filter(|_| !keeps_tags) {
         return text.into();
     }
     match value {
         _ if parse_typed_array(&value).is_some() => convert_item(value[DATA_KEY].take()),
         Value::Array(elements) => elements.into_iter().map(convert_item).collect(),
         Value::Object(fields) => {
-            fields.into_iter().map(|(name, field)| (name, convert_item(field))).collect()
+            let fields = fields.into_iter().filter(|(name, _)| keeps_tags || name != CLASS_KEY);
+            fields.map(|(name, field)| (name, convert_item(field))).collect()
         }
         _ => value,
     }
@@ -90,7 +94,7 @@ fn convert_large_integer(digits: String) -> Value {
 
 /// A key whose name is taken gets an underscore. String keys have precedence.
 fn convert_map(entries: Vec<(Cbor, Cbor)>) -> Value {
-    let reserved_keys = [FLOAT_KEY, DTYPE_KEY, TEXT_KEY];
+    let reserved_keys = [FLOAT_KEY, DTYPE_KEY, TEXT_KEY, CLASS_KEY];
     let string_keys = entries.iter().filter_map(|(key, _)| key.as_text());
     let mut names = string_keys.chain(reserved_keys).map(str::to_owned).collect();
     let mut fields = serde_json::Map::new();
@@ -138,6 +142,13 @@ fn convert_value(value: Cbor) -> Value {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[should_panic(expected = "known issue")]
+    fn nested_options_are_rendered_differently() {
+        let [outer, inner] = [None, Some(None::<u8>)].map(|value| render_value(&value));
+        assert_ne!(outer, inner, "known issue: both are null");
+    }
 
     #[test]
     fn map_keys_with_equal_text_keep_their_entries() {

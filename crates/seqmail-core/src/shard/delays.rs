@@ -58,15 +58,19 @@ impl ShardHost {
         let is_running = cell.schedule.state == TurnState::Running;
         // A running turn's timer and messages are as late as they were at its start.
         let running_time = if is_running { turn_age } else { Duration::ZERO };
+        // A source that outruns a step rate is meant to wait, and its timer is no schedule.
+        let is_rate_limited =
+            cell.schedule.is_waiting_for_room && downstream.is_rate_limited(actor.id.group);
         if let Some(due) = actor.timers.find_next_due(0)
             && due < now.wall
+            && !is_rate_limited
         {
             let lateness = Duration::from_micros(now.wall - due).saturating_sub(running_time);
             visit(DelayCause::Timer { actor: actor.id }, lateness, Duration::ZERO);
         }
         let step = cell.step.as_deref();
         let overdue_time = step.map_or(Duration::ZERO, |step| get_overdue_time(step, actor));
-        let is_ahead = is_ahead_of_steps(context, cell, actor);
+        let is_ahead = is_rate_limited || is_ahead_of_steps(context, cell, actor);
         if (step.is_some() || !is_ahead)
             && let Some(arrival_time) = self.find_oldest_arrival(now.monotonic, cell, actor)
             && let age = (now.monotonic - arrival_time).saturating_sub(running_time)

@@ -14,9 +14,13 @@ use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
 use crate::turn::Application;
 
-/// For each group, by step number: the least idle time of the actors that have yet to run that step,
-/// in the other groups that depend on its votes.
-pub(crate) struct DownstreamProgress(BTreeMap<GroupId, BTreeMap<u64, Duration>>);
+pub(crate) struct DownstreamProgress {
+    /// For each group, by step number: the least idle time of the actors that have yet to run that
+    /// step, in the other groups that depend on its votes.
+    idle_times: BTreeMap<GroupId, BTreeMap<u64, Duration>>,
+    /// The groups whose votes reach an actor with a step rate.
+    rate_limited_groups: BTreeSet<GroupId>,
+}
 
 impl DownstreamProgress {
     pub fn build<'a>(
@@ -25,6 +29,7 @@ impl DownstreamProgress {
         application: &Application,
     ) -> Self {
         let mut upstream_groups = BTreeMap::new();
+        let mut rate_limited_groups = BTreeSet::new();
         let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (host, log) in shards {
             for (cell, actor) in host.cells.iter().zip(&log.image.actors) {
@@ -36,6 +41,7 @@ impl DownstreamProgress {
                 for group in
                     &*upstream.or_insert_with_key(|id| find_upstream_groups(*id, application))
                 {
+                    rate_limited_groups.extend((actor.get_step_period() > 0).then_some(*group));
                     let entry = groups.entry(*group).or_default().entry(actor.estimate_next_step());
                     entry.and_modify(|least| *least = idle_time.min(*least)).or_insert(idle_time);
                 }
@@ -48,7 +54,11 @@ impl DownstreamProgress {
                 *idle_time = least;
             }
         }
-        Self(groups)
+        Self { idle_times: groups, rate_limited_groups }
+    }
+
+    pub(super) fn is_rate_limited(&self, group: GroupId) -> bool {
+        self.rate_limited_groups.contains(&group)
     }
 
     /// Returns the part of `wait_time` in which the recipients of `actor` have made no progress.
@@ -58,7 +68,7 @@ impl DownstreamProgress {
         wait_time: Duration,
         application: &Application,
     ) -> Duration {
-        let Some(idle_times) = self.0.get(&actor.id.group) else {
+        let Some(idle_times) = self.idle_times.get(&actor.id.group) else {
             // A reducer has recipients, and their nodes report it if they wait.
             let is_reducer =
                 application.groups.get(&actor.id.group).is_some_and(|it| it.is_reduction);

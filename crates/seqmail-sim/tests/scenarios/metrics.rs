@@ -300,6 +300,29 @@ fn votes_that_were_sent_ahead_are_not_late() {
 }
 
 #[test]
+fn paced_source_that_outruns_a_step_rate_is_not_late() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        // Each node needs one of the step actors, to know their rate.
+        let mut voters = vec![&[0][..]; 30];
+        voters[0] = &[];
+        config.workload.step_graph = build_graph(&voters, 200);
+        config.workload.step_graph.step_period = millis(250);
+        let limits = &mut config.limits;
+        (limits.actor_backlog_bytes, limits.shard_inbox_bytes) = (1 << 10, 2 << 10);
+        limits.shard_outbox_bytes = 2 << 10;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.start_steps();
+        world.run_for(seconds(3))?;
+        assert_no_late_delay(world, 10)?;
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn backpressure_is_a_stall_only_if_the_recipient_makes_no_progress() {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);

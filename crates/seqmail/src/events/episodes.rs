@@ -31,6 +31,10 @@ struct Episode {
 }
 
 impl Episodes {
+    pub fn has_observer(&self) -> bool {
+        self.observer.is_some()
+    }
+
     /// Ends the episodes of an earlier membership.
     pub fn set_observer(&mut self, observer: Option<Membership>, log: &mut EventLog) {
         if mem::replace(&mut self.observer, observer) != observer {

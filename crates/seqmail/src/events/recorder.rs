@@ -134,6 +134,7 @@ impl Recorder {
     pub fn run(mut self, poll: impl Fn(&mut Sampler) -> Option<Option<Sample>>) {
         let mut save_at = Instant::now() + SAVE_INTERVAL;
         let (mut sampler, mut is_joined) = (Sampler::default(), false);
+        sampler.due_at = Some(save_at);
         loop {
             match self.views.recv_timeout(save_at.saturating_duration_since(Instant::now())) {
                 Ok(view) => self.record_table(view),
@@ -163,6 +164,10 @@ impl Recorder {
     fn record_table(&mut self, view: TableView) {
         let mut log = lock_log(&self.log);
         let is_first = log.start_recording(view.time.wall);
+        // The node may be paused and evicted before its first sample.
+        if !self.episodes.has_observer() {
+            self.episodes.set_observer(self.table_changes.get_own_membership(&view), &mut log);
+        }
         self.table_changes.record_table(view, &mut log);
         drop(log);
         if is_first {

@@ -5,7 +5,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use super::log::{EventId, EventLog};
 use super::recorder::Timestamp;
-use super::{DiskChange, Event, EventKind, Location, MemberChange, MemberEvent, Recovery};
+use super::{
+    DiskChange, Event, EventKind, Location, MemberChange, MemberEvent, Membership, Recovery,
+};
 use crate::{Assignment, Member, NodeId, RunPhase, ShardHealth, Table};
 
 /// What a node passes to its recorder of one table.
@@ -40,6 +42,13 @@ struct OpenRecovery {
 impl TableChanges {
     pub fn new(node_id: NodeId, last_member_time: Option<SystemTime>) -> Self {
         Self { node_id, last_member_time, previous: None, recoveries: Vec::new() }
+    }
+
+    pub fn get_own_membership(&self, view: &TableView) -> Option<Membership> {
+        Some(Membership {
+            node_id: self.node_id,
+            join_version: view.own_member.as_ref()?.join_version,
+        })
     }
 
     pub fn record_table(&mut self, view: TableView, log: &mut EventLog) {

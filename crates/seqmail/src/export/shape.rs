@@ -7,8 +7,8 @@ use std::hash::BuildHasher;
 use rustc_hash::FxBuildHasher;
 use serde_json::Value;
 
-use super::source::{ColumnSource, Property};
-use crate::render::{TypedArray, parse_non_finite, parse_text, parse_typed_array};
+use super::source::{ColumnSource, Property, iter_fields};
+use crate::render::{CLASS_KEY, TypedArray, parse_non_finite, parse_text, parse_typed_array};
 
 /// An object with more distinct keys or columns than this is a map, and is not split into columns.
 const MAX_FIELD_COUNT: usize = 256;
@@ -29,6 +29,8 @@ pub(super) struct Shape {
     /// The hashed type name of the values that JSON shows as strings. For `Kind::Mixed`, it covers
     /// the nested values too.
     text_type: Common<u64>,
+    /// The same for the class names of objects.
+    class: Common<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -76,7 +78,7 @@ pub(super) enum ScalarType {
     },
     Text,
     Json,
-    /// JSON in which a value that is shown as text keeps its type.
+    /// JSON in which objects, and values that are shown as text, keep their types.
     TaggedJson,
 }
 
@@ -169,7 +171,8 @@ impl Shape {
             }
             (Kind::Object(shapes), Value::Object(fields)) if !is_text => {
                 self.has_empty_value |= has_only_nulls(value);
-                for (name, field) in fields {
+                self.class.add_class(value);
+                for (name, field) in iter_fields(fields) {
                     shapes.entry(name.clone()).or_default().add_value(field);
                 }
                 if shapes.len() > MAX_FIELD_COUNT {
@@ -179,17 +182,20 @@ impl Shape {
             _ => self.mark_mixed(),
         }
         if is_text || matches!(self.kind, Kind::Mixed) {
-            self.add_text_types(value);
+            self.add_types(value);
         }
     }
 
-    fn add_text_types(&mut self, value: &Value) {
+    fn add_types(&mut self, value: &Value) {
         match (parse_text(value), value) {
             (Some((_, name)), _) => self.text_type.add_value(Some(FxBuildHasher.hash_one(name))),
-            (_, Value::Array(items)) => items.iter().for_each(|item| self.add_text_types(item)),
+            (_, Value::Array(items)) => items.iter().for_each(|item| self.add_types(item)),
             (_, Value::Object(fields)) => match parse_typed_array(value) {
-                Some(array) => self.add_text_types(array.data),
-                None => fields.values().for_each(|field| self.add_text_types(field)),
+                Some(array) => self.add_types(array.data),
+                None => {
+                    self.class.add_class(value);
+                    iter_fields(fields).for_each(|(_, field)| self.add_types(field))
+                }
             },
             _ => {}
         }
@@ -203,9 +209,8 @@ impl Shape {
         };
         for mut child in children {
             child.mark_mixed();
-            if child.text_type != Common::Unset {
-                self.text_type.add_value(child.text_type.get_value());
-            }
+            self.text_type.merge(child.text_type);
+            self.class.merge(child.class);
         }
     }
 
@@ -236,26 +241,30 @@ impl Shape {
                     matches!(field.kind, Kind::Object(_)) && field.has_empty_value;
                 (field.has_null || has_empty_object) && field.value_count < self.value_count
             });
+        let class_column =
+            (Property::Class.into(), ColumnType { scalar: ScalarType::Text, list_depth: 0 });
+        let columns = columns.chain((self.class == Common::Varying).then_some(class_column));
         columns.chain(has_ambiguous_null.then(|| (Property::Keys.into(), JSON_COLUMN))).collect()
     }
 
     fn choose_json_type(&self) -> ColumnType {
         let scalar =
-            if self.has_ambiguous_text() { ScalarType::TaggedJson } else { ScalarType::Json };
+            if self.has_varying_types() { ScalarType::TaggedJson } else { ScalarType::Json };
         ColumnType { scalar, list_depth: 0 }
     }
 
-    fn has_ambiguous_text(&self) -> bool {
-        match &self.kind {
-            Kind::List(element, _) => element.has_ambiguous_text(),
-            Kind::Object(shapes) => shapes.values().any(Self::has_ambiguous_text),
-            _ => self.text_type == Common::Varying,
-        }
+    fn has_varying_types(&self) -> bool {
+        self.class == Common::Varying
+            || match &self.kind {
+                Kind::List(element, _) => element.has_varying_types(),
+                Kind::Object(shapes) => shapes.values().any(Self::has_varying_types),
+                _ => self.text_type == Common::Varying,
+            }
     }
 
     fn find_exact_type(&self) -> Option<ColumnType> {
         let scalar = match &self.kind {
-            Kind::Text if self.has_ambiguous_text() => return None,
+            Kind::Text if self.has_varying_types() => return None,
             Kind::Null | Kind::Text => ScalarType::Text,
             Kind::Bool => ScalarType::Bool,
             Kind::Number(range) => range.find_exact_type()?,
@@ -278,7 +287,10 @@ impl Shape {
 }
 
 fn has_only_nulls(value: &Value) -> bool {
-    value.is_null() || value.as_object().is_some_and(|fields| fields.values().all(has_only_nulls))
+    value.is_null()
+        || value
+            .as_object()
+            .is_some_and(|fields| iter_fields(fields).all(|(_, field)| has_only_nulls(field)))
 }
 
 impl<T: Copy + PartialEq> Common<T> {
@@ -287,8 +299,22 @@ impl<T: Copy + PartialEq> Common<T> {
         *self = if *self == Self::Unset || *self == other { other } else { Self::Varying };
     }
 
+    fn merge(&mut self, other: Self) {
+        if other != Self::Unset {
+            self.add_value(other.get_value());
+        }
+    }
+
     fn get_value(self) -> Option<T> {
         if let Self::Value(value) = self { Some(value) } else { None }
+    }
+}
+
+impl Common<u64> {
+    fn add_class(&mut self, object: &Value) {
+        if let Some(name) = object[CLASS_KEY].as_str() {
+            self.add_value(Some(FxBuildHasher.hash_one(name)));
+        }
     }
 }
 

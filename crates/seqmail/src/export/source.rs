@@ -4,7 +4,7 @@ use std::borrow::Cow;
 
 use serde_json::{Map, Value};
 
-use crate::render::parse_typed_array;
+use crate::render::{CLASS_KEY, parse_typed_array};
 
 #[derive(Debug)]
 pub(super) struct ColumnSource {
@@ -19,6 +19,7 @@ pub(super) enum Property {
     Value,
     /// The keys of an object.
     Keys,
+    Class,
     /// The shape of each empty array, by its JSON pointer. An empty Parquet list has no inner axes.
     EmptyShapes,
 }
@@ -34,6 +35,7 @@ impl ColumnSource {
         let name = if self.path.is_empty() { "value".to_owned() } else { self.path.join(".") };
         match self.property {
             Property::Value => name,
+            Property::Class => name + ".$class",
             Property::Keys => name + ".$keys",
             Property::EmptyShapes => name + ".$empty_shapes",
         }
@@ -43,9 +45,10 @@ impl ColumnSource {
         let field = self.path.iter().fold(row, |value, name| &value[name]);
         match self.property {
             Property::Value => Cow::Borrowed(field),
-            Property::Keys => Cow::Owned(
-                field.as_object().map_or(Value::Null, |fields| fields.keys().cloned().collect()),
-            ),
+            Property::Class => Cow::Borrowed(&field[CLASS_KEY]),
+            Property::Keys => Cow::Owned(field.as_object().map_or(Value::Null, |fields| {
+                iter_fields(fields).map(|(name, _)| name.clone()).collect()
+            })),
             Property::EmptyShapes => {
                 let mut shapes = Map::new();
                 collect_empty_shapes(field, "#", &mut shapes);
@@ -53,6 +56,10 @@ impl ColumnSource {
             }
         }
     }
+}
+
+pub(super) fn iter_fields(object: &Map<String, Value>) -> impl Iterator<Item = (&String, &Value)> {
+    object.iter().filter(|(name, _)| *name != CLASS_KEY)
 }
 
 fn collect_empty_shapes(value: &Value, pointer: &str, shapes: &mut Map<String, Value>) {
