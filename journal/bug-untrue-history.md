@@ -9,6 +9,7 @@
 | One paused node of four added a stall of 19 s, and was counted with shards that it had lost | It measured before it learned of its eviction | A period names its observer, and is dropped if that was being evicted. A newer table decides whose shards count |
 | Two machines "had standbys again" | A shard without a possible standby counts as redundant | No repair time is recorded then |
 | A suspension, or a pause of all nodes, gave "0 stalls" | Only sampled delays counted | Suspensions count, and a recorder that wakes very late records a stall |
+| On a starved host, a period of being behind was missing (1 of 4 test runs) | Probably a preempted sample, which seemed so costly that the next came 10 s later | A sample's cost counts as at most twice the previous one |
 | A p99 latency exceeded the cluster's age | Interpolation in the bucket from 30 to 100 s | The uptime bounds it |
 | At 390 px, events and waits were out of view | Fixed column widths | Events stack, and names wrap |
 

@@ -29,6 +29,8 @@ pub fn overdue_timers_and_old_messages_are_behind() {
 
     (0..1000).for_each(|_| drop(client.start_send(sleeper, &())));
     dashboard.wait_for_element("#findings", &["message in the mailbox of Sleeper/1 on host"]);
+    // The history is sampled, so the overload lasts until a sample has seen it.
+    dashboard.wait_for_element("#events", &["ehind for "]);
     workspace.remove_file(OVERLOAD_FILE);
     workspace.wait_for_verdict(&dashboard, "healthy", 0);
     dashboard.wait_for_element("#events", &["ago", "host", "ehind for ", "at worst, a "]);

@@ -12,6 +12,8 @@ use crate::metrics::Delay;
 const BUSY_COST_FACTOR: u32 = 200;
 /// The same while no turn runs and nothing is delayed. A stall that is found late is backdated.
 const IDLE_COST_FACTOR: u32 = 2000;
+/// A sample of this cost defers none.
+const NEGLIGIBLE_COST: Duration = Duration::from_micros(500);
 const MAX_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -61,7 +63,13 @@ impl Sampler {
             })
             .collect();
         let membership = find_member(status.node_id).map(|(membership, _)| membership);
-        let (cost, has_delay) = (taken_at.elapsed(), worst_delay.is_some());
+        // One preempted sample must not suspend the sampling.
+        let max_cost = self
+            .previous
+            .as_ref()
+            .map_or(Duration::ZERO, |previous| previous.cost * 2)
+            .max(NEGLIGIBLE_COST);
+        let (cost, has_delay) = (taken_at.elapsed().min(max_cost), worst_delay.is_some());
         self.previous = Some(PreviousSample { taken_at, cost, turn_count, has_delay });
         Some(Sample { status, worst_delay, membership, unreachable_partners })
     }
