@@ -301,10 +301,20 @@ fn votes_that_were_sent_ahead_are_not_late() {
 
 #[test]
 fn paced_source_that_outruns_a_step_rate_is_not_late() {
+    check_paced_source(29);
+}
+
+/// A known issue: a node learns a step rate only from its own step actors.
+#[test]
+#[should_panic(expected = "severity: Behind")]
+fn paced_source_on_a_node_without_its_recipient_is_not_late() {
+    check_paced_source(1);
+}
+
+fn check_paced_source(recipient_count: usize) {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
-        // Each node needs one of the step actors, to know their rate.
-        let mut voters = vec![&[0][..]; 30];
+        let mut voters = vec![&[0][..]; 1 + recipient_count];
         voters[0] = &[];
         config.workload.step_graph = build_graph(&voters, 200);
         config.workload.step_graph.step_period = millis(250);
