@@ -16,7 +16,7 @@ No cut can tell that from a sensor chain that also gets motor commands. Such vot
 when no ordinary message is queued.
 
 The first version found the senders of a relay from its pairs. Those are reclaimed after 5 to 10 s, so the last frame of a
-sensor chain stopped being input while the finish waited for it. Each actor therefore also records what caused its last send.
+sensor chain stopped being input while the finish waited for it. Each actor therefore also records what has caused its sends.
 
 Input that an actor keeps after a refusal was dropped in the same way, since its `wake_when_room` timer was held. Such timers now
 run, but beyond `launch.client_timeout` only while their actors catch up, because an endless producer has one too.

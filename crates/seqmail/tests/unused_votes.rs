@@ -26,6 +26,7 @@ struct Source {
 #[derive(Default, Serialize, Deserialize)]
 struct Reader {
     steps: Vec<u64>,
+    has_set_voters: bool,
 }
 
 struct Broadcast;
@@ -70,7 +71,7 @@ impl StepActor for Source {
 
 impl Actor for Reader {
     const GROUP: u16 = 2;
-    /// The step to skip to, and the voter.
+    /// The step to skip to, and the voter. The reader's own address leaves the voters unset.
     type Message = (Option<u64>, Option<ActorId>);
 
     fn create(_: u64) -> Self {
@@ -79,7 +80,10 @@ impl Actor for Reader {
 
     fn handle(&mut self, context: &mut Context, _: ActorId, &(step, voter): &Self::Message) {
         step.into_iter().for_each(|step| context.skip_to_step(step));
-        context.set_voters(voter);
+        if voter != Some(READER.into()) {
+            context.set_voters(voter);
+            self.has_set_voters = true;
+        }
     }
 }
 
@@ -151,13 +155,30 @@ fn pruned_actor_does_not_stop_its_voters_and_never_takes_another_vote() {
 
 #[test]
 fn absent_recipient_does_not_stop_a_reduction_and_can_join_it() {
-    let (_cluster, client) = start_cluster();
+    let (cluster, client) = start_cluster();
+    check_late_recipient(&cluster, client);
+}
+
+#[test]
+fn configured_recipient_does_not_stop_a_reduction_and_can_join_it() {
+    let (cluster, client) = start_cluster();
+    client.send(READER, &(None, Some(READER.into()))).unwrap();
+    wait_until("the reader exists", || client.read(READER).unwrap());
+    check_late_recipient(&cluster, client);
+}
+
+fn check_late_recipient(cluster: &TestCluster, client: Client) {
     client.start_reduction(&ReductionPlan::new::<Broadcast>([0], [0], 0).unwrap()).unwrap();
     client.send(SOURCE, &true).unwrap();
     wait_for_source(&client, STEP_COUNT);
     wait_for_discards(&client);
+    wait_until("the remaining results do not prevent a finish", || {
+        (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
+    });
     client.send(READER, &(Some(STEP_COUNT), Some(Broadcast::get_voter(0)))).unwrap();
-    wait_until("the reader exists", || client.read(READER).unwrap());
+    wait_until("the reader has joined", || {
+        client.read(READER).unwrap().filter(|it| it.has_set_voters)
+    });
     client.send(SOURCE, &true).unwrap();
     check_reader(&client, STEP_COUNT);
 }

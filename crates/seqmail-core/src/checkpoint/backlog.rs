@@ -19,6 +19,9 @@ use crate::turn::{Application, Vote, VoteSource, VoteStep};
 /// A sender and a recipient.
 type Pair = (ActorId, ActorId);
 
+/// For each pair from a clock or a relay, the step after that of its last vote that may be input.
+type TargetSteps = FxHashMap<Pair, u64>;
+
 /// Takes a cut's records in order.
 pub struct BacklogCounter<'a> {
     application: &'a Application,
@@ -61,6 +64,8 @@ struct Demand {
     is_required: bool,
     /// Its only purpose is a common last step, so no voter may pass `end_step` for it.
     is_alignment: bool,
+    /// The votes count as input unless their relay votes again when all timers run.
+    needs_timers: bool,
 }
 
 impl<'a> BacklogCounter<'a> {
@@ -111,22 +116,25 @@ impl<'a> BacklogCounter<'a> {
         graph.analyze_actors(application);
         let handled_count = report.handled_count;
         let mut backlog = Backlog { message_count: 0, handled_count, messages, graph };
-        backlog.message_count = backlog.build_plan(0).count_required_messages();
+        backlog.message_count =
+            backlog.build_plan(&TargetSteps::default()).count_required_messages();
         backlog
     }
 }
 
 impl Backlog {
-    /// The votes of clocks and of relays in a feedback loop count for the steps before `target_step`.
-    fn build_plan(&self, target_step: u64) -> Plan {
+    fn build_plan(&self, target_steps: &TargetSteps) -> Plan {
+        let mut needs_timers = false;
         let (mut work, mut step_limit, mut waiting) = (self.messages.clone(), 0, Vec::new());
         for queue in &self.graph.queues {
             let (voter, recipient) = self.graph.get_ends(queue);
+            let target_step = target_steps.get(&(voter.id, recipient.id)).copied().unwrap_or(0);
             let demand = self.find_demand(queue, target_step);
             let Some(demand) = demand.filter(|demand| demand.end_step > recipient.next_step) else {
                 continue;
             };
             step_limit = step_limit.max(demand.end_step);
+            needs_timers |= demand.needs_timers;
             waiting.extend((!demand.is_alignment).then_some(queue.recipient));
             work.push(Work {
                 pair: (voter.id, recipient.id),
@@ -140,7 +148,7 @@ impl Backlog {
             work.iter().filter(|it| it.needs_steps).map(|it| it.range.end - it.range.start);
         let (voter_limit, awaits_relay) =
             self.graph.trace_missing_votes(waiting, step_counts.min().unwrap_or(0));
-        let is_limited = !awaits_relay || !self.messages.is_empty();
+        let is_limited = !(awaits_relay || needs_timers) || !self.messages.is_empty();
         Plan { work, step_limit: is_limited.then_some(step_limit.max(voter_limit)) }
     }
 
@@ -153,43 +161,61 @@ impl Backlog {
                 end_step,
                 is_required,
                 is_alignment: false,
+                needs_timers: false,
             })
         };
+        let common_step = queue.end_step.min(voter.next_step);
+        let build_alignment = |is_required| Demand {
+            end_step: common_step,
+            is_required,
+            is_alignment: true,
+            needs_timers: false,
+        };
         if queue.is_discardable {
-            None
+            // A timer may be about to set the voters.
+            recipient.may_step.then(|| build_alignment(false))
         } else if voter.relays_input {
             build_demand(queue.end_step, true)
         } else if queue.is_from_step {
             let is_ahead = voter.has_stepped && voter.next_step > recipient.next_step;
-            let is_surplus = is_ahead && queue.count > queue.delay.into();
-            let common_step = queue.end_step.min(voter.next_step);
+            let is_surplus = is_ahead
+                && queue.count > queue.delay.into()
+                && (voter.base_step > recipient.next_step || !recipient.has_stepped);
             if voter.is_finite && queue.is_named && !recipient.is_waiting_to_join() {
                 build_demand(queue.end_step, is_surplus)
             } else if voter.is_finite {
                 build_demand(common_step, is_surplus).filter(|_| is_ahead)
             } else {
                 let is_required = is_surplus && !recipient.has_stepped;
-                let demand = Demand { end_step: common_step, is_required, is_alignment: true };
+                let demand = build_alignment(is_required);
                 (is_required || (is_ahead && recipient.can_catch_up)).then_some(demand)
             }
         } else {
             let is_feedback = matches!(voter.source, Some(VoteSource::ActorMessages(group))
                 if self.graph.group_steps.get(&group).is_some_and(|it| *it <= recipient.next_step));
-            let is_endless = voter.may_send && !voter.is_finite && !voter.awaits_room;
-            let is_surplus =
-                queue.count > 1 && !is_feedback && !(is_endless && recipient.has_stepped);
-            let is_open = recipient.may_step && !voter.is_finite;
-            build_demand(
-                queue.end_step.min(if is_open { target_step } else { u64::MAX }),
-                is_surplus,
-            )
+            // A timer upstream does not make a relay a clock. A vote without new input does.
+            let may_be_endless = voter.may_resume && !voter.awaits_room && recipient.has_stepped;
+            let is_endless = may_be_endless && (voter.is_clock || queue.end_step > target_step);
+            let may_be_input = !is_feedback && !is_endless;
+            let is_surplus = queue.count > 1 && may_be_input;
+            let may_step = recipient.may_step || (may_be_input && recipient.may_resume);
+            let is_open = may_step && !voter.is_finite;
+            (is_surplus || may_step).then_some(Demand {
+                end_step: queue.end_step.min(if is_open { target_step } else { u64::MAX }),
+                is_required: is_surplus || recipient.is_ready,
+                is_alignment: false,
+                needs_timers: is_surplus && may_be_endless && !recipient.may_step,
+            })
         }
     }
 
-    /// Returns the step after the last one for which a clock or a relay has voted.
-    fn find_target_step(&self) -> u64 {
+    /// Extends `target_steps` to all queued votes of clocks and relays.
+    fn update_target_steps(&self, target_steps: &mut TargetSteps) {
         let queues = self.graph.queues.iter().filter(|it| !it.is_from_step && !it.is_discardable);
-        queues.map(|queue| queue.end_step).max().unwrap_or(0)
+        target_steps.extend(queues.map(|queue| {
+            let (voter, recipient) = self.graph.get_ends(queue);
+            ((voter.id, recipient.id), queue.end_step)
+        }));
     }
 }
 

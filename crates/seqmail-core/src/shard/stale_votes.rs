@@ -151,13 +151,15 @@ impl ShardHost {
         let source = match turn.timer {
             Some(_) => VoteSource::Timer,
             None if turn.is_step => VoteSource::Step,
-            None if groups.clone().any(|group| group == CLIENT_GROUP) => VoteSource::ClientMessages,
-            None => VoteSource::ActorMessages(groups.max().unwrap_or(actor.id.group)),
+            None if groups.clone().all(|group| group != CLIENT_GROUP) => {
+                VoteSource::ActorMessages(groups.max().unwrap_or(actor.id.group))
+            }
+            None if groups.clone().all(|group| group == CLIENT_GROUP) => VoteSource::ClientMessages,
+            None => VoteSource::Mixed,
         };
         log.record_vote_summary(slot, |summary| {
-            summary.send_source = Some(source);
+            summary.record_source(source, turn.context.numbering.vote_end.is_some());
             if let Some(vote_end) = turn.context.numbering.vote_end {
-                summary.source = Some(source);
                 summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
             }
         });

@@ -23,7 +23,9 @@ impl ShardHost {
     pub fn discard_unused_votes(&mut self, now: Instant, config: &NodeConfig, log: &mut ShardLog) {
         let is_voterless = |slot: &Slot| {
             let actor = &log.image.actors[*slot as usize];
-            self.cells[*slot as usize].step.is_some() && (actor.state.is_none() || is_pruned(actor))
+            // An actor that has skipped to a step needs every vote from that step on.
+            let is_unwired = actor.voters.is_empty() && actor.estimate_next_step() == 0;
+            self.cells[*slot as usize].step.is_some() && (is_unwired || is_pruned(actor))
         };
         let slots = self.flow.iter_restricting_slots().filter(is_voterless);
         self.voterless_actors =
@@ -45,7 +47,7 @@ impl ShardHost {
         let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
         let count_excess = |pair_index| {
             let sender = actor.inbound.get_peer(pair_index);
-            // A program controls every other vote for an actor that does not exist yet.
+            // A program controls every other vote for an actor that has not set voters yet.
             let may_discard = is_pruned(actor) || self.application.is_reduction(sender.group);
             let is_excess = may_discard && self.flow.is_restricted(slot, sender);
             if is_excess { actor.inbound.get_pending_count(pair_index) / 2 } else { 0 }

@@ -30,7 +30,7 @@ pub struct VoteSummary {
     pub is_unnumbered: bool,
     /// The actor has had no voters for so long that it keeps only its newest votes.
     pub is_discarding: bool,
-    /// The kind of the last turn that sent anything to an actor.
+    /// The kind of all turns that have sent anything to an actor.
     pub send_source: Option<VoteSource>,
 }
 
@@ -38,10 +38,12 @@ pub struct VoteSummary {
 pub enum VoteSource {
     Step,
     Timer,
-    /// At least one of the turn's messages is from a client.
+    /// All of the turn's messages are from clients.
     ClientMessages,
     /// With the group of one sender. The votes can be replies to what a step has sent.
     ActorMessages(GroupId),
+    /// Several of the other kinds, so the sends may or may not carry input.
+    Mixed,
 }
 
 /// A step actor's votes before its first step, by group and key. A vote without recipients has no key.
@@ -57,6 +59,17 @@ struct RecipientVotes {
 }
 
 impl VoteSummary {
+    /// Records a turn of kind `source` that has sent to an actor.
+    pub(crate) fn record_source(&mut self, source: VoteSource, has_voted: bool) {
+        let is_uniform = self.send_source.is_none_or(|previous| previous == source);
+        self.send_source = Some(if is_uniform { source } else { VoteSource::Mixed });
+        // A client's query in a relay's batch does not change what the relay answers.
+        let is_relay = matches!(self.source, Some(VoteSource::ActorMessages(_)));
+        if has_voted && !(is_relay && source == VoteSource::Mixed) {
+            self.source = Some(source);
+        }
+    }
+
     /// Returns the step of the next vote of an actor without steps, from its pairs that carry votes.
     pub(crate) fn estimate_clock_step(self, pairs: impl Iterator<Item = (ActorId, u64)>) -> u64 {
         pairs.map(|(_, count)| count).fold(self.vote_end, u64::max)

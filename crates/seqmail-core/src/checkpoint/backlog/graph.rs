@@ -1,5 +1,6 @@
 //! Who waits for whose votes in a cut, and which actors can therefore still step.
 
+use std::cmp::Reverse;
 use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,8 +36,12 @@ pub(super) struct Vertex {
     /// What `FinishRule` compares with the step limit.
     position: u64,
     vote_end: u64,
+    /// The most steps by which its votes lead `next_step`.
+    max_lead: u64,
+    /// `next_step` without the steps that only the leads of its direct and indirect voters allow.
+    /// Those steps have no new input, so no recipient must match them.
+    pub base_step: u64,
     pub source: Option<VoteSource>,
-    is_created: bool,
     is_unnumbered: bool,
     /// It has set voters or skipped steps. Any other actor votes only from messages or timers.
     uses_steps: bool,
@@ -45,16 +50,16 @@ pub(super) struct Vertex {
     pub has_stepped: bool,
     has_timer: bool,
     has_messages: bool,
-    /// It has a timer that may vote.
+    /// It has a timer, and nothing else has caused its last vote, or without votes any send.
     pub is_clock: bool,
     /// It has a `wake_when_room` timer, so it may hold refused input.
     pub awaits_room: bool,
     /// Its next step has all its votes.
     pub is_ready: bool,
-    /// Nothing in the cut rules out another step.
+    /// Queued messages, clocks and ready steps may lead to another step.
     pub may_step: bool,
-    /// Likewise for another vote or message.
-    pub may_send: bool,
+    /// Those, or any other timer, may lead to another vote or message.
+    pub may_resume: bool,
     /// Its next step needs only the steps and clocks that are not ahead of it.
     pub can_catch_up: bool,
     /// Only clients cause its votes.
@@ -98,7 +103,11 @@ impl Vertex {
 
     /// Whether its votes answer messages whose pair has since been reclaimed.
     fn has_unknown_sender(&self) -> bool {
-        self.senders.is_empty() && matches!(self.source, Some(VoteSource::ActorMessages(_)))
+        self.senders.is_empty() && self.is_relay()
+    }
+
+    fn is_relay(&self) -> bool {
+        matches!(self.source, Some(VoteSource::ActorMessages(_) | VoteSource::Mixed))
     }
 }
 
@@ -137,6 +146,8 @@ impl Graph {
         let senders = (actor.inbound.iter().map(|(sender, _)| *sender))
             .filter(|it| it.group != CLIENT_GROUP && !application.is_vote(it.group, id.group));
         let (has_voters, has_timer) = (!voters.is_empty(), !actor.timers.is_empty());
+        let leads = actor.step_progress.iter().flat_map(|progress| &progress.vote_leads);
+        let initial_lead = summary.vote_end.saturating_sub(first_step).max(1);
         let vertex = Vertex {
             id,
             missing_voters: voters,
@@ -153,15 +164,16 @@ impl Graph {
                 _ => next_step,
             },
             vote_end: summary.vote_end,
+            max_lead: leads.map(|lead| lead.step_count).fold(initial_lead, u64::max),
             source: summary.source,
             is_unnumbered: has_voters && actor.step_progress.is_none(),
-            is_created: history.is_some() || actor.step_progress.is_some() || has_voters,
             uses_steps: has_voters || summary.has_set_voters || next_step > 0,
             has_voters,
             is_pruned: summary.has_set_voters && !has_voters,
             has_stepped: next_step > first_step,
             has_timer,
-            is_clock: has_timer && matches!(summary.source, None | Some(VoteSource::Timer)),
+            is_clock: has_timer
+                && matches!(summary.source.or(summary.send_source), None | Some(VoteSource::Timer)),
             awaits_room: actor.timers.iter().any(|it| matches!(it.pacing, Pacing::Recipient(_))),
             ..Vertex::default()
         };
@@ -228,14 +240,11 @@ impl Graph {
             let [voter, recipient] =
                 [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
             queue.is_discardable = (recipient.is_pruned && queue.has_certain_step)
-                || (!recipient.is_created && application.is_reduction(voter.id.group));
+                || (!recipient.uses_steps && application.is_reduction(voter.id.group));
         }
-        let may_send = self.find_least_set(|_, vertex| match vertex {
-            _ if vertex.has_messages || vertex.is_clock => Condition::Constant(true),
-            Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
-            _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
-            _ => Condition::Any(&vertex.senders),
-        });
+        let may_send = self.find_possible_senders(|vertex| vertex.is_clock);
+        let may_resume =
+            self.find_possible_senders(|it| it.is_clock || (it.has_timer && !it.uses_steps));
         let is_behind_voters = |vertex: &Vertex| {
             let mut voters = vertex.missing_voters.iter();
             voters.any(|voter| self.vertices[*voter as usize].position > vertex.next_step)
@@ -271,13 +280,50 @@ impl Graph {
             (vertex.may_step, vertex.can_catch_up) =
                 (may_set_voters || is_completed_by(&may_send), is_completed_by(&will_vote));
             vertex.can_catch_up &= !is_behind[index];
-            (vertex.may_send, vertex.is_finite) = (may_send[index], is_finite[index]);
+            (vertex.may_resume, vertex.is_finite) = (may_resume[index], is_finite[index]);
             // Format version 2 does not say whether a timer has sent the votes.
             vertex.relays_input = relays_input[index] && vertex.source.is_some();
             if vertex.has_stepped {
                 let step = self.group_steps.entry(vertex.id.group).or_default();
                 *step = vertex.next_step.max(*step);
             }
+        }
+        self.compute_base_steps(&voters);
+    }
+
+    /// Returns, by index, who may send again if the timers of the `is_active` actors do.
+    fn find_possible_senders(&self, is_active: impl Fn(&Vertex) -> bool) -> Vec<bool> {
+        self.find_least_set(|_, vertex| match vertex {
+            _ if vertex.has_messages || is_active(vertex) => Condition::Constant(true),
+            Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
+            _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
+            _ => Condition::Any(&vertex.senders),
+        })
+    }
+
+    fn compute_base_steps(&mut self, voters: &[Vec<u32>]) {
+        // For each actor, the recipients that are level with it or ahead by at most its lead.
+        let mut dependents = vec![Vec::new(); self.vertices.len()];
+        let (mut steps, mut input_steps) = (Vec::new(), Vec::new());
+        for (index, vertex) in (0..).zip(&self.vertices) {
+            let (mut has_sensor, mut has_relay) = (false, false);
+            for &voter_index in &voters[index as usize] {
+                let voter = &self.vertices[voter_index as usize];
+                has_sensor |= voter.relays_input;
+                has_relay |= !voter.uses_steps && voter.is_relay();
+                let lead = vertex.next_step.checked_sub(voter.next_step);
+                if voter.has_stepped && lead.is_some_and(|lead| lead <= voter.max_lead) {
+                    dependents[voter_index as usize].push(index);
+                }
+            }
+            // A relay answers a step with a vote for the next, which is a lead of 1.
+            steps.push(vertex.next_step.saturating_sub(has_relay.into()));
+            input_steps.push(Reverse(if has_sensor { vertex.next_step } else { 0 }));
+        }
+        propagate_minimum(&mut steps, &dependents);
+        propagate_minimum(&mut input_steps, &dependents);
+        for (index, vertex) in self.vertices.iter_mut().enumerate() {
+            vertex.base_step = steps[index].max(input_steps[index].0);
         }
     }
 
@@ -293,11 +339,14 @@ impl Graph {
                 awaits_relay |= !vertex.uses_steps && !vertex.may_step;
             }
         }
-        // The cut does not show who sends to a relay that has no pair.
-        awaits_relay |= self
-            .list_awaited_voters(stuck)
-            .iter()
-            .any(|vertex| !vertex.uses_steps && !vertex.relays_input && vertex.senders.is_empty());
+        // The cut does not show who sends to a relay that has no pair, or what a timer will send.
+        awaits_relay |= self.list_awaited_voters(stuck).iter().any(|vertex| {
+            let may_receive = match vertex.senders[..] {
+                [] => !vertex.relays_input,
+                _ => vertex.may_resume,
+            };
+            !vertex.uses_steps && may_receive
+        });
         (step_limit, awaits_relay)
     }
 
@@ -356,5 +405,19 @@ impl Graph {
             }
         }
         missing_counts.into_iter().map(|count| count == 0).collect()
+    }
+}
+
+/// Lowers each of `values` to the least one from which a path of `dependents` leads to it.
+fn propagate_minimum<T: Copy + Ord>(values: &mut [T], dependents: &[Vec<u32>]) {
+    let mut stack: Vec<_> = (0..values.len()).collect();
+    stack.sort_unstable_by_key(|index| Reverse(values[*index]));
+    while let Some(index) = stack.pop() {
+        for dependent in dependents[index].iter().map(|it| *it as usize) {
+            if values[index] < values[dependent] {
+                values[dependent] = values[index];
+                stack.push(dependent);
+            }
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
-use super::{Backlog, Pair, Plan};
+use super::{Backlog, Pair, Plan, TargetSteps};
 use crate::id::ActorId;
 
 /// Ordinary messages that have waited this long in an idle cluster wait for room, and so for steps.
@@ -16,7 +16,7 @@ pub struct WindDown {
     timeout: Duration,
     /// A vote of a clock, or of a relay in a feedback loop, may be input or the start of an endless
     /// series. Those that exist once no ordinary message is queued are taken, and later ones are not.
-    target_step: u64,
+    target_steps: TargetSteps,
     is_target_fixed: bool,
     /// The cluster's handled messages, and when their number last changed.
     last_handled: (u64, Duration),
@@ -27,6 +27,8 @@ pub struct WindDown {
     /// The least that has remained of the generation, and of all work.
     min_lengths: [u128; 2],
     has_timed_out: bool,
+    /// When an action last let all timers run.
+    unlimited_time: Duration,
     /// When the current timeout for retries started, and `Graph::unforwarded_count` at that time. For
     /// the first, it is the highest count so far.
     retry_period: (Duration, u64),
@@ -52,7 +54,7 @@ impl WindDown {
     pub fn new(timeout: Duration) -> Self {
         Self {
             timeout,
-            target_step: 0,
+            target_steps: TargetSteps::default(),
             is_target_fixed: false,
             last_handled: (0, Duration::ZERO),
             progress_time: Duration::ZERO,
@@ -60,6 +62,7 @@ impl WindDown {
             generation_count: 0,
             min_lengths: [0; 2],
             has_timed_out: false,
+            unlimited_time: Duration::ZERO,
             retry_period: (Duration::ZERO, 0),
             is_retry_over: false,
         }
@@ -82,10 +85,10 @@ impl WindDown {
         let is_idle = run_time - self.last_handled.1 >= IDLE_TIMEOUT;
         let is_target_due = if is_settled { !self.is_target_fixed } else { is_idle || is_retrying };
         if is_target_due {
-            self.target_step = self.target_step.max(backlog.find_target_step());
+            backlog.update_target_steps(&mut self.target_steps);
         }
         self.is_target_fixed |= is_settled;
-        let plan = backlog.build_plan(self.target_step);
+        let plan = backlog.build_plan(&self.target_steps);
         if is_retrying {
             self.progress_time = run_time;
             return WindDownAction::Continue { step_limit: plan.step_limit.map(|it| it.max(1)) };
@@ -95,8 +98,16 @@ impl WindDown {
             self.progress_time = run_time;
         }
         self.has_timed_out = run_time - self.progress_time >= self.timeout;
+        if !self.has_timed_out && plan.step_limit.is_none() {
+            self.unlimited_time = run_time;
+        }
+        // The messages that those timers have sent get a timeout of their own.
+        let has_new_messages =
+            !backlog.messages.is_empty() && run_time - self.unlimited_time < self.timeout;
         match plan.work.iter().find(|work| work.required_count > 0).map(|work| work.pair) {
-            _ if !self.has_timed_out => WindDownAction::Continue { step_limit: plan.step_limit },
+            _ if !self.has_timed_out || has_new_messages => {
+                WindDownAction::Continue { step_limit: plan.step_limit }
+            }
             None => WindDownAction::Finish,
             Some((sender, recipient)) => WindDownAction::Fail {
                 message_count: plan.count_required_messages(),
@@ -108,7 +119,7 @@ impl WindDown {
 
     /// Whether a cut after `WindDownAction::Finish` is still one of a finished run.
     pub fn is_finished(&self, backlog: &Backlog) -> bool {
-        let plan = backlog.build_plan(self.target_step);
+        let plan = backlog.build_plan(&self.target_steps);
         let is_abandoned = self.has_timed_out && plan.count_required_messages() == 0;
         (plan.work.is_empty() || is_abandoned) && !self.is_retrying(backlog)
     }

@@ -1,0 +1,19 @@
+# An unrelated timer before a sensor made the finish drop input
+
+**Found by** a model tester of the area `launch`.
+
+**Symptom.** A dispatcher passed frames to a sensor, and sent statistics from a timer. The launch exited with 0 after 1 of 6 frames.
+
+**Cause.** The finish took every relay behind a timer for an endless clock, whose votes may stay. It also assumed that a real
+clock would never vote again, because its only vote so far had come from the message that started it.
+
+**Fix.** Neither is assumed. A relay is a clock only if it votes again after all messages are handled, and the finish lets the
+timers run to find out. Votes that may be input wait for any voter that has a timer. An actor whose sends have other causes than
+its timer does not make the model behind it endless.
+
+**Cost.** Such a vote can delay the finish by `launch.client_timeout`, if a sensor has a timer that never votes. A single frame
+behind such a dispatcher still stays without an error if its step can never run, because the sender records the kinds of its
+turns for all recipients together.
+
+**Test.** `test_unrelated_turns_do_not_change_what_is_input` and `test_input_for_a_stopped_cell_fails_the_launch`
+in `python/tests/test_finishing_sources.py`.

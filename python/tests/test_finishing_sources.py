@@ -1,0 +1,193 @@
+"""The finish distinguishes input from feedback and ticks, whatever else their senders do."""
+
+import os
+import time
+from pathlib import Path
+
+import pytest
+
+import seqmail
+from finishing_support import read_counts, run_launch
+from seqmail import Address, Batch, Context, Run, Timer
+
+app = seqmail.App("finishing-sources")
+OPTIONS = os.environ.get("FINISHING_MODE", "").split()
+FRAME_COUNT = 2 if "short" in OPTIONS else 8
+VOTE_DELAY = 10 if "delay" in OPTIONS else 1
+# Pairs of a voter's key and a recipient's key.
+GRAPHS = {"ring": [(0, 1), (1, 2), (2, 0)], "skip": [(0, 1), (1, 2), (2, 3), (0, 3)]}
+EDGES = [edge for option in OPTIONS for edge in GRAPHS.get(option, [])]
+CELL_KEYS = range(max((key for _, key in EDGES), default=int("loops" in OPTIONS)) + 1)
+
+
+@app.actor(group=1)
+class Dispatcher:
+    """Dispatcher 0 passes on frames and sends statistics. Dispatcher 1 sends ticks."""
+
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        if message == "frame":
+            context.send(Address(Sensor, context.key), message)
+            context.set_timer(0, 0.05)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        if context.key:
+            context.send(Address(Sensor, 1), "frame")
+        else:
+            context.send(Address(Dispatcher, 2), "statistics")
+        context.set_timer(0, 0.05)
+
+
+@app.actor(group=2)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        context.send_empty_vote(Cell, [0])
+        if message == "tick":
+            context.set_timer(0, 3, paced=True)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        context.send_empty_vote(Cell, [0])
+        context.set_timer(0, 0.05, paced=True)
+
+
+@app.actor(group=3)
+class Environment:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        time.sleep(1 if message == "sleep" else 0.02)
+        if message == "action":
+            context.send_empty_vote(Cell, [context.key])
+
+
+@app.actor(group=4, voter_groups=[2, 3, 4])
+class Cell:
+    def __init__(self, key: int) -> None:
+        self.count = 0
+
+    def handle(self, context: Context, sender: Address, message: str) -> None:
+        if message == "report":
+            return context.send(Address(Dispatcher, 2), "statistics")
+        key = context.key
+        if key and "loops" in OPTIONS:
+            context.set_step_rate(2)
+        sensors = [0] * ("loops" not in OPTIONS) + [1] * bool({"clock", "ticker"} & {*OPTIONS})
+        context.set_voters(
+            {
+                Sensor: [] if key else sensors,
+                Environment: [key] * ("feedback" in OPTIONS),
+                Cell: [voter for voter, recipient in EDGES if recipient == key],
+            }
+        )
+        for _ in range(VOTE_DELAY):
+            self.send_votes(context)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.count += 1
+        self.send_votes(context)
+        if "feedback" in OPTIONS:
+            context.send(Address(Environment, context.key), "action")
+        if "stopped" in OPTIONS and context.key == CELL_KEYS[-1]:
+            context.set_voters({Cell: [99]})
+
+    def send_votes(self, context: Context) -> None:
+        context.send_empty_vote(Cell, [key for voter, key in EDGES if voter == context.key])
+
+
+def count_steps(run: Run) -> int:
+    cell = run.client.read(Address(Cell, 0))
+    return cell.count if cell else 0
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    for key in CELL_KEYS:
+        run.send(Address(Cell, key), "start")
+        if "feedback" in OPTIONS:
+            run.send(Address(Environment, key), "action")
+    if "clock" in OPTIONS:
+        run.send(Address(Sensor, 1), "tick")
+    if "ticker" in OPTIONS:
+        run.send(Address(Dispatcher, 1), "frame")
+    for index in range(0 if "loops" in OPTIONS else FRAME_COUNT):
+        if "query" in OPTIONS and index == FRAME_COUNT - 1:
+            # The query and the last action arrive during one turn, so they share the next.
+            run.wait_until(lambda: count_steps(run) == FRAME_COUNT - 1)
+            for message in ["sleep", "query"]:
+                time.sleep(0.3)
+                run.send(Address(Environment, 0), message)
+        run.send(Address(Dispatcher if "dispatcher" in OPTIONS else Sensor, 0), "frame")
+    if "report" in OPTIONS:
+        run.wait_until(lambda: count_steps(run) == FRAME_COUNT)
+        run.send(Address(Cell, 0), "report")
+    time.sleep(0.5)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    return "loops" not in OPTIONS or count_steps(run) >= 200
+
+
+def launch_model(directory: Path, options: str) -> list[int]:
+    """Returns the cells' step counts in ascending order."""
+    status, log = run_launch(__file__, directory, options, "launch.client_timeout = 20")
+    assert status == 0, log
+    return sorted(read_counts(directory, "Cell"))
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("ring", [8, 9, 10]),
+        ("ring delay", [8, 18, 28]),
+        ("ring dispatcher", [8, 9, 10]),
+        ("skip", [8, 9, 9, 10]),
+    ],
+)
+def test_votes_beyond_the_input_may_stay(tmp_path: Path, options: str, expected: list[int]) -> None:
+    assert launch_model(tmp_path, options) == expected
+
+
+@pytest.mark.parametrize(
+    "options",
+    ["dispatcher clock", "ticker", "feedback report", "feedback query"],
+)
+def test_unrelated_turns_do_not_change_what_is_input(tmp_path: Path, options: str) -> None:
+    assert launch_model(tmp_path, options) == [FRAME_COUNT]
+
+
+def test_last_frame_waits_for_the_first_tick_of_a_clock(tmp_path: Path) -> None:
+    assert launch_model(tmp_path, "dispatcher clock short") == [2]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "dispatcher",
+        "ring delay",
+        "skip dispatcher",
+        pytest.param(
+            "dispatcher short",
+            marks=pytest.mark.xfail(strict=True, reason="a single vote may be a timer's tick"),
+        ),
+    ],
+)
+def test_input_for_a_stopped_cell_fails_the_launch(tmp_path: Path, options: str) -> None:
+    status, log = run_launch(__file__, tmp_path, f"stopped {options}", "launch.client_timeout = 5")
+    assert status == 1, log
+    assert "accepted messages are unhandled" in log and " to Cell/" in log
+
+
+def test_slow_feedback_loop_need_not_reach_the_step_of_a_fast_one(tmp_path: Path) -> None:
+    slow_count, fast_count = launch_model(tmp_path, "feedback loops")
+    assert slow_count < 200 <= fast_count
+
+
+if __name__ == "__main__":
+    app.main()
