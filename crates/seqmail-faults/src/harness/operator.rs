@@ -89,11 +89,17 @@ fn restart_diverged_nodes(testbed: &mut Testbed, status: &ClusterStatus) -> Resu
 }
 
 fn declare_awaited_machine(testbed: &mut Testbed, status: &ClusterStatus) -> Result<()> {
+    let Operator { declarable_machine, damaged_machine, wiped_machines, .. } = &testbed.operator;
+    let may_lack_voter =
+        declarable_machine.or(*damaged_machine).is_some() || !wiped_machines.is_empty();
+    let surveyed_addresses = status.list_awaited_addresses();
     let is_declarable = |node_id: &NodeId| {
-        // A survey also waits for the machines that were lost before the last recovery.
-        testbed.table.members.get(node_id).is_some_and(|member| !member.is_up)
-            || (testbed.operator.declarable_machine)
-                .is_some_and(|machine| testbed.find_machine(*node_id) == Some(machine))
+        // Only the survey for a newly lost voter may wait for a machine of an earlier loss.
+        let is_surveyed = testbed.table.members.get(node_id).is_some_and(|member| {
+            may_lack_voter && !member.is_up && surveyed_addresses.contains(&member.address)
+        });
+        is_surveyed
+            || declarable_machine.is_some_and(|it| testbed.find_machine(*node_id) == Some(it))
     };
     let node_ids: Vec<_> = status.list_awaited_nodes().into_iter().filter(is_declarable).collect();
     if node_ids.is_empty() {
