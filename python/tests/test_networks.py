@@ -156,10 +156,9 @@ def test_lookups_may_take_longer_than_a_dial(network: Network) -> None:
     launchers = [network.start_host(host, "", **variables) for host in HOSTS]
     wait_until_handled(launchers)
     # It gives each node a second to answer, which a busy host may miss. Status 3 is a late run.
-    commands = (
-        network.start_command("status --cluster run/cluster.toml", **variables) for _ in range(5)
-    )
-    assert any(command.wait() in (0, 3) for command in commands)
+    command, deadline = "status --cluster run/cluster.toml", time.monotonic() + 300
+    while (status := network.start_command(command, **variables).wait()) not in (0, 3):
+        assert time.monotonic() < deadline, f"the last exit status was {status}"
     finish_run(launchers)
 
 

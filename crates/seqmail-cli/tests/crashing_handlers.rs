@@ -25,6 +25,8 @@ enum Action {
     Count,
     OverflowStack,
     Abort,
+    /// Unlike the two above, it does not wait for `Run::permit_crashes`.
+    AbortAtOnce,
     /// As the out-of-memory killer does.
     Kill,
     /// Writes its process id to the path with the extension `running`, and waits.
@@ -46,11 +48,14 @@ impl Actor for Counter {
     }
 
     fn handle(&mut self, _: &mut Context, _: ActorId, (action, path): &Command) {
+        if matches!(action, Action::OverflowStack | Action::Abort) {
+            wait_for_permit(path);
+        }
         while path.exists() {
             match action {
                 Action::Count => break,
                 Action::OverflowStack => self.0 += recurse(0),
-                Action::Abort => process::abort(),
+                Action::Abort | Action::AbortAtOnce => process::abort(),
                 Action::Kill => raise(Signal::SIGKILL).unwrap(),
                 Action::Block => {
                     fs::write(path.with_extension("running"), process::id().to_string()).unwrap();
@@ -60,6 +65,17 @@ impl Actor for Counter {
         }
         self.0 += 1;
     }
+}
+
+fn wait_for_permit(path: &Path) {
+    fs::write(path.with_extension("waiting"), process::id().to_string()).unwrap();
+    while path.exists() && read_process_id(path, "permit") != Some(process::id() as i32) {
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+fn read_process_id(path: &Path, extension: &str) -> Option<i32> {
+    fs::read_to_string(path.with_extension(extension)).ok()?.parse().ok()
 }
 
 fn recurse(depth: u64) -> u64 {
@@ -78,6 +94,7 @@ fn main() -> ExitCode {
     trials::run_tests![
         stack_overflow_suspends_only_its_actor,
         abort_suspends_only_its_actor,
+        aborts_during_failovers_suspend_only_their_actor,
         killing_handler_is_suspended_and_retried,
         innocent_actor_finishes_after_repeated_kills,
         kills_from_outside_suspend_no_actor,
@@ -92,6 +109,15 @@ fn abort_suspends_only_its_actor() {
     check_signal(Action::Abort);
 }
 
+fn aborts_during_failovers_suspend_only_their_actor() {
+    let mut run = Run::start();
+    run.send(GUILTY_KEY, Action::AbortAtOnce);
+    let error = run.wait_for_suspension();
+    assert!(error.contains("its handler crashed"), "{error}");
+    // A node that gets no report in time still counts its own two crashes.
+    assert!(run.crash_count <= 2 * MACHINE_COUNT, "{} crashes", run.crash_count);
+}
+
 fn check_signal(action: Action) {
     let mut run = Run::start();
     // It is in a turn at every crash.
@@ -101,6 +127,7 @@ fn check_signal(action: Action) {
     for action in [Action::Count, action, Action::Count] {
         run.send(GUILTY_KEY, action);
     }
+    run.permit_crashes();
     let error = run.wait_for_suspension();
     assert!(error.contains("its handler crashed") && error.contains("SIG"), "{error}");
     assert!(run.cluster.format_logs(1000).contains("ended in a handler of Counter/0"));
@@ -226,6 +253,25 @@ impl Run {
         })
     }
 
+    /// Lets the newest turn crash, until the actor is suspended. Each crashed node rejoins before the
+    /// next crash, so `crash_count` does not depend on whether a restart is faster than a failover.
+    fn permit_crashes(&mut self) {
+        let [waiting, permit] = ["waiting", "permit"].map(|name| self.path.with_extension(name));
+        while self.supervise_until("a turn waits, or the actor is suspended", |run| {
+            run.observer.wait_until_redundant().ok()?;
+            if run.get_errors().contains_key(&GUILTY_KEY) {
+                return Some(false);
+            }
+            fs::rename(&waiting, &permit).is_ok().then_some(true)
+        }) {
+            self.supervise_until("the permitted process has exited", |run| {
+                let id = nix::unistd::Pid::from_raw(read_process_id(&run.path, "permit")?);
+                nix::sys::signal::kill(id, None).err()
+            });
+            assert!(self.crash_count <= MACHINE_COUNT, "{} crashes", self.crash_count);
+        }
+    }
+
     fn get_errors(&self) -> BTreeMap<u64, String> {
         let nodes = self.observer.get_status().into_iter().flat_map(|status| status.nodes);
         let shards = nodes.flat_map(|node| node.status).flat_map(|status| status.shards);
@@ -262,7 +308,7 @@ impl Run {
     }
 
     fn read_blocked_process(&self) -> Option<i32> {
-        fs::read_to_string(self.path.with_extension("running")).ok()?.parse().ok()
+        read_process_id(&self.path, "running")
     }
 
     /// Returns another key in the shard of `GUILTY_KEY`.

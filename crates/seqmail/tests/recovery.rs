@@ -3,16 +3,18 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, CheckpointError, Client, Context, Limits, Mismatch, NodeId,
     ReplyTo,
 };
+use seqmail_core::format::codec::Reader;
+use seqmail_core::format::encode_value;
+use seqmail_core::format::peer::DiskMark;
+use seqmail_core::id::Incarnation;
 use serde::{Deserialize, Serialize};
 
-const MARK_DELAY: Duration = Duration::from_millis(1500);
 const NAME: &str = "test";
 const COUNTER: Address<Counter> = Address::new(1);
 
@@ -106,19 +108,54 @@ fn find_complete_replicas(cluster: &TestCluster) -> [usize; 2] {
     })
 }
 
+/// Whether one of `partners` has journaled a disk mark of the current run of node `index`.
+fn has_journaled_mark(cluster: &TestCluster, index: usize, partners: &[usize]) -> bool {
+    let status = connect_anonymously(cluster).get_status().unwrap();
+    let Some(node) = &status.nodes[index].status else { return false };
+    let key = encode_value(&node.node_id);
+    let mut files = partners
+        .iter()
+        .flat_map(|partner| {
+            let node_id = status.nodes[*partner].status.as_ref()?.node_id;
+            fs::read_dir(cluster.get_data_directory(*partner).join(format!("journal-{node_id}")))
+                .ok()
+        })
+        .flatten()
+        .flat_map(|entry| fs::read(entry?.path()));
+    files.any(|bytes| {
+        memchr::memmem::find_iter(&bytes, &key).any(|start| {
+            let entry = Reader::new(&bytes[start + key.len()..]).read_value();
+            entry.is_ok_and(|(_, run): (DiskMark, Incarnation)| run == node.incarnation)
+        })
+    })
+}
+
 #[test]
 fn old_disk_waits_for_its_peer_and_is_reported() {
     let mut cluster = start_cluster(5);
     let copies: Vec<_> = (0..5).map(|index| copy_disk(&mut cluster, index)).collect();
-    // The report needs a partner that has received a later disk mark and then journaled it.
-    std::thread::sleep(MARK_DELAY);
-    assert_eq!(increment_counter(&cluster), 1);
-    std::thread::sleep(MARK_DELAY);
-    let [old, peer] = find_complete_replicas(&cluster);
+    let mut count = 0;
+    let (old, peer) = wait_until("only the counter's complete replicas run", || {
+        // The report needs a partner that has journaled a later disk mark, which commits cause.
+        count += 1;
+        assert_eq!(increment_counter(&cluster), count);
+        let replicas @ [old, peer] = find_complete_replicas(&cluster);
+        let others: Vec<_> = (0..5).filter(|index| !replicas.contains(index)).collect();
+        if !has_journaled_mark(&cluster, old, &others) {
+            return None;
+        }
+        // Without the others the controller has no quorum, so no failover can follow.
+        let nodes = others.iter().map(|index| cluster.nodes[*index].take());
+        std::thread::scope(|scope| nodes.for_each(|node| _ = scope.spawn(|| drop(node))));
+        if find_complete_replicas(&cluster) == replicas {
+            return Some((old, peer));
+        }
+        others.iter().for_each(|index| cluster.start_node(*index));
+        connect_anonymously(&cluster).wait_until_redundant().unwrap();
+        None
+    });
     let peer_id = get_node_id(&cluster, peer);
-    // Dropping them stops all nodes before any failover can end.
-    let nodes: Vec<_> = cluster.nodes.iter_mut().map(Option::take).collect();
-    std::thread::scope(|scope| nodes.into_iter().for_each(|node| _ = scope.spawn(|| drop(node))));
+    [old, peer].into_iter().for_each(|index| cluster.stop_node(index));
     restore_disk(&cluster, old, &copies[old]);
     (0..5).filter(|index| *index != peer).for_each(|index| cluster.start_node(index));
     let client = connect_anonymously(&cluster);
@@ -130,7 +167,7 @@ fn old_disk_waits_for_its_peer_and_is_reported() {
         statuses.any(|node| node.has_lost_writes && node.node_id == old_id).then_some(())
     });
     cluster.start_node(peer);
-    assert_eq!(increment_counter(&cluster), 2);
+    assert_eq!(increment_counter(&cluster), count + 1);
     assert!(client.audit().unwrap().is_balanced());
 }
 

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 use std::sync::RwLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ const STEP_COUNT: u64 = 50;
 const BURST_MIB: u64 = 24;
 
 static GATE: RwLock<()> = RwLock::new(());
-static IS_HUNG: AtomicBool = AtomicBool::new(false);
+static MAX_HUNG_KEY: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 struct Cell {
@@ -79,7 +79,7 @@ impl Actor for Worker {
             }
             Command::Count => self.count += 1,
             Command::Hang => loop {
-                IS_HUNG.store(true, Relaxed);
+                MAX_HUNG_KEY.fetch_max(context.get_key(), Relaxed);
                 std::thread::park();
             },
             Command::Block => drop(GATE.read()),
@@ -124,12 +124,16 @@ fn measure_bytes(path: &Path) -> u64 {
 #[test]
 #[should_panic(expected = "the finished turn is not recorded")]
 fn read_sees_a_finished_turn_while_the_next_one_hangs() {
-    let ((_cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
-    client.send(worker, &Command::CountAndHang).unwrap();
-    wait_until("the second turn hangs", || IS_HUNG.load(Relaxed).then_some(()));
-    assert_within(2, "the finished turn is not recorded", || {
-        client.read(worker).unwrap().unwrap().count == 1
-    });
+    let (_cluster, client) = start_cluster();
+    // A commit can fall between the two turns of one worker by chance.
+    for key in 1..=20 {
+        let worker = Address::<Worker>::new(key);
+        client.send(worker, &Command::CountAndHang).unwrap();
+        wait_until("the second turn hangs", || (MAX_HUNG_KEY.load(Relaxed) == key).then_some(()));
+        assert_within(2, "the finished turn is not recorded", || {
+            client.read(worker).unwrap().is_some_and(|worker| worker.count == 1)
+        });
+    }
 }
 
 #[test]

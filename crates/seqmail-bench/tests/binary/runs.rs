@@ -6,8 +6,6 @@ use crate::harness::Launcher;
 
 #[test]
 fn random_reports_every_key() {
-    let report = run_bench("--duration 1 --warmup 0.5");
-    assert_eq!((&report["sent"], &report["refused"]), (&(100 * 25 * 15).into(), &0.into()));
     let positive_figures = [
         "/votes_per_second",
         "/votes_per_cpu_second",
@@ -21,11 +19,14 @@ fn random_reports_every_key() {
         "/peak_rss_bytes",
         "/probe_replies",
     ];
-    for pointer in positive_figures {
-        let figure = report.pointer(pointer).and_then(Value::as_f64);
-        assert!(figure.is_some_and(|figure| figure > 0.0), "{pointer} in {report}");
-    }
-    assert!(count_latency_samples(&report) <= 100 * 25 * 10, "the warm-up is timed: {report}");
+    extend_until_measured("--warmup 0.5", 1, |report, seconds| {
+        let measured_count = 100 * 25 * 10 * seconds;
+        assert_eq!(report["sent"], 100 * 25 * 5 + measured_count);
+        assert_eq!(report["refused"], 0);
+        assert!(count_latency_samples(report) <= measured_count, "the warm-up is timed: {report}");
+        let get_figure = |pointer| report.pointer(pointer).and_then(Value::as_f64);
+        positive_figures.into_iter().all(|pointer| get_figure(pointer) > Some(0.0))
+    });
 }
 
 #[test]
@@ -71,24 +72,32 @@ fn large_state_survives_a_kill() {
 fn repeated_restart_is_reported_as_evictions() {
     let report = run_bench("--duration 7 --warmup 0 --fault restart@0.5:1 --fault-period 6");
     assert_eq!(report["faults"].as_array().unwrap().len(), 2, "{report}");
-    let failure = &report["failures"][0];
-    assert_eq!(failure["evictions"][0]["was_running"], false, "{report}");
+    // A starved host can also evict a running node, in any order.
+    let has_exited_node = |failure: &&Value| {
+        let evictions = failure["evictions"].as_array().unwrap();
+        evictions.iter().any(|eviction| eviction["was_running"] == false)
+    };
+    let failure = report["failures"].as_array().unwrap().iter().find(has_exited_node);
+    let failure = failure.unwrap_or_else(|| panic!("no exited node was evicted: {report}"));
     assert!(failure["table_changes"].as_u64() > Some(0), "{report}");
 }
 
 #[test]
 fn pairs_with_a_slow_actor_are_verified_but_not_timed() {
-    let report = run_bench("--duration 1 --warmup 0.5 --slow-actors 2 --fan-out 99");
-    assert!((1..=98 * 97 * 10).contains(&count_latency_samples(&report)), "{report}");
+    extend_until_measured("--warmup 0.5 --slow-actors 2 --fan-out 99", 1, |report, seconds| {
+        assert!(count_latency_samples(report) <= 98 * 97 * 10 * seconds, "{report}");
+        count_latency_samples(report) > 0
+    });
 }
 
 #[test]
 fn slow_hot_actor_refuses_its_senders_and_starves_none() {
-    let report = run_bench("--profile skewed --duration 4 --slow-actors 1");
-    assert_eq!(report["refused_to_slow"], report["refused"]);
-    let share = report["worst_share_to_slow"].as_f64().unwrap();
-    assert!(0.0 < share && share < 1.0, "{report}");
-    assert!(report["timeline"][0]["rss_bytes"].as_u64() > Some(0), "{report}");
+    extend_until_measured("--profile skewed --slow-actors 1", 4, |report, _| {
+        assert_eq!(report["refused_to_slow"], report["refused"]);
+        let share = report["worst_share_to_slow"].as_f64().unwrap();
+        assert!(share > 0.0, "{report}");
+        share < 1.0 && report["timeline"][0]["rss_bytes"].as_u64() > Some(0)
+    });
 }
 
 #[test]
@@ -171,6 +180,25 @@ fn demo_shows_progress_and_the_verified_result() {
 
 fn count_latency_samples(report: &Value) -> u64 {
     report["latency_ms"]["sample_count"].as_u64().unwrap()
+}
+
+/// A stall of the host can cover a short window, so this doubles `--duration` until `check_report`
+/// finds its measurements. Each run must pass the verification and the assertions of `check_report`.
+fn extend_until_measured(
+    arguments: &str,
+    min_seconds: u64,
+    check_report: impl Fn(&Value, u64) -> bool,
+) {
+    const MAX_SECONDS: u64 = 16;
+    let mut seconds = min_seconds;
+    loop {
+        let report = run_bench(&format!("{arguments} --duration {seconds}"));
+        if check_report(&report, seconds) {
+            return;
+        }
+        seconds *= 2;
+        assert!(seconds <= MAX_SECONDS, "a measurement is missing: {report}");
+    }
 }
 
 fn run_bench(arguments: &str) -> Value {
