@@ -10,6 +10,9 @@ pub type GroupId = u16;
 /// The group whose members are named clients.
 pub const CLIENT_GROUP: GroupId = 0;
 
+/// The maximum length of a client's name.
+pub const MAX_NAME_BYTES: usize = 255;
+
 /// The untyped address of an actor or a named client. Stable for the life of the cluster.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -20,8 +23,23 @@ pub struct ActorId {
 }
 
 impl ActorId {
-    /// Returns the address of the client `name`. The hash (FNV-1a) is part of the stored format.
+    /// Returns the address of the client `name`.
+    ///
+    /// # Panics
+    ///
+    /// If `name` does not have 1 to 255 bytes, since no client could receive at that address.
+    #[track_caller]
     pub fn for_client(name: &str) -> Self {
+        let length = name.len();
+        assert!(
+            (1..=MAX_NAME_BYTES).contains(&length),
+            "a client name must have 1 to {MAX_NAME_BYTES} bytes, not {length}"
+        );
+        Self::for_client_unchecked(name)
+    }
+
+    /// For a name from the network. The hash (FNV-1a) is part of the stored format.
+    pub(crate) fn for_client_unchecked(name: &str) -> Self {
         let key = name.bytes().fold(0xcbf2_9ce4_8422_2325_u64, |hash, byte| {
             (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3)
         });

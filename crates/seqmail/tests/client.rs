@@ -546,3 +546,12 @@ fn draining_one_of_five_machines_shrinks_the_controller_to_four() {
     // The list is empty during a write.
     assert!(members.all(|node| node.controller_voters.iter().all(|id| controllers.contains(id))));
 }
+
+#[test]
+fn only_valid_client_names_have_an_address() {
+    for (length, is_valid) in [(0, false), (1, true), (255, true), (256, false)] {
+        let name = "n".repeat(length);
+        assert_eq!(Client::check_name(&name).is_ok(), is_valid);
+        assert_eq!(std::panic::catch_unwind(|| ActorId::for_client(&name)).is_ok(), is_valid);
+    }
+}

@@ -78,7 +78,7 @@ impl Node {
             }
             Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
                 self.close_session(connection);
-                let shard = self.find_shard(ActorId::for_client(&name));
+                let shard = self.find_shard(ActorId::for_client_unchecked(&name));
                 let shard = shard.filter(|_| self.run.is_running());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
                     Some((shard, (host, log))) => {

@@ -91,7 +91,7 @@ impl ShardHost {
     ) -> Option<Slot> {
         let SessionRequest { name, id: SessionId { instance, attempt }, is_reconnect, predecessor } =
             request;
-        let slot = self.find_or_create_actor(ActorId::for_client(name), log);
+        let slot = self.find_or_create_actor(ActorId::for_client_unchecked(name), log);
         log.request_commit();
         let actor = &mut log.image.actors[slot as usize];
         let (accepted_count, consumed_count) = (actor.accepted_total, actor.handled_total);

@@ -28,6 +28,7 @@ use bytes::Bytes;
 use seqmail_core::client::Reply;
 use seqmail_core::format::client::{PairCounts, ReadKind};
 use seqmail_core::format::decode_value;
+use seqmail_core::id::MAX_NAME_BYTES;
 
 use self::driver::{Deadline, Shared};
 pub use self::error::{ClientError, RequestError, SendFailure};
@@ -42,7 +43,6 @@ pub use self::status::{ClusterStatus, NodeReport};
 use crate::state::load_state;
 use crate::{Actor, ActorId, Address, App, ClusterFile, CodecError, GroupInfo};
 
-const MAX_NAME_BYTES: usize = 255;
 /// How long dropping a client waits for its unresolved sends and acknowledgements.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
