@@ -5,6 +5,8 @@ import math
 import operator
 import os
 import signal
+import threading
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -120,6 +122,29 @@ def test_interrupted_request_keeps_its_reply(client: Client) -> None:
     error = interrupt_call(partial(client.request, address, 100))
     client.send(address, None)
     assert error.pending.wait() == 100
+
+
+def test_interrupted_request_of_a_run_keeps_its_reply(
+    cluster: LocalCluster, client: Client, tmp_path: Path
+) -> None:
+    run, address = seqmail.Run(cluster.cluster_file, app, tmp_path), Address(Account, 100)
+
+    def interrupt_after_delivery() -> None:
+        while client.read(address) is None:
+            time.sleep(0.01)
+        _thread.interrupt_main()
+
+    previous_handler = signal.signal(signal.SIGINT, signal.default_int_handler)
+    try:
+        with pytest.raises(KeyboardInterrupt) as error:
+            threading.Thread(target=interrupt_after_delivery, daemon=True).start()
+            run.request(address, 100)
+    finally:
+        signal.signal(signal.SIGINT, previous_handler)
+    pending = vars(error.value)["pending"]
+    client.send(address, None)
+    assert pending.wait() == 100
+    assert interrupt_call(pending.wait).pending.wait() == 100
 
 
 def test_late_reply_is_not_reported_as_repeatable(client: Client) -> None:

@@ -21,7 +21,7 @@ use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::interpreter::{check_call_result, import_cached, run_blocking};
 use crate::message::Header;
-use crate::pending::Received;
+use crate::pending::{Received, check_signals};
 
 /// Replaces `~` and `$VARIABLE` in a path of the configuration.
 #[pyfunction]
@@ -41,6 +41,24 @@ pub struct Run {
 impl Run {
     fn new(run: seqmail_cli::Run, registry: Arc<Registry>) -> Self {
         Self { run, registry, interrupted_output: Mutex::default() }
+    }
+}
+
+/// The attribute `pending` of an exception that has interrupted `Run.request`.
+#[pyclass(module = "seqmail", frozen)]
+struct PendingReply {
+    run: Py<Run>,
+    reply: seqmail_cli::PendingReply,
+}
+
+#[pymethods]
+impl PendingReply {
+    /// Returns the reply.
+    fn wait<'py>(this: &Bound<'py, Self>) -> PyResult<Bound<'py, PyAny>> {
+        let (py, Self { run, reply }) = (this.py(), this.get());
+        let result = run_blocking(py, || run.get().run.wait_for_reply(reply))
+            .and_then(|reply| Format::Pickle.decode(py, &reply.map_err(convert_error)?.payload));
+        check_signals(this, result)
     }
 }
 
@@ -158,19 +176,21 @@ impl Run {
     /// Like `Client.request`, as input: the actor handles the request exactly once, in order with
     /// `send`, and a hook that runs again gets the same reply. It has no timeout.
     fn request<'py>(
-        &self,
+        this: &Bound<'py, Self>,
         recipient: Address,
         message: &Bound<'py, PyAny>,
     ) -> PyResult<Bound<'py, PyAny>> {
         let (Address(recipient), py) = (recipient, message.py());
-        self.registry.check_request_handler(recipient.group)?;
+        let Self { run, registry, .. } = this.get();
+        registry.check_request_handler(recipient.group)?;
         let body = dump_input(message)?.as_bytes().to_vec();
         let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
         let fingerprint = Some(compute_fingerprint(message)?);
         let reply = run_blocking(py, || {
-            self.run.request_with_fingerprint::<[u8], _, _>(recipient, build_message, fingerprint)
+            run.start_request::<[u8], _, _>(recipient, build_message, fingerprint)
         })?;
-        Format::Pickle.decode(py, &reply.map_err(convert_error)?.payload)
+        let (run, reply) = (this.clone().unbind(), reply.map_err(convert_error)?);
+        PendingReply::wait(&Bound::new(py, PendingReply { run, reply })?)
     }
 
     /// For the start hook: waits for the next output to `Run.INPUT_NAME`. A hook that runs again

@@ -10,7 +10,7 @@ use std::borrow::Borrow;
 use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError, mpsc};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread;
 use std::time::Duration;
 
@@ -37,6 +37,16 @@ pub struct Run {
     shared: Arc<Shared>,
     config: Arc<Config>,
     previous_config: Option<Arc<Config>>,
+}
+
+/// A request that has been supplied as input. It keeps its reply for a wait that is repeated.
+#[doc(hidden)]
+#[derive(Default)]
+pub struct PendingReply {
+    number: u64,
+    /// Whether an earlier driver has sent the request.
+    is_skipped: bool,
+    reply: OnceLock<Received>,
 }
 
 impl Run {
@@ -162,11 +172,25 @@ impl Run {
         build_message: impl FnOnce(ReplyTo<R>) -> M,
         fingerprint: Option<u64>,
     ) -> Result<Received> {
+        self.wait_for_reply(&self.start_request(recipient, build_message, fingerprint)?)
+    }
+
+    /// For an interpreter: the send of [`Run::request_with_fingerprint`].
+    #[doc(hidden)]
+    pub fn start_request<P: Payload + ?Sized, R: ?Sized, M: Borrow<P>>(
+        &self,
+        recipient: ActorId,
+        build_message: impl FnOnce(ReplyTo<R>) -> M,
+        fingerprint: Option<u64>,
+    ) -> Result<PendingReply> {
         check_not_skippable()?;
         self.wait_for_replay("run.request", false)?;
         let number = match self.shared.recorder.update_log(|log| log.start_request(recipient)) {
             Some(Some(number)) => number,
-            Some(None) => return self.repeat_version_1_request(recipient, build_message),
+            Some(None) => {
+                let reply = self.repeat_version_1_request(recipient, build_message)?.into();
+                return Ok(PendingReply { reply, ..PendingReply::default() });
+            }
             None => self.shared.request_count.fetch_add(1, Ordering::Relaxed),
         };
         let reply_to = ReplyTo::with_number(ActorId::for_client(Self::INPUT_NAME), number);
@@ -174,8 +198,20 @@ impl Run {
         let fingerprint = fingerprint
             .map(|hash| compute_digest([hash, number].map(u64::to_le_bytes).as_flattened()));
         self.send_with_fingerprint(recipient, build_message(reply_to).borrow(), fingerprint)?;
-        self.wait_for_replay("run.request", !is_skipped)?;
-        self.wait_for_message("run.request", |inbox| inbox.replies.remove(&number))
+        Ok(PendingReply { number, is_skipped, reply: OnceLock::new() })
+    }
+
+    /// For an interpreter: the wait of [`Run::request_with_fingerprint`]. It can be repeated.
+    #[doc(hidden)]
+    pub fn wait_for_reply(&self, pending: &PendingReply) -> Result<Received> {
+        if let Some(reply) = pending.reply.get() {
+            return Ok(reply.clone());
+        }
+        self.wait_for_replay("run.request", !pending.is_skipped)?;
+        self.wait_for_message("run.request", |inbox| match inbox.replies.remove(&pending.number) {
+            Some(reply) => Some(pending.reply.get_or_init(|| reply).clone()),
+            None => pending.reply.get().cloned(),
+        })
     }
 
     /// For the input hook: waits for the next output to [`Run::INPUT_NAME`]. A hook that runs again
