@@ -103,6 +103,7 @@ mailboxes, timers or outboxes.
   catching up, but would delay a timer that is set for an absolute time, and a restart does not shift them.
 
 The restore does not run the audit. A run that has lost one message should still be recoverable.
+The counters are restored as they are, so the loss still fails every later audit, including the one that ends a launch.
 
 ## Testing
 

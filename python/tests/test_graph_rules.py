@@ -135,6 +135,20 @@ def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path) -> None:
         assert list_edges(topology) == EDGES
 
 
+def test_small_matrix_and_repeated_index_have_the_bytes_of_an_edge_list(tmp_path: Path) -> None:
+    rows = [(0, 2, 3), (0, 1, 2), (1, 2, 1)]
+    graph: Any = nx.DiGraph()
+    graph.add_weighted_edges_from(rows)
+    nx.write_weighted_edgelist(graph, tmp_path / "edges.txt")
+    np.savetxt(tmp_path / "matrix.txt", np.array(rows), fmt="%d")
+    frame = pd.DataFrame([row[1:] for row in rows], index=[row[0] for row in rows])
+    frame.to_csv(tmp_path / "indexed.txt", sep=" ", header=False)
+    assert len({path.read_bytes() for path in tmp_path.iterdir()}) == 1
+    assert list_edges(Topology.load(tmp_path / "edges.txt")) == sorted(row[:2] for row in rows)
+    indexed = Topology.load(tmp_path / "indexed.txt", columns=(1, 2))
+    assert list_edges(indexed) == sorted(row[1:] for row in rows)
+
+
 def test_missing_weight_is_nan(tmp_path: Path) -> None:
     topology = load_text(tmp_path, "i,j,weight\nA,B,NA\nB,C,\nC,D,2\n", **BY_NAME)
     np.testing.assert_equal(topology.weights, [np.nan, np.nan, 2])

@@ -12,6 +12,8 @@ use seqmail::{
     Actor, ActorId, Address, App, Checkpoint, CheckpointError, Client, Context, Limits, Placement,
     RunPhase, SendFailure, Timer, TrackedBuffer,
 };
+use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::format::encode_value;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -385,4 +387,41 @@ fn every_checkpoint_is_consistent_while_nodes_crash() {
         }
     });
     assert!(list_file_names(directory.path()).is_empty(), "a partial file was left");
+}
+
+/// Returns a checkpoint with valid checksums that lacks one accepted message.
+fn write_unbalanced_checkpoint(directory: &Path) -> Checkpoint {
+    let cluster = TestCluster::start(build_app());
+    let client = cluster.connect("source");
+    client.start_send_to(ActorId::for_client(SINK), &1_u64).wait().unwrap();
+    let original = client.write_checkpoint(directory).unwrap();
+    let (reader, manifest) =
+        CheckpointReader::new(fs::File::open(original.get_path()).unwrap()).unwrap();
+    let path = directory.join("unbalanced");
+    let mut writer = CheckpointWriter::new(fs::File::create(&path).unwrap(), &manifest).unwrap();
+    for record in reader.map(Result::unwrap).filter(|record| matches!(record, Record::Actor(_))) {
+        writer.write_records(&encode_value(&record)).unwrap();
+    }
+    writer.finish().unwrap();
+    let checkpoint = Checkpoint::open(path).unwrap();
+    assert!(!checkpoint.audit().unwrap().is_balanced());
+    checkpoint
+}
+
+#[test]
+fn message_that_a_checkpoint_lacks_fails_the_audit_of_the_restored_cluster() {
+    let directory = TempDir::new().unwrap();
+    let restored = restore(&write_unbalanced_checkpoint(directory.path()), 3);
+    assert!(!restored.connect("auditor").audit().unwrap().is_balanced());
+}
+
+/// A known issue: a restore runs no audit.
+#[test]
+#[should_panic(expected = "the restore has reported no mismatch")]
+fn restore_reports_a_message_that_the_checkpoint_lacks() {
+    let directory = TempDir::new().unwrap();
+    let (checkpoint, target) =
+        (write_unbalanced_checkpoint(directory.path()), start_empty_nodes(3));
+    Client::restore_cluster(&target.file, &target.app, &checkpoint, TIMEOUT)
+        .expect_err("the restore has reported no mismatch");
 }
