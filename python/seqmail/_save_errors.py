@@ -10,7 +10,13 @@ import numpy as np
 from seqmail._errors import StateError
 from seqmail._load_check import LoadDifferenceError
 from seqmail._native import Address
-from seqmail._object_graph import CONTAINER_TYPES, DEFINITION_TYPES, shorten_path, walk_objects
+from seqmail._object_graph import (
+    ATOM_TYPES,
+    CONTAINER_TYPES,
+    DEFINITION_TYPES,
+    shorten_path,
+    walk_objects,
+)
 from seqmail._reducers import list_tensor_hooks, reduce_special_object
 from seqmail._set_order import is_user_holder
 
@@ -26,7 +32,9 @@ def explain_pickling_error(actor: object, state: object, error: BaseException) -
     except Exception:
         path = _find_path(actor, pickler.last_object)
         if isinstance(error, RecursionError):
-            path, remedy = path or "self", "Keep a long chain of objects in a list"
+            # The stack may also end at an object without a path, such as a `__dict__`.
+            path = path or _find_path(actor, pickler.last_instance) or "self"
+            remedy = "Keep a long chain of objects in a list"
         elif isinstance(error, StateError):
             remedy = ""
         elif callable(pickler.last_object):
@@ -90,10 +98,13 @@ class _TracingPickler(pickle.Pickler):
         super().__init__(self.output, protocol=5)
         self._actor = actor
         self.last_object: object = None
+        self.last_instance: object = None
         self.omitted_objects: list[Any] = []
 
     def persistent_id(self, value: Any) -> int | None:
         self.last_object = value
+        if not isinstance(value, (*ATOM_TYPES, *CONTAINER_TYPES, *DEFINITION_TYPES)):
+            self.last_instance = value
         is_plain_array = type(value) is np.ndarray and not value.dtype.hasobject
         if not (is_plain_array or value is self._actor or type(value) is Address):
             return None
