@@ -17,3 +17,6 @@ for an integer, because programs of the last release send them.
 place of 3.4, and 100 such tuples 134 in place of 19. An array that already has the declared dtype is not converted.
 
 **Test.** `python/tests/test_array_conversion.py`.
+
+A tester of the area `science`, also a model, then found that a `deque` of masked arrays was still unmasked, and that `StringDType` was
+now refused. Both are converted like lists.

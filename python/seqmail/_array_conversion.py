@@ -1,5 +1,6 @@
 """Converts a value to an array. NumPy's own conversions wrap, truncate and broadcast silently."""
 
+import collections
 import datetime
 import decimal
 import numbers
@@ -32,11 +33,13 @@ def convert_array(
     if isinstance(value, tuple) and dtype.names is not None:
         _check_shape((), shape, field)
         return _build_records(_name_fields(value, dtype.names, field), dtype, (), field)
-    if isinstance(value, list | tuple):
+    if isinstance(value, list | tuple | collections.deque | collections.UserList):
         return _convert_sequence(value, dtype, shape, field)
     if _has_masked_element(value):
         raise ConversionError(ValueError, field, "that has a masked element")
     source = np.asarray(_convert_object(value, dtype) if field else value)
+    if source.dtype.kind == "T":
+        return convert_array(source.tolist(), dtype, shape, field)
     if source.shape == (0,) and shape[:1] == (None,):
         return _convert_sequence([], dtype, shape, field)
     _check_shape(source.shape, shape, field)

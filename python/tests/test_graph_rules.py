@@ -243,3 +243,9 @@ def test_invalid_matrix_market_file_does_not_abort(tmp_path: Path, text: str) ->
         [sys.executable, "-c", program, path], capture_output=True, text=True, check=False
     )
     assert result.returncode == 1 and "ValueError: edge list" in result.stderr, result.stderr
+
+
+def test_quoted_array_may_span_lines(tmp_path: Path) -> None:
+    text = pd.DataFrame({"i": [2, 10], "j": [10, 3], "trace": [np.linspace(0, 1, 40)] * 2}).to_csv()
+    assert text.count("\n") > 3
+    assert list_edges(load_text(tmp_path, text, **BY_NAME)) == EDGES

@@ -38,7 +38,7 @@ impl<R: Read> LineReader<R> {
         while row.has_open_quote() {
             // A stray quote must not hide the edges that follow it.
             if !self.read_line(&mut next)?
-                || next.text.trim_ascii_start().first().is_some_and(u8::is_ascii_digit)
+                || next.may_be_edge_after(row)
                 || row.text.len() > MAX_LINE_BYTES
             {
                 return Err(row.build_quote_error());
@@ -108,6 +108,14 @@ impl Line {
 
     pub fn build_quote_error(&self) -> TopologyError {
         self.build_error(format!("a quote is not closed, in {}", quote_text(&self.text)))
+    }
+
+    /// Whether the line starts with a number, and has a delimiter before any quote if `row` has one.
+    fn may_be_edge_after(&self, row: &Self) -> bool {
+        let has_delimiter = |text: &[u8]| text.iter().any(|byte| b"\t,;|".contains(byte));
+        let start = &self.text[..memchr::memchr(b'"', &self.text).unwrap_or(self.text.len())];
+        start.trim_ascii_start().first().is_some_and(u8::is_ascii_digit)
+            && (has_delimiter(start) || !has_delimiter(&row.text))
     }
 
     /// A quote inside a field, as in `3.5" disk`, opens nothing.
