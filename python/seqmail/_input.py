@@ -45,8 +45,7 @@ def list_value_parts(value: Any) -> tuple[Any, ...]:
             mask = np.ma.getmask(value) if isinstance(value, np.ma.MaskedArray) else None
             return value_type.__name__, layout, array.shape, cleared.tobytes(), mask
     if is_instance_of_library(value, "scipy.spatial", "cKDTree"):
-        # Its nodes hold addresses.
-        return value_type, value.data, value.indices, value.leafsize, value.boxsize
+        return _list_tree_parts(value)
     reduced = _reduce_value(value)
     if isinstance(reduced, str):
         return "global", getattr(value, "__module__", None), reduced
@@ -54,6 +53,24 @@ def list_value_parts(value: Any) -> tuple[Any, ...]:
     if isinstance(value, set | frozenset):
         arguments = frozenset(value)
     return function, arguments, state, list(items or ()), list(pairs or ())
+
+
+def _list_tree_parts(tree: Any) -> tuple[Any, ...]:
+    """Leaves out the buffer with the nodes of a `cKDTree`, which hold addresses."""
+    parts = type(tree), tree.data, tree.indices, tree.leafsize, tree.boxsize
+    if type(tree).__module__.startswith("scipy."):
+        return parts
+    nodes = sys.modules["scipy.spatial"].cKDTree.__getstate__(tree)[0]
+
+    def remove_nodes(value: Any, depth: int) -> Any:
+        if depth and type(value) in (tuple, list, dict):
+            items = value.items() if type(value) is dict else enumerate(value)
+            return [(key, remove_nodes(item, depth - 1)) for key, item in items]
+        is_buffer = type(value) is type(nodes) and getattr(value, "dtype", "S1") == "S1"
+        return None if is_buffer and bytes(value) == bytes(nodes) else value
+
+    # A subclass pickles its own attributes in containers around the state of its base class.
+    return *parts, remove_nodes(_reduce_value(tree), 5)
 
 
 def _reduce_value(value: Any) -> Any:

@@ -1,5 +1,6 @@
 """A new driver compares input by its value, and not by its bytes."""
 
+import functools
 import os
 import signal
 import subprocess
@@ -26,6 +27,15 @@ class Label:
 
     def __init__(self, name: object) -> None:
         self.name, self.root = name, self
+
+
+class LabeledTree(scipy.spatial.KDTree):  # type: ignore[misc]
+    def __getstate__(self) -> Any:
+        return super().__getstate__(), vars(self)
+
+    def __setstate__(self, state: Any) -> None:
+        super().__setstate__(state[0])
+        self.__dict__.update(state[1])
 
 
 @app.actor(group=1)
@@ -82,6 +92,14 @@ def supply_input(run: Run) -> None:
     run.send(Address(RecordSink, 0), [(index, (0.5, 1.5)) for index in range(50)])
     if Path("cyclic").exists():
         run.send(Address(Sink, 0), build_cyclic_set(driver_number))
+    if Path("deep").exists():
+        sys.setrecursionlimit(1_000_000)
+        run.send(
+            Address(Sink, 0), functools.reduce(lambda tail, _: Label([tail]), range(8000), Label(0))
+        )
+    tree = LabeledTree(np.arange(600.0).reshape(200, 3))
+    tree.label = Path("relabeled").exists()
+    run.send(Address(Sink, 2), tree)
     run.wait_until(lambda: True)
     records = build_records(driver_number)
     records["weights"][2, 1] += Path("changed").exists()
@@ -110,6 +128,18 @@ def test_run_resumes_with_equal_input_and_refuses_a_changed_value(tmp_path: Path
     (tmp_path / "changed").touch()
     assert "the first 1 input messages to actor 1/1 differ" in launch_run(tmp_path, 1)
     (tmp_path / "changed").unlink()
+    launch_run(tmp_path, 0)
+
+
+def test_changed_attribute_of_a_tree_subclass_is_refused(tmp_path: Path) -> None:
+    launch_run(tmp_path, 75)
+    (tmp_path / "relabeled").touch()
+    assert "the first 1 input messages to actor 1/2 differ" in launch_run(tmp_path, 1)
+
+
+def test_deeply_linked_message_is_sent_and_compared(tmp_path: Path) -> None:
+    (tmp_path / "deep").touch()
+    launch_run(tmp_path, 75)
     launch_run(tmp_path, 0)
 
 

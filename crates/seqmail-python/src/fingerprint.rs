@@ -6,38 +6,54 @@
 use crc_fast::{CrcAlgorithm, checksum};
 use pyo3::prelude::*;
 use pyo3::types::{
-    PyBool, PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PySet, PyString, PyTuple,
+    PyBool, PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyIterator, PyList, PySet, PyString,
+    PyTuple,
 };
 use rustc_hash::FxHashMap;
 
 use crate::interpreter::import_cached;
 
-/// `value` must have been pickled, which bounds its depth.
 pub fn compute_fingerprint(value: &Bound<'_, PyAny>) -> PyResult<u64> {
-    ValueHasher::default().hash_value(value, 0)
+    let mut hasher = ValueHasher::default();
+    let mut hash = hasher.visit_value(value)?;
+    while let Some(container) = hasher.stack.last_mut() {
+        container.hashes.extend(hash);
+        hash = match container.items.next() {
+            Some(item) => hasher.visit_value(&item?)?,
+            None => hasher.pop_container(),
+        };
+    }
+    Ok(hash.expect("the outermost value has been hashed"))
 }
 
 #[derive(Default)]
 struct ValueHasher<'py> {
     /// By address. The reference keeps a temporary object's address from being reused.
     visited: FxHashMap<usize, (Bound<'py, PyAny>, u64)>,
+    /// Recursion would overflow the native stack at a depth that pickle handles.
+    stack: Vec<Container<'py>>,
+}
+
+struct Container<'py> {
+    value: Bound<'py, PyAny>,
+    tag: u8,
+    is_ordered: bool,
+    items: Bound<'py, PyIterator>,
+    /// Of the items so far.
+    hashes: Vec<u64>,
 }
 
 impl<'py> ValueHasher<'py> {
-    fn hash_value(&mut self, value: &Bound<'py, PyAny>, depth: u64) -> PyResult<u64> {
+    /// Returns the hash of `value`, or `None` if it has pushed `value` on the stack.
+    fn visit_value(&mut self, value: &Bound<'py, PyAny>) -> PyResult<Option<u64>> {
         let address = value.as_ptr() as usize;
         let find_visited = || self.visited.get(&address).map(|(_, hash)| *hash);
         if let Some(hash) = hash_scalar(value).or_else(find_visited) {
-            return Ok(hash);
+            return Ok(Some(hash));
         }
         // A cyclic reference counts as the depth of its target.
+        let depth = self.stack.len() as u64;
         self.visited.insert(address, (value.clone(), combine_hashes(b'^', depth)));
-        let hash = self.hash_container(value, depth + 1)?;
-        self.visited.insert(address, (value.clone(), hash));
-        Ok(hash)
-    }
-
-    fn hash_container(&mut self, value: &Bound<'py, PyAny>, depth: u64) -> PyResult<u64> {
         let (tag, items, is_ordered) = if value.is_exact_instance_of::<PyTuple>() {
             (b't', value.clone(), true)
         } else if value.is_exact_instance_of::<PyList>() {
@@ -52,12 +68,20 @@ impl<'py> ValueHasher<'py> {
             let list_parts = import_cached!(value.py(), "seqmail._input", "list_value_parts")?;
             (b'o', list_parts.call1((value,))?, true)
         };
-        let hashes = items.try_iter()?.map(|item| self.hash_value(&item?, depth));
-        let mut hashes = hashes.collect::<PyResult<Vec<_>>>()?;
+        let (value, items) = (value.clone(), items.try_iter()?);
+        self.stack.push(Container { value, tag, is_ordered, items, hashes: Vec::new() });
+        Ok(None)
+    }
+
+    /// Returns the hash of the innermost container.
+    fn pop_container(&mut self) -> Option<u64> {
+        let Container { value, tag, is_ordered, mut hashes, .. } = self.stack.pop()?;
         if !is_ordered {
             hashes.sort_unstable();
         }
-        Ok(hashes.into_iter().fold(combine_hashes(tag, 0), combine_hashes))
+        let hash = hashes.into_iter().fold(combine_hashes(tag, 0), combine_hashes);
+        self.visited.insert(value.as_ptr() as usize, (value, hash));
+        Some(hash)
     }
 }
 
