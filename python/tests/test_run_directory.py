@@ -64,6 +64,31 @@ def test_files_added_to_the_results_are_kept(tmp_path: Path) -> None:
     assert not (tmp_path / "longer/results/export/earlier-2").exists()
 
 
+def test_continued_run_writes_through_no_link_of_its_source(tmp_path: Path) -> None:
+    workspace, results = Workspace(tmp_path), tmp_path / "run/results"
+    workspace.launch_run("run", 0)
+    archive = tmp_path / "archive"
+    archive.mkdir()
+    for name in ["export", "result.json", "values.json"]:
+        (results / name).rename(archive / name)
+        (results / name).symlink_to(archive / name)
+    (archive / "notes.txt").write_text("notes")
+    links = {"relative": "../../archive/notes.txt", "inner": "result.json", "cyclic": tmp_path}
+    for name, target in links.items():
+        (results / name).symlink_to(str(target))
+
+    def read_archive() -> dict[Path, bytes]:
+        return {path: path.read_bytes() for path in archive.rglob("*") if path.is_file()}
+
+    expected = read_archive()
+    workspace.write_json("operations", [("send", 0)] * 2)
+    workspace.launch_run("longer", 0, "--from", "run")
+    assert read_archive() == expected
+    assert workspace.read_result("longer")[0] == [1, 1]
+    assert (tmp_path / "longer/results/relative").read_text() == "notes"
+    assert (tmp_path / "longer/results/inner").readlink() == Path("result.json")
+
+
 def test_missing_final_checkpoint_is_not_replaced_by_an_older_one(tmp_path: Path) -> None:
     workspace = Workspace(tmp_path)
     workspace.interrupt_run("run")

@@ -7,7 +7,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::symlink;
-use std::path::{Path, PathBuf};
+use std::path::{Component, Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
 use anyhow::{Context, Result, ensure};
@@ -110,10 +110,10 @@ impl ResultsDirectory {
         let staging =
             writer.create_temporary_directory(&published).with_context(describe_failure)?;
         let tree = staging.path().join(RESULTS_DIRECTORY_NAME);
-        (fs::create_dir(&tree).and_then(|()| copy_tree(&self.path, &tree, link_file)))
+        (fs::create_dir(&tree).and_then(|()| copy_tree(&self.path, &tree, link_file, &copy_link)))
             .with_context(describe_failure)?;
         if !published.is_symlink() {
-            copy_tree(&published, &tree, link_file).with_context(describe_failure)?;
+            copy_tree(&published, &tree, link_file, &copy_link).with_context(describe_failure)?;
         }
         writer.remove_entry(&published)?;
         (fs::rename(&tree, &published).and_then(|()| sync_parent(&published)))
@@ -160,13 +160,15 @@ impl ResultsDirectory {
         let mut source = None;
         // A new driver of a running source removes the copy that is being read.
         while source != Some(find_results(directory)?) {
-            self.add_files(source.insert(find_results(directory)?))?;
+            let source = source.insert(find_results(directory)?);
+            (self.path.canonicalize().and_then(|path| import_tree(source, &self.path, &[path])))
+                .with_context(|| format!("cannot copy {}", source.display()))?;
         }
         self.remove_export_entries()
     }
 
     fn add_files(&self, source: &Path) -> Result<()> {
-        copy_tree(source, &self.path, copy_file)
+        copy_tree(source, &self.path, copy_file, &copy_link)
             .with_context(|| format!("cannot copy {}", source.display()))
     }
 }
@@ -201,16 +203,17 @@ fn copy_tree(
     source: &Path,
     target: &Path,
     copy: fn(&Path, &Path) -> io::Result<()>,
+    add_link: &dyn Fn(&Path, &Path) -> io::Result<()>,
 ) -> io::Result<()> {
     let copy_entry = |source: &Path, target: &Path| {
         let file_type = source.symlink_metadata()?.file_type();
         if let Ok(existing) = target.symlink_metadata() {
             let is_merged = existing.is_dir() && file_type.is_dir();
-            if is_merged { copy_tree(source, target, copy) } else { Ok(()) }
+            if is_merged { copy_tree(source, target, copy, add_link) } else { Ok(()) }
         } else if file_type.is_dir() {
-            fs::create_dir(target).and_then(|()| copy_tree(source, target, copy))
+            fs::create_dir(target).and_then(|()| copy_tree(source, target, copy, add_link))
         } else if file_type.is_symlink() {
-            symlink(fs::read_link(source)?, target)
+            add_link(source, target)
         } else if file_type.is_file() {
             copy(source, target)
         } else {
@@ -225,6 +228,36 @@ fn copy_tree(
     };
     ignore_removal(copy_entries(), source)?;
     File::open(target)?.sync_all()
+}
+
+/// Like `copy_tree`, but a link that leaves `root` is replaced by a copy of its content, so that no
+/// write in `target` changes the source. `ancestors` are the canonical directories in progress.
+fn import_tree(root: &Path, target: &Path, ancestors: &[PathBuf]) -> io::Result<()> {
+    copy_tree(root, target, copy_file, &|link, target| {
+        let (path, parent) = (fs::read_link(link)?, link.parent().expect("it is in root"));
+        let depth = parent.components().count() - root.components().count();
+        let parent_count = path.components().filter(|part| *part == Component::ParentDir).count();
+        if path.is_relative() && parent_count <= depth {
+            return copy_link(link, target);
+        }
+        let ancestors = [ancestors, &[parent.canonicalize()?]].concat();
+        let is_acyclic = |path: &PathBuf| !ancestors.iter().any(|other| other.starts_with(path));
+        match link.canonicalize().ok().filter(is_acyclic) {
+            Some(path) if path.is_dir() => {
+                fs::create_dir(target).and_then(|()| import_tree(&path, target, &ancestors))
+            }
+            Some(path) if path.is_file() => copy_file(&path, target),
+            Some(device) => symlink(device, target),
+            None => {
+                tracing::warn!("--from omits the dangling or cyclic link {}", link.display());
+                Ok(())
+            }
+        }
+    })
+}
+
+fn copy_link(source: &Path, target: &Path) -> io::Result<()> {
+    symlink(fs::read_link(source)?, target)
 }
 
 fn ignore_removal(result: io::Result<()>, source: &Path) -> io::Result<()> {
