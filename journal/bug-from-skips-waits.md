@@ -18,6 +18,9 @@ new.
 Waiting instead of failing was rejected: it sends input before the rest is verified, and the closing request would still
 get the old reply. The cost is that such a hook needs `on_continue`.
 
+No replay can make it work: the checkpoint has the state of an actor that handled the closing request after 5 episodes. To
+handle it after 10 would be to handle it twice.
+
 ## Test
 
 `test_input_inserted_before_accepted_input_is_refused` in `python/tests/test_replay.py`.

@@ -26,7 +26,8 @@ pub fn fuzz_input_digests(input: &[u8]) {
         )
         .unwrap();
         for (recipient, payload) in list_messages() {
-            let call = log.start_call(CallKind::Read, &payload, 0).unwrap().unwrap_err();
+            let call =
+                log.start_call(CallKind::Read, &payload, &Default::default()).unwrap().unwrap_err();
             log.record_result(call, Ok(&payload));
             log.record_message(recipient, &payload).unwrap();
         }
@@ -49,7 +50,8 @@ pub fn fuzz_input_digests(input: &[u8]) {
         );
         assert!(result.is_ok() || !content.starts_with(&VALID_FILE), "intact records were refused");
         let Ok(mut log) = result else { continue };
-        let recorded = log.start_call(CallKind::Read, PAYLOADS[0], 0).unwrap().ok();
+        let recorded =
+            log.start_call(CallKind::Read, PAYLOADS[0], &Default::default()).unwrap().ok();
         assert!(recorded.is_none_or(|result| result.as_deref() == Ok(PAYLOADS[0])));
         let [unchanged_recipient, changed_recipient] = ACTORS;
         for payload in PAYLOADS {

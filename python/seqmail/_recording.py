@@ -2,19 +2,7 @@
 
 import contextlib
 import pickle
-import sys
-from types import FrameType
 from typing import Any
-
-
-def describe_call_site() -> str:
-    """Returns the stack from the hook to the caller, without anything that varies between hosts."""
-    calls = []
-    frame: FrameType | None = sys._getframe(1)
-    while frame and not str(frame.f_globals.get("__name__")).startswith(_OUTER_MODULES):
-        calls.append(f"{frame.f_code.co_qualname}:{frame.f_lineno - frame.f_code.co_firstlineno}")
-        frame = frame.f_back
-    return " ".join(calls)
 
 
 def dump_exception(error: BaseException) -> bytes | None:
@@ -40,9 +28,6 @@ def build_exception(
     error.args = arguments
     vars(error).update(attributes)
     return error
-
-
-_OUTER_MODULES = ("seqmail.", "threading", "concurrent.futures.")
 
 
 class _ExceptionCopy:

@@ -212,7 +212,13 @@ impl Run {
             Ok(Format::Pickle.encode(&function.bind(py).call0()?)?.read(<[u8]>::to_vec))
         };
         let result = py.detach(|| {
-            self.run.record_result(|| Python::attach(compute), dump_exception, load_exception)
+            let describe = |is_worker| describe_call(Some(&function), is_worker);
+            self.run.record_result(
+                describe,
+                || Python::attach(compute),
+                dump_exception,
+                load_exception,
+            )
         });
         Format::Pickle.decode(py, &result.map_err(convert_error)??)
     }
@@ -224,8 +230,11 @@ impl Run {
             py.check_signals()?;
             check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()
         };
-        run_blocking(py, || self.run.wait_until(|| Ok(Python::attach(check)?)))?
-            .map_err(convert_error)
+        let describe = |is_worker| describe_call(Some(&condition), is_worker);
+        run_blocking(py, || {
+            self.run.wait_with_description(describe, || Ok(Python::attach(check)?))
+        })?
+        .map_err(convert_error)
     }
 }
 
@@ -249,11 +258,14 @@ fn load_exception(bytes: &[u8]) -> PyErr {
     })
 }
 
-fn describe_call_site() -> String {
+fn describe_call(function: Option<&Py<PyAny>>, is_worker: bool) -> seqmail_cli::CallDescription {
     let describe = |py: Python<'_>| {
-        import_cached!(py, "seqmail._recording", "describe_call_site")?.call0()?.extract()
+        import_cached!(py, "seqmail._call_description", "describe_call")?
+            .call1((function, is_worker))?
+            .extract()
     };
-    Python::attach(describe).unwrap_or_default()
+    let (site, function, thread, task) = Python::attach(describe).unwrap_or_default();
+    seqmail_cli::CallDescription { site, function, thread, task }
 }
 
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {
@@ -303,7 +315,7 @@ fn wrap_hook<T>(
     convert: fn(Bound<'_, PyAny>) -> PyResult<T>,
 ) -> impl Fn(&seqmail_cli::Run) -> anyhow::Result<T> {
     move |run| {
-        run.set_call_site_source(describe_call_site);
+        run.set_call_site_source(|is_worker| describe_call(None, is_worker));
         Python::attach(|py| {
             let run = Run::new(run.clone(), registry.clone());
             let convert = |result| convert(check_call_result("a hook", result)?);

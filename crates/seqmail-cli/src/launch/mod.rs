@@ -45,6 +45,7 @@ use self::code::{CodeArguments, get_code_record_path};
 pub use self::driver::DriveArguments;
 pub(crate) use self::events::{LaunchState, RunRecord};
 use self::hosts::{HostArguments, Hosts};
+pub use self::input_log::CallDescription;
 use self::nodes::Nodes;
 use self::outage::{is_storage_error, start_outage_reporter};
 pub use self::outcome::OutcomeArguments;

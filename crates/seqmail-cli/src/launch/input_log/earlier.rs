@@ -8,7 +8,7 @@ use anyhow::{Result, bail};
 use crc_fast::crc32_iscsi;
 use seqmail::ActorId;
 
-use super::file::{CallKey, Entry, HookVersion, Position, Prefix, read_entries};
+use super::file::{CallKey, Entry, HookVersion, Position, Prefix, WaitCounts, read_entries};
 use super::{SUFFIX, build_path};
 use crate::launch::shared_file::list_numbers;
 
@@ -22,6 +22,8 @@ pub struct EarlierFiles {
     pub calls: BTreeMap<u64, EarlierCalls>,
     /// The hook that has supplied the input from each message count on. Versions 1 and 2 have none.
     pub hooks: BTreeMap<u64, HookVersion>,
+    /// By key. A wait counts as ended only if accepted input follows it.
+    pub wait_counts: HashMap<u64, WaitCounts>,
     /// The valid length for each file's number.
     pub lengths: BTreeMap<u32, u64>,
     /// Whether any file has version 2 or later.
@@ -44,6 +46,8 @@ pub struct EarlierInput {
     pub payload_digest_count: u64,
     /// Up to here, a wait has followed the messages, or their file does not record waits.
     pub awaited_count: u64,
+    /// The last accepted message from the hook's own thread.
+    pub main_thread_count: u64,
     /// Above `accepted_count`, the messages that waited for room while later ones were accepted.
     pub overtaken_count: u64,
     /// One for each `digest_interval` messages. 0 is unknown.
@@ -76,6 +80,7 @@ pub enum CallSource {
     Current {
         set_digest: u64,
         code: u64,
+        start_index: u64,
     },
 }
 
@@ -85,11 +90,13 @@ struct FileScan {
     number: u32,
     predecessor: Option<(u32, u64)>,
     hook: Option<HookVersion>,
+    is_worker: bool,
     /// The calls before `Entry::ReplayEnd`, or `None` after it.
     provisional_calls: Option<BTreeMap<u64, EarlierCalls>>,
     /// These count once an accepted message follows them.
     unaccepted_counts: HashMap<ActorId, u64>,
     awaited_counts: Vec<(ActorId, u64)>,
+    ended_wait_counts: Vec<(u64, u64)>,
 }
 
 impl EarlierFiles {
@@ -167,7 +174,7 @@ impl EarlierFiles {
             Entry::Value(key, value) => {
                 let source = CallSource::Version2 { repeat_count: key.repeat_count };
                 let call_key =
-                    CallKey { argument_digest: key.argument_digest, site_digest: 0, wait_count: 0 };
+                    CallKey { argument_digest: key.argument_digest, ..CallKey::default() };
                 let calls = &mut self.calls.entry(key.message_count).or_default().calls;
                 calls.push(build_call(call_key, source, false, value));
             }
@@ -181,9 +188,10 @@ impl EarlierFiles {
                     calls.waits.extend(added.waits);
                 }
             }
-            Entry::Call { position, key, is_failure, value } => {
+            Entry::Call { position, key, start_index, is_failure, value } => {
                 let code = scan.hook.unwrap_or_default().code;
-                let source = CallSource::Current { set_digest: position.set_digest, code };
+                let source =
+                    CallSource::Current { set_digest: position.set_digest, code, start_index };
                 let call = build_call(key, source, is_failure, value);
                 self.get_calls(scan, position).calls.push(call);
             }
@@ -191,6 +199,13 @@ impl EarlierFiles {
                 scan.awaited_counts.extend(counts);
                 self.get_calls(scan, position).waits.push(position.set_digest);
             }
+            Entry::WaitCounts(key, counts) => {
+                let total = self.wait_counts.entry(key).or_default();
+                total.started_count = total.started_count.max(counts.started_count);
+                total.has_several_threads |= counts.has_several_threads;
+                scan.ended_wait_counts.push((key, counts.ended_count));
+            }
+            Entry::Sender { is_worker } => scan.is_worker = is_worker,
         }
     }
 
@@ -221,6 +236,12 @@ impl EarlierFiles {
             if scan.predecessor.is_none() { count } else { input.version_1_count.min(count - 1) };
         for end in [&mut input.awaited_count, &mut input.payload_digest_count] {
             *end = if scan.hook.is_none() { count } else { (*end).min(count - 1) };
+        }
+        input.main_thread_count =
+            if scan.is_worker { input.main_thread_count.min(count - 1) } else { count };
+        for (key, ended_count) in scan.ended_wait_counts.drain(..) {
+            let total = self.wait_counts.entry(key).or_default();
+            total.ended_count = total.ended_count.max(ended_count);
         }
         if !scan.unaccepted_counts.is_empty() {
             for (recipient, count) in mem::take(&mut scan.unaccepted_counts) {

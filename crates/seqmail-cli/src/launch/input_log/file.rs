@@ -36,11 +36,19 @@ pub enum Entry<'a> {
     Call {
         position: Position,
         key: CallKey,
+        /// The calls that this driver had started before. Entries are in the order of their ends.
+        start_index: u64,
         is_failure: bool,
         value: &'a [u8],
     },
     /// A condition has held, after the waiting thread had sent each recipient that many messages.
     Wait(Position, Vec<(ActorId, u64)>),
+    /// A wait with this key has started or ended.
+    WaitCounts(u64, WaitCounts),
+    /// Which thread sends the following messages. A file starts with the hook's own thread.
+    Sender {
+        is_worker: bool,
+    },
 }
 
 /// The digests of what decides a hook's calls.
@@ -61,13 +69,25 @@ pub struct Position {
 
 /// Tells apart the calls at one position, of which some, such as timed progress reports, are not
 /// made by every driver.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CallKey {
     pub argument_digest: u64,
     /// Comparable only within one `HookVersion::code`.
     pub site_digest: u64,
-    /// The calls of `wait_until` and `receive` since the last message.
+    /// The thread's calls of `wait_until` and `receive` since the last message.
     pub wait_count: u64,
+    /// These three are the digests of the fields of a `CallDescription`.
+    pub function_digest: u64,
+    pub thread_digest: u64,
+    pub task_digest: u64,
+}
+
+/// One driver's waits with one key, skipped ones included.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct WaitCounts {
+    pub started_count: u64,
+    pub ended_count: u64,
+    pub has_several_threads: bool,
 }
 
 /// The first `count` messages to one recipient.

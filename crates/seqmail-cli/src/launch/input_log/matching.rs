@@ -1,6 +1,6 @@
 //! Matches the hook's calls between two messages with those that an earlier driver has recorded.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use super::earlier::{CallSource, EarlierCall, EarlierCalls};
 use super::file::CallKey;
@@ -11,19 +11,27 @@ const MAX_REUSE_COUNT: u32 = 16;
 #[derive(Default)]
 pub struct CallMatcher {
     code: u64,
-    /// By their argument digest, in the recorded order.
+    /// By their argument digest, in the order of their starts.
     candidates: HashMap<u64, VecDeque<Candidate>>,
+    /// The number of candidates for each argument digest and task digest.
+    task_counts: HashMap<(u64, u64), usize>,
     /// For each inexact match, the checksum of its values, or `None` if they differ.
-    inexact_matches: HashMap<(CallKey, Similarity), Option<u32>>,
+    inexact_matches: HashMap<(CallKey, Rank), Option<u32>>,
+    unmatched_keys: HashSet<CallKey>,
     /// For each argument digest, the last call of version 2 that was matched, and its reuses.
     last_matches: HashMap<u64, (EarlierCall, u32)>,
 }
 
 struct Candidate {
     call: EarlierCall,
-    /// Returned to another call from its site. An exact match can still take it.
+    /// Returned to a similar call. An exact match can still take it.
     is_borrowed: bool,
+    /// The same for a call of another thread, which must not affect the matches of its own.
+    is_borrowed_by_other_thread: bool,
 }
+
+/// Whether the candidate is another task's, and its similarity. The lowest rank is the best.
+type Rank = (bool, Similarity);
 
 /// Best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -32,9 +40,13 @@ enum Similarity {
     /// The code has changed, so only the waits before both can be compared.
     SameWaitCount,
     SameSite,
+    /// Only the stack differs, as under a wrapper that shows progress.
+    SameFunction,
     /// Version 2 has nothing else.
     SameOrder,
     SameArguments,
+    /// The call has moved, as from a pool to the hook's own thread.
+    OtherThread,
 }
 
 impl CallMatcher {
@@ -42,83 +54,136 @@ impl CallMatcher {
     pub fn new(earlier: EarlierCalls, set_digest: u64, code: u64) -> (Self, bool) {
         let mut set_digests = earlier.waits;
         // A later file overrides an earlier one, and a failed call has left a gap.
-        let (mut version_2_calls, mut calls) = (BTreeMap::new(), Vec::new());
+        let (mut version_2_calls, mut calls) = (BTreeMap::new(), BTreeMap::new());
         for call in earlier.calls {
             match call.source {
                 CallSource::Version2 { repeat_count } => {
                     version_2_calls.insert((call.key.argument_digest, repeat_count), call);
                 }
-                CallSource::Current { set_digest: digest, .. } => {
+                CallSource::Current { set_digest: digest, start_index, .. } => {
                     set_digests.push(digest);
-                    calls.extend((digest == set_digest).then_some(call));
+                    let order = (call.file_number, start_index);
+                    calls.extend((digest == set_digest).then_some((order, call)));
                 }
             }
         }
         let mut matcher = Self { code, ..Self::default() };
-        for call in version_2_calls.into_values().chain(calls) {
+        for call in version_2_calls.into_values().chain(calls.into_values()) {
+            *matcher.task_counts.entry(get_task(call.key)).or_default() += 1;
             let candidates = matcher.candidates.entry(call.key.argument_digest).or_default();
-            candidates.push_back(Candidate { call, is_borrowed: false });
+            candidates.push_back(Candidate::new(call));
         }
         (matcher, !set_digests.is_empty() && !set_digests.contains(&set_digest))
     }
 
-    pub fn take_match(&mut self, key: CallKey, is_read: bool) -> Option<EarlierCall> {
+    /// `is_observer` says that the thread has sent nothing, so the number of its reads may vary.
+    pub fn take_match(
+        &mut self,
+        key: CallKey,
+        is_read: bool,
+        is_observer: bool,
+    ) -> Option<EarlierCall> {
         let candidates = self.candidates.get_mut(&key.argument_digest)?;
-        let mut best: Option<(Similarity, usize)> = None;
+        let has_task = self.task_counts.get(&get_task(key)).is_some_and(|count| *count > 0);
+        let mut best: Option<(Rank, usize)> = None;
         for (index, candidate) in candidates.iter().enumerate() {
-            let Some(similarity) = candidate.compare_key(key, self.code) else { continue };
-            best = best.filter(|(other, _)| *other <= similarity).or(Some((similarity, index)));
-            if !matches!(similarity, Similarity::SameSite | Similarity::SameArguments) {
+            let Some(rank) = candidate.compute_rank(key, self.code) else { continue };
+            best = best.filter(|(other, _)| *other <= rank).or(Some((rank, index)));
+            let (is_other_task, similarity) = rank;
+            let is_final = matches!(
+                similarity,
+                Similarity::Exact | Similarity::SameWaitCount | Similarity::SameOrder
+            );
+            if is_final && !(is_other_task && has_task) {
                 break;
             }
         }
-        let Some((similarity, index)) = best else {
+        let Some((rank @ (_, similarity), index)) = best else {
+            self.unmatched_keys.extend((!is_observer).then_some(key));
             // In version 2, a progress report may have taken the value of this read.
             let (call, reuse_count) = self.last_matches.get_mut(&key.argument_digest)?;
             *reuse_count += 1;
             return (is_read && *reuse_count <= MAX_REUSE_COUNT).then_some(*call);
         };
         let call = candidates[index].call;
-        if similarity == Similarity::SameSite {
+        if similarity == Similarity::OtherThread {
+            candidates[index].is_borrowed_by_other_thread = true;
+            // Both threads may report progress, with any number of reads.
+            if is_read
+                && matches!(call.source, CallSource::Current { code, .. } if code == self.code)
+            {
+                return Some(call);
+            }
+        } else if matches!(similarity, Similarity::SameSite | Similarity::SameFunction) {
             candidates[index].is_borrowed = true;
         } else {
             candidates.remove(index);
+            self.task_counts.entry(get_task(call.key)).and_modify(|count| *count -= 1);
         }
         if similarity == Similarity::SameOrder {
             self.last_matches.insert(key.argument_digest, (call, 0));
         }
-        if similarity != Similarity::Exact {
-            let checksum = self.inexact_matches.entry((key, similarity));
+        if similarity == Similarity::SameOrder || (similarity != Similarity::Exact && !is_observer)
+        {
+            let checksum = self.inexact_matches.entry((key, rank));
             checksum.or_insert(Some(call.checksum)).take_if(|value| *value != call.checksum);
         }
         Some(call)
     }
 
-    /// Whether a value is left over that fits a call as well as the different one that it got.
+    /// Whether a value is left over that fits a call as well as the different one that it got, or a
+    /// call has run although a value fits it as well as the call that got it.
     pub fn is_ambiguous(&self) -> bool {
-        self.inexact_matches.iter().any(|(&(key, similarity), checksum)| {
-            self.candidates[&key.argument_digest].iter().any(|candidate| {
-                candidate.compare_key(key, self.code) == Some(similarity)
+        let list_candidates = |key: CallKey| self.candidates[&key.argument_digest].iter();
+        self.inexact_matches.iter().any(|(&(key, rank), checksum)| {
+            list_candidates(key).any(|candidate| {
+                candidate.compute_rank(key, self.code) == Some(rank)
                     && Some(candidate.call.checksum) != *checksum
+            })
+        }) || self.unmatched_keys.iter().any(|&key| {
+            list_candidates(key).any(|&Candidate { call, .. }| {
+                Candidate::new(call).compare_key(key, self.code) == Some(Similarity::SameFunction)
             })
         })
     }
 }
 
 impl Candidate {
+    fn new(call: EarlierCall) -> Self {
+        Self { call, is_borrowed: false, is_borrowed_by_other_thread: false }
+    }
+
+    fn compute_rank(&self, key: CallKey, own_code: u64) -> Option<Rank> {
+        Some((self.call.key.task_digest != key.task_digest, self.compare_key(key, own_code)?))
+    }
+
     fn compare_key(&self, key: CallKey, own_code: u64) -> Option<Similarity> {
         let CallSource::Current { code, .. } = self.call.source else {
             return Some(Similarity::SameOrder);
         };
-        if code != own_code && self.call.key.wait_count == key.wait_count {
+        let recorded = self.call.key;
+        let is_same_site = recorded.site_digest == key.site_digest;
+        let is_same_function = recorded.function_digest == key.function_digest;
+        let is_same_wait_count = recorded.wait_count == key.wait_count;
+        if recorded.thread_digest != key.thread_digest {
+            ((is_same_function || code != own_code) && !self.is_borrowed_by_other_thread)
+                .then_some(Similarity::OtherThread)
+        } else if code != own_code && is_same_wait_count {
             Some(Similarity::SameWaitCount)
         } else if code != own_code {
             Some(Similarity::SameArguments)
-        } else if self.call.key == key {
+        } else if is_same_site && is_same_wait_count {
             Some(Similarity::Exact)
+        } else if self.is_borrowed {
+            None
+        } else if is_same_site {
+            Some(Similarity::SameSite)
         } else {
-            (self.call.key.site_digest == key.site_digest && !self.is_borrowed)
-                .then_some(Similarity::SameSite)
+            (is_same_function && is_same_wait_count).then_some(Similarity::SameFunction)
         }
     }
+}
+
+fn get_task(key: CallKey) -> (u64, u64) {
+    (key.argument_digest, key.task_digest)
 }

@@ -11,6 +11,7 @@ mod matching;
 mod replay;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::{BTreeMap, HashMap};
 use std::fs::File;
@@ -26,6 +27,7 @@ use self::earlier::EarlierFiles;
 pub use self::file::HookVersion;
 use self::file::{CallKey, Entry, HEADER, Position, Prefix, read_entries, read_value};
 use self::replay::Replay;
+use self::waits::{WaitCounter, WaitStatus};
 use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory, list_numbers};
 
@@ -47,8 +49,13 @@ pub struct InputLog {
     /// By recipient, or under `None` in a run that release `606d2c2` has numbered across them.
     request_counts: HashMap<Option<ActorId>, u64>,
     has_version_2_messages: bool,
-    /// Since the last message: the waits, and the size of the calls' values.
-    wait_count: u64,
+    /// The hook's own thread. Any other is a worker.
+    main_thread: ThreadId,
+    is_last_sender_worker: bool,
+    wait_counter: WaitCounter,
+    live_call_count: u64,
+    /// Since the last message: each thread's waits, and the size of the calls' values.
+    wait_counts: HashMap<ThreadId, u64>,
     value_bytes: usize,
     total_value_bytes: usize,
 }
@@ -83,7 +90,32 @@ pub enum CallKind {
 
 /// A call that has no recorded result, and runs.
 #[derive(Debug)]
-pub struct LiveCall(Position, CallKey);
+pub struct LiveCall {
+    position: Position,
+    key: CallKey,
+    start_index: u64,
+}
+
+/// A wait that no earlier driver is known to have ended.
+pub struct LiveWait {
+    /// Its own key, and in a worker thread that of its function.
+    keys: Vec<u64>,
+    /// Its task is unknown, and an ended wait with its function is left over.
+    may_have_ended: bool,
+}
+
+/// Tells a read, a record or a wait of the input hook from its others, equally in every driver.
+#[derive(Default)]
+pub struct CallDescription {
+    /// The source location or the stack.
+    pub site: String,
+    /// The function whose result is recorded.
+    pub function: String,
+    /// The role of a worker thread, which all threads of a pool share. Empty in the hook's own.
+    pub thread: String,
+    /// What a worker thread is working on, such as its arguments. Empty in the hook's own.
+    pub task: String,
+}
 
 /// The encoded value, or the encoded error.
 pub type CallResult = Result<Vec<u8>, Vec<u8>>;
@@ -149,7 +181,11 @@ impl InputLog {
             unawaited_counts: HashMap::new(),
             request_counts: HashMap::new(),
             has_version_2_messages,
-            wait_count: 0,
+            main_thread: thread::current().id(),
+            is_last_sender_worker: false,
+            wait_counter: WaitCounter::default(),
+            live_call_count: 0,
+            wait_counts: HashMap::new(),
             value_bytes: 0,
             total_value_bytes: 0,
         })
@@ -187,6 +223,10 @@ impl InputLog {
         content: impl Into<MessageContent<'a>>,
     ) -> Result<()> {
         let prefix = self.add_message(recipient, content.into())?;
+        let is_worker = self.is_worker_thread();
+        if std::mem::replace(&mut self.is_last_sender_worker, is_worker) != is_worker {
+            Entry::Sender { is_worker }.append_to(&mut self.unsynced);
+        }
         Entry::Digest(recipient, prefix).append_to(&mut self.unsynced);
         Ok(())
     }
@@ -197,12 +237,20 @@ impl InputLog {
         &mut self,
         kind: CallKind,
         arguments: &[u8],
-        site_digest: u64,
+        description: &CallDescription,
     ) -> Result<Result<CallResult, LiveCall>> {
-        let argument_digest = compute_digest(arguments);
-        let key = CallKey { argument_digest, site_digest, wait_count: self.wait_count };
+        let key = CallKey {
+            argument_digest: compute_digest(arguments),
+            site_digest: compute_digest(description.site.as_bytes()),
+            wait_count: self.wait_counts.get(&thread::current().id()).copied().unwrap_or(0),
+            function_digest: compute_digest(description.function.as_bytes()),
+            thread_digest: compute_digest(description.thread.as_bytes()),
+            task_digest: compute_digest(description.task.as_bytes()),
+        };
         let Some(call) = self.check_replay(|replay| replay.find_call(key, kind))?.flatten() else {
-            return Ok(Err(LiveCall(self.position, key)));
+            let start_index = self.live_call_count;
+            self.live_call_count += 1;
+            return Ok(Err(LiveCall { position: self.position, key, start_index }));
         };
         let path = build_path(&self.directory, call.file_number);
         let value = retry_storage_errors(|| read_value(&path, call.offset));
@@ -213,14 +261,15 @@ impl InputLog {
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(
         &mut self,
-        LiveCall(position, key): LiveCall,
+        LiveCall { position, key, start_index }: LiveCall,
         result: Result<&[u8], &[u8]>,
     ) {
         let (Ok(value) | Err(value)) = result;
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
             let is_failure = result.is_err();
-            Entry::Call { position, key, is_failure, value }.append_to(&mut self.unsynced);
+            Entry::Call { position, key, start_index, is_failure, value }
+                .append_to(&mut self.unsynced);
         }
     }
 
@@ -230,22 +279,56 @@ impl InputLog {
         Ok(self.check_replay(|replay| replay.check_wait(name, needs_own_messages))?.unwrap_or(true))
     }
 
-    /// Call it for each `wait_until`. Returns whether an earlier driver has completed that wait.
-    pub fn start_wait(&mut self) -> bool {
+    /// Call it for each `wait_until`. Returns `None` if an earlier driver has completed that wait.
+    /// Otherwise a worker thread must call `sync_file`, so that the next driver knows of the wait.
+    pub fn start_wait(&mut self, description: &CallDescription) -> Option<LiveWait> {
         self.count_wait();
-        let is_skipped = self.replay.as_mut().is_some_and(Replay::skip_wait);
-        if is_skipped {
+        let keys = if self.is_worker_thread() {
+            let function = format!("{}\n{}", description.thread, description.function);
+            [&description.task, &function].map(|text| compute_digest(text.as_bytes())).to_vec()
+        } else {
+            vec![self.wait_counter.main_thread_key]
+        };
+        let counts: Vec<_> =
+            keys.iter().map(|&key| (key, self.wait_counter.start_wait(key))).collect();
+        let status =
+            self.replay.as_mut().map_or(WaitStatus::Open, |replay| replay.find_wait(&counts));
+        if status == WaitStatus::Ended {
             self.unawaited_counts.remove(&thread::current().id());
+            for key in keys {
+                self.wait_counter.end_wait(key);
+            }
+            return None;
+        } else if self.is_worker_thread() {
+            for (key, counts) in counts {
+                Entry::WaitCounts(key, counts).append_to(&mut self.unsynced);
+            }
         }
-        is_skipped
+        Some(LiveWait { keys, may_have_ended: status == WaitStatus::Unknown })
+    }
+
+    /// Call it once no thread repeats accepted input any more. Returns whether that input follows
+    /// `wait`, whose task must then differ in each driver, as by a deadline among its arguments.
+    pub fn skip_stalled_wait(&mut self, wait: &LiveWait) -> bool {
+        let replay = self.replay.as_mut().filter(|_| wait.may_have_ended);
+        replay.is_some_and(|replay| {
+            replay.take_ended_wait(wait.keys[1], self.wait_counter.get_counts(wait.keys[1]))
+        })
     }
 
     pub fn count_wait(&mut self) {
-        self.wait_count += 1;
+        *self.wait_counts.entry(thread::current().id()).or_default() += 1;
+    }
+
+    pub fn is_worker_thread(&self) -> bool {
+        thread::current().id() != self.main_thread
     }
 
     /// Call it once the condition of a `wait_until` holds.
-    pub fn record_wait(&mut self) {
+    pub fn record_wait(&mut self, wait: LiveWait) {
+        for key in wait.keys {
+            self.wait_counter.end_wait(key).append_to(&mut self.unsynced);
+        }
         if let Some(counts) = self.unawaited_counts.remove(&thread::current().id()) {
             Entry::Wait(self.position, counts.into_iter().collect()).append_to(&mut self.unsynced);
         }
@@ -320,7 +403,11 @@ impl InputLog {
                 .set_digest
                 .wrapping_add(hash_message(recipient, prefix.count)),
         };
-        (self.position, self.wait_count) = (position, 0);
+        self.position = position;
+        self.wait_counts.clear();
+        if !self.is_worker_thread() {
+            self.wait_counter.count_main_thread_message();
+        }
         let counts = self.unawaited_counts.entry(thread::current().id()).or_default();
         counts.insert(recipient, prefix.count);
         self.check_replay(|replay| replay.add_message(recipient, prefix, position))?;

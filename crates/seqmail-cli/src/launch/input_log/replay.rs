@@ -4,14 +4,16 @@
 //! recipients is free, except around a call that observes the cluster or returns a recorded value.
 
 use std::collections::HashMap;
+use std::mem;
 use std::thread::{self, ThreadId};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::ActorId;
 
 use super::earlier::{EarlierCall, EarlierFiles};
-use super::file::{CallKey, HookVersion, Position, Prefix};
+use super::file::{CallKey, HookVersion, Position, Prefix, WaitCounts};
 use super::matching::CallMatcher;
+use super::waits::{WaitMatcher, WaitStatus};
 use super::{CallKind, Hook};
 
 pub struct Replay {
@@ -20,9 +22,14 @@ pub struct Replay {
     /// For each recipient, the accepted messages that the hook has not repeated yet. Never 0.
     remaining_counts: HashMap<ActorId, u64>,
     remaining_version_1_count: u64,
+    /// The remaining messages from files of version 1 or 2, which have no waits.
+    remaining_payload_digest_count: u64,
+    /// The recipients with remaining messages that the hook's own thread had sent.
+    main_thread_recipient_count: usize,
     has_unverified_input: bool,
     position: Position,
     matcher: CallMatcher,
+    wait_matcher: WaitMatcher,
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
@@ -38,22 +45,31 @@ pub struct Replay {
 struct ThreadState {
     has_deferred_message: bool,
     has_inserted_message: bool,
-    /// Since its last wait, it has repeated a message after which no earlier wait has ended.
-    has_unawaited_message: bool,
+    /// Whether an earlier wait has ended after all the messages that it has repeated since its last
+    /// wait, or `None` without any.
+    is_awaited: Option<bool>,
 }
 
 impl Replay {
     /// Returns `None` if no input has been accepted.
-    pub fn start(earlier: EarlierFiles, hook: Hook) -> Option<Self> {
+    pub fn start(mut earlier: EarlierFiles, hook: Hook) -> Option<Self> {
+        let wait_matcher = WaitMatcher::new(mem::take(&mut earlier.wait_counts));
         let inputs = || earlier.recipients.iter().filter(|(_, input)| input.accepted_count > 0);
         let mut replay = Self {
             remaining_counts: inputs().map(|(id, input)| (*id, input.accepted_count)).collect(),
             remaining_version_1_count: inputs().map(|(_, input)| input.version_1_count).sum(),
+            remaining_payload_digest_count: inputs()
+                .map(|(_, input)| input.payload_digest_count)
+                .sum(),
+            main_thread_recipient_count: inputs()
+                .filter(|(_, input)| input.main_thread_count > 0)
+                .count(),
             has_unverified_input: inputs().any(|(_, input)| input.is_unverified),
             earlier,
             hook,
             position: Position::default(),
             matcher: CallMatcher::default(),
+            wait_matcher,
             main_thread: thread::current().id(),
             threads: HashMap::new(),
             inserted_message: None,
@@ -86,7 +102,9 @@ impl Replay {
                  type whose encoding varies, such as a HashMap. After --from, send changed \
                  parameters from on_continue"
             );
-            thread.has_unawaited_message |= count > input.awaited_count;
+            *thread.is_awaited.get_or_insert(true) &= count <= input.awaited_count;
+            self.remaining_payload_digest_count -= u64::from(count <= input.payload_digest_count);
+            self.main_thread_recipient_count -= usize::from(count == input.main_thread_count);
             self.remaining_version_1_count -= u64::from(count <= input.version_1_count);
             match input.accepted_count - count {
                 0 => self.remaining_counts.remove(&recipient),
@@ -102,8 +120,8 @@ impl Replay {
         ensure!(
             !self.matcher.is_ambiguous(),
             "before message {count} to actor {recipient}, the input hook makes fewer reads or calls \
-             of run.record than an earlier driver, so their recorded values cannot be assigned. \
-             Restore those calls, or pass another --run-dir"
+             of run.record than an earlier driver, or makes them from other call sites, so their \
+             recorded values cannot be assigned. Restore those calls, or pass another --run-dir"
         );
         self.position = position;
         if !self.is_complete() {
@@ -122,7 +140,7 @@ impl Replay {
         if !is_observer && self.inserted_message.is_some() {
             return Err(self.build_order_error(kind.get_name()));
         }
-        let call = self.matcher.take_match(key, kind == CallKind::Read);
+        let call = self.matcher.take_match(key, kind == CallKind::Read, is_observer);
         if call.is_some() || is_observer || kind == CallKind::Version1Request {
             return Ok(call);
         }
@@ -161,11 +179,21 @@ impl Replay {
     }
 
     /// Returns whether an earlier driver has completed the wait that this thread has reached.
-    pub fn skip_wait(&mut self) -> bool {
+    pub fn find_wait(&mut self, counts: &[(u64, WaitCounts)]) -> WaitStatus {
         let id = thread::current().id();
-        let is_unawaited = (self.threads.get_mut(&id))
-            .is_some_and(|thread| std::mem::take(&mut thread.has_unawaited_message));
-        !is_unawaited || (id == self.main_thread && !self.has_other_order)
+        let is_awaited = self.threads.get_mut(&id).and_then(|thread| thread.is_awaited.take());
+        if id == self.main_thread && self.main_thread_recipient_count > 0 {
+            (is_awaited != Some(false) || !self.has_other_order).into()
+        } else if self.remaining_payload_digest_count > 0 && !self.wait_matcher.has_key(counts[0].0)
+        {
+            (is_awaited != Some(false)).into()
+        } else {
+            self.wait_matcher.match_wait(counts, is_awaited)
+        }
+    }
+
+    pub fn take_ended_wait(&mut self, function_key: u64, counts: WaitCounts) -> bool {
+        self.wait_matcher.take_ended_wait(function_key, counts)
     }
 
     /// Whether the next message to `recipient` was accepted before fingerprints were stored.
@@ -234,6 +262,6 @@ impl Replay {
 }
 
 const ORDER_ADVICE: &str = "Between two calls that wait, read, record or make a request, it must \
-    send the same messages each time. Nothing new has been sent: restore the input files and the \
-    order of the recipients, or pass another --run-dir. After --from, send the further input from \
-    on_continue";
+    send the same messages each time. Nothing new has been sent: restore the input files, the \
+    number of threads and the order of the recipients, or pass another --run-dir. After --from, send \
+    the further input from on_continue";

@@ -24,7 +24,9 @@ fn run_hook(directory: &Path, accepted_count: usize, payloads: &[&str]) -> Resul
 fn run_closed_loop(directory: &Path, accepted_count: usize, live: &[u8]) -> Result<Vec<u8>> {
     let (mut log, mut values) = (open_log(directory, accepted_count, false)?, Vec::new());
     for (index, &live_value) in live.iter().enumerate() {
-        let value = log.start_call(CallKind::Read, b"read", 0)?.map(Result::unwrap);
+        let value = log
+            .start_call(CallKind::Read, b"read", &CallDescription::default())?
+            .map(Result::unwrap);
         let value = value.unwrap_or_else(|call| {
             log.record_result(call, Ok(&[live_value]));
             vec![live_value]
@@ -96,7 +98,8 @@ fn value_is_replayed_only_if_accepted_input_follows_it() {
 fn values_beyond_the_limit_fail_only_the_next_message() {
     let directory = tempdir().unwrap();
     let mut log = open_log(directory.path(), 0, false).unwrap();
-    let call = log.start_call(CallKind::Read, b"read", 0).unwrap().unwrap_err();
+    let call =
+        log.start_call(CallKind::Read, b"read", &CallDescription::default()).unwrap().unwrap_err();
     log.record_result(call, Ok(&vec![0; MAX_VALUE_BYTES]));
     assert_eq!(log.get_unsynced_bytes(), 0);
     let error = log.record_message(RECIPIENT, b"").unwrap_err().to_string();
@@ -118,7 +121,7 @@ fn run_without_digests_is_adopted_once_and_replays_no_read() {
     let directory = tempdir().unwrap();
     let directory = directory.path();
     let mut log = open_log(directory, 2, true).unwrap();
-    let error = log.start_call(CallKind::Read, b"read", 0).unwrap_err();
+    let error = log.start_call(CallKind::Read, b"read", &CallDescription::default()).unwrap_err();
     assert!(error.to_string().contains("cannot be repeated"));
     assert!(open_log(directory, 3, true).is_err());
     run_hook(directory, 2, &["a", "b", "c"]).unwrap();

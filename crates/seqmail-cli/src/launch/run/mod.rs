@@ -7,12 +7,11 @@ mod input;
 mod recorder;
 
 use std::borrow::Borrow;
-use std::panic::Location;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Received, ReplyTo};
@@ -22,8 +21,8 @@ use serde::de::DeserializeOwned;
 use self::failure::{decode_failure, encode_failure};
 use self::inbox::Inbox;
 use self::input::Input;
-use self::recorder::{Recorder, check_not_skippable, run_skippable};
-use super::input_log::{CallKind, Hook, InputLog, MessageContent, compute_digest};
+use self::recorder::{HAS_SENT, Recorder, check_not_skippable, describe_rust_call, run_skippable};
+use super::input_log::{CallDescription, CallKind, Hook, InputLog, MessageContent, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
 use super::parameters::record_input_config;
@@ -140,6 +139,7 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
+        HAS_SENT.set(true);
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
         })?
@@ -240,37 +240,71 @@ impl Run {
     /// Like [`Run::record`], for a value that is already encoded.
     #[track_caller]
     pub fn record_bytes(&self, compute: impl FnOnce() -> Result<Vec<u8>>) -> Result<Vec<u8>> {
-        self.record_result(compute, |error| Some(encode_failure(error)), decode_failure)?
+        let describe_call = describe_rust_call(&compute);
+        self.record_result(
+            describe_call,
+            compute,
+            |error| Some(encode_failure(error)),
+            decode_failure,
+        )?
     }
 
     /// Like [`Run::record_bytes`], for any error type. An error that `encode_error` declines is not
-    /// recorded. The outer error is that of the record.
-    #[track_caller]
+    /// recorded. The outer error is that of the record. The argument of `describe_call` is whether
+    /// the current thread is a worker, and not the hook's own.
     pub fn record_result<E>(
         &self,
+        describe_call: impl FnOnce(bool) -> CallDescription,
         compute: impl FnOnce() -> Result<Vec<u8>, E>,
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
-        let call = (CallKind::Record, &[][..], Location::caller());
-        self.shared.recorder.record_call(call, compute, encode_error, decode_error)
+        let call = (CallKind::Record, &[][..]);
+        self.shared.recorder.record_call(call, describe_call, compute, encode_error, decode_error)
     }
 
-    /// For an interpreter: `describe_site` tells apart the places in a hook that read or record.
-    pub fn set_call_site_source(&self, describe_site: fn() -> String) {
+    /// For an interpreter: `describe_site` describes each read, as in [`Run::record_result`].
+    pub fn set_call_site_source(&self, describe_site: fn(bool) -> CallDescription) {
         self.shared.recorder.site_source.get_or_init(|| describe_site);
     }
 
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
     /// holds. Returns at once if an earlier run of the hook has sent input after this point.
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
+        self.wait_with_description(describe_rust_call(&condition), condition)
+    }
+
+    /// Like [`Run::wait_until`], with the `describe_call` of [`Run::record_result`].
+    pub fn wait_with_description(
+        &self,
+        describe_call: impl FnOnce(bool) -> CallDescription,
+        mut condition: impl FnMut() -> Result<bool>,
+    ) -> Result<()> {
         self.wait_for_replay("run.wait_until", true)?;
         self.lock_input().flush_sends()?;
         let recorder = &self.shared.recorder;
-        if !recorder.update_log(InputLog::start_wait).unwrap_or_else(|| self.has_earlier_input()) {
-            run_skippable(|| poll_until(condition))?;
-            recorder.update_log(InputLog::record_wait);
+        let is_worker = recorder.update_log(|log| log.is_worker_thread());
+        let start_wait = |description| recorder.update_log(|log| log.start_wait(&description));
+        let wait = match is_worker.map(describe_call).and_then(start_wait) {
+            Some(Some(wait)) => wait,
+            None if !self.has_earlier_input() => return run_skippable(|| poll_until(condition)),
+            _ => return Ok(()),
+        };
+        if is_worker == Some(true) {
+            recorder.sync_log()?;
         }
+        let timeout = self.config.get_launch_settings().client_timeout.0;
+        let (mut progress, mut progress_time) = (None, Instant::now());
+        let mut is_skipped = |log: &mut InputLog| {
+            if log.get_replay_progress() != progress {
+                (progress, progress_time) = (log.get_replay_progress(), Instant::now());
+            }
+            progress_time.elapsed() > timeout && log.skip_stalled_wait(&wait)
+        };
+        poll_until(|| {
+            Ok(run_skippable(&mut condition)? || recorder.update_log(&mut is_skipped) == Some(true))
+        })?;
+        recorder.update_log(|log| log.record_wait(wait));
         Ok(())
     }
 
@@ -334,8 +368,15 @@ impl Run {
             anyhow::Ok(postcard::to_stdvec(&(reply.number, reply.sender, &reply.payload))?)
         };
         let arguments = format!("request to {recipient}");
-        let call = (CallKind::Version1Request, arguments.as_bytes(), Location::caller());
-        let bytes = self.shared.recorder.record_call(call, request, |_| None, decode_failure)??;
+        let call = (CallKind::Version1Request, arguments.as_bytes());
+        let describe_call = describe_rust_call(&request);
+        let bytes = self.shared.recorder.record_call(
+            call,
+            describe_call,
+            request,
+            |_| None,
+            decode_failure,
+        )??;
         let (number, sender, payload): (_, _, Vec<u8>) = postcard::from_bytes(&bytes)?;
         Ok(Received { number, sender, payload: payload.into() })
     }

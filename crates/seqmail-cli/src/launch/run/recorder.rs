@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use seqmail::{CallRecorder, ClientError};
 
 use super::failure::{decode_failure, encode_failure};
-use crate::launch::input_log::{CallKind, InputLog, compute_digest};
+use crate::launch::input_log::{CallDescription, CallKind, InputLog};
 use crate::launch::outage::retry_storage_errors;
 
 #[derive(Default)]
@@ -17,8 +17,8 @@ pub struct Recorder {
     /// `None` in a test of the hooks. It has its own lock, so that a read never waits for a send.
     log: Mutex<Option<InputLog>>,
     pub is_closed: AtomicBool,
-    /// Describes the current thread's call site, if that is not in Rust.
-    pub site_source: OnceLock<fn() -> String>,
+    /// Describes the current thread's read, if its call site is not in Rust.
+    pub site_source: OnceLock<fn(bool) -> CallDescription>,
 }
 
 impl Recorder {
@@ -38,20 +38,17 @@ impl Recorder {
     /// The outer error is that of the log. A failure that `encode_error` declines is not recorded.
     pub fn record_call<E>(
         &self,
-        (kind, arguments, location): (CallKind, &[u8], &Location),
+        (kind, arguments): (CallKind, &[u8]),
+        describe_call: impl FnOnce(bool) -> CallDescription,
         compute: impl FnOnce() -> Result<Vec<u8>, E>,
         encode_error: impl FnOnce(&E) -> Option<Vec<u8>>,
         decode_error: impl FnOnce(&[u8]) -> E,
     ) -> Result<Result<Vec<u8>, E>> {
-        if self.update_log(|_| ()).is_none() {
+        let Some(description) = self.update_log(|log| log.is_worker_thread()).map(describe_call)
+        else {
             return Ok(run_skippable(compute));
-        }
-        let site = match self.site_source.get() {
-            Some(describe_site) => describe_site(),
-            None => location.to_string(),
         };
-        let site_digest = compute_digest(site.as_bytes());
-        let call = self.update_log(|log| log.start_call(kind, arguments, site_digest));
+        let call = self.update_log(|log| log.start_call(kind, arguments, &description));
         let call = match call.transpose()? {
             Some(Ok(result)) => return Ok(result.map_err(|bytes| decode_error(&bytes))),
             Some(Err(call)) => call,
@@ -86,8 +83,22 @@ impl CallRecorder for Recorder {
             (decode_failure(bytes).downcast())
                 .unwrap_or_else(|error| ClientError::Recording(error.to_string()))
         };
-        (self.record_call((CallKind::Read, arguments, location), read, encode_error, decode_error))
-            .unwrap_or_else(|error| Err(ClientError::Recording(format!("{error:#}"))))
+        let describe_call = |is_worker| match self.site_source.get() {
+            Some(describe_read) => describe_read(is_worker),
+            None => {
+                let role = if HAS_SENT.get() { "sender" } else { "observer" };
+                let thread = if is_worker { role } else { "" }.to_owned();
+                CallDescription { site: location.to_string(), thread, ..Default::default() }
+            }
+        };
+        (self.record_call(
+            (CallKind::Read, arguments),
+            describe_call,
+            read,
+            encode_error,
+            decode_error,
+        ))
+        .unwrap_or_else(|error| Err(ClientError::Recording(format!("{error:#}"))))
     }
 
     fn check_request(&self) -> Result<(), ClientError> {
@@ -99,6 +110,18 @@ impl CallRecorder for Recorder {
             ));
         }
         Ok(())
+    }
+}
+
+/// Describes a call from Rust that takes a function of type `F`.
+#[track_caller]
+pub fn describe_rust_call<F>(_function: &F) -> impl FnOnce(bool) -> CallDescription + use<F> {
+    let location = Location::caller();
+    move |is_worker| {
+        // Unlike `location`, it survives an edit of other code.
+        let task = if is_worker { std::any::type_name::<F>() } else { "" }.to_owned();
+        let site = location.to_string();
+        CallDescription { function: site.clone(), site, thread: task.clone(), task }
     }
 }
 
@@ -123,4 +146,5 @@ pub fn check_not_skippable() -> Result<()> {
     Ok(())
 }
 
+thread_local!(pub static HAS_SENT: Cell<bool> = const { Cell::new(false) });
 thread_local!(static IS_SKIPPABLE: Cell<bool> = const { Cell::new(false) });

@@ -1,0 +1,84 @@
+"""Tells apart the input hook's reads, records and waits, by what is equal in every driver."""
+
+import contextlib
+import enum
+import functools
+import inspect
+import numbers
+import sys
+from pathlib import PurePath
+from types import FrameType, FunctionType, MethodType
+from typing import Any
+
+from seqmail._native import Address
+
+_OUTER_MODULES = ("seqmail.", "threading", "concurrent.futures.")
+_SCALAR_TYPES = (numbers.Number, enum.Enum, PurePath, range, Address)
+_MAX_TUPLE_LENGTH = 16
+_MAX_TUPLE_DEPTH = 3
+_MAX_STRING_LENGTH = 1024
+
+
+def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str]:
+    """Returns the site, function, thread and task of the caller. A read's `function` is `None`."""
+    frames = []
+    frame: FrameType | None = sys._getframe().f_back
+    while frame and not str(frame.f_globals.get("__name__")).startswith(_OUTER_MODULES):
+        frames.append(frame)
+        frame = frame.f_back
+    site = " ".join(
+        f"{frame.f_code.co_qualname}:{frame.f_lineno - frame.f_code.co_firstlineno}"
+        for frame in frames
+    )
+    name, values = _inspect_function(function)
+    if not is_worker:
+        return site, name, "", ""
+    for frame in frames:
+        names, tuple_name, _, variables = inspect.getargvalues(frame)
+        values += [variables.get(name) for name in [*names, tuple_name] if name]
+    # Attributes are the last resort, since other threads and skipped functions change them.
+    scalars = _list_scalars(values) or _list_scalars(_list_attributes(values))
+    thread = frames[-1].f_code.co_qualname if frames else "worker"
+    return site, name, thread, " ".join([thread, name, *scalars])
+
+
+def _inspect_function(function: Any) -> tuple[str, list[Any]]:
+    """Returns the name of `function`, and the values that are bound to it."""
+    if isinstance(function, functools.partial):
+        name, values = _inspect_function(function.func)
+        return name, [*values, *function.args, *function.keywords.values()]
+    if isinstance(function, MethodType):
+        name, values = _inspect_function(function.__func__)
+        return name, [*values, function.__self__]
+    if not isinstance(function, FunctionType):
+        named = function if inspect.isbuiltin(function) else type(function)
+        return named.__qualname__, [function]
+    code, values = function.__code__, list(function.__defaults__ or ())
+    for cell in function.__closure__ or ():
+        with contextlib.suppress(ValueError):  # The variable is unbound.
+            values.append(cell.cell_contents)
+    if code.co_name != "<lambda>":
+        return code.co_qualname, values
+    constants = _list_scalars(list(code.co_consts))
+    return " ".join([code.co_qualname, *code.co_names, *code.co_freevars, *constants]), values
+
+
+def _list_scalars(values: list[Any], depth: int = 0) -> list[str]:
+    scalars = []
+    for value in values:
+        if isinstance(value, str | bytes):
+            scalars.append(ascii(value[:_MAX_STRING_LENGTH]))
+        elif isinstance(value, _SCALAR_TYPES):
+            scalars.append(hex(value) if isinstance(value, int) else ascii(value))
+        elif isinstance(value, tuple) and depth < _MAX_TUPLE_DEPTH:
+            scalars += _list_scalars(list(value[:_MAX_TUPLE_LENGTH]), depth + 1)
+    return scalars
+
+
+def _list_attributes(values: list[Any]) -> list[Any]:
+    attributes: list[Any] = []
+    for value in values:
+        with contextlib.suppress(AttributeError):
+            fields = value if type(value) is dict else object.__getattribute__(value, "__dict__")
+            attributes += fields.values()
+    return attributes

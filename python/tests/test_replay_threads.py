@@ -1,0 +1,252 @@
+"""Each thread of an input hook gets its own recorded values, and skips only its own ended waits."""
+
+import json
+import os
+import secrets
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pytest
+
+import seqmail
+from seqmail import Address, Context, Run
+
+if TYPE_CHECKING:
+    from launch_support import Workspace
+
+app = seqmail.App("replay-threads")
+
+
+@app.actor(group=1)
+class Cell:
+    def __init__(self, key: int) -> None:
+        self.values: list[Any] = []
+
+    def handle(self, context: Context, sender: Address, message: Any) -> None:
+        self.values.append(message)
+
+
+class Sensor:
+    def __init__(self, index: int, next_ended: threading.Event) -> None:
+        self.index, self.next_ended, self.started = index, next_ended, threading.Event()
+
+    def read_value(self) -> tuple[int, int]:
+        self.started.set()
+        self.next_ended.wait()
+        return self.index, secrets.randbits(60)
+
+
+def is_resumed() -> bool:
+    return Path("resumed").exists()
+
+
+def count_values(run: Run, key: int) -> int:
+    cell = run.client.read(Address(Cell, key))
+    return len(cell.values) if cell else 0
+
+
+def interrupt_first_launch(run: Run) -> None:
+    if not is_resumed():
+        run.wait_until(lambda: True)
+        Path("resumed").touch()
+        os.kill(os.getppid(), signal.SIGTERM)
+        threading.Event().wait()
+
+
+def record_concurrently(run: Run, binding: str, is_reordered: bool) -> None:
+    """The calls of the first driver end in the reverse order of their starts."""
+    ended = [threading.Event() for _ in range(5)]
+    sensors = [Sensor(index, ended[index + 1]) for index in range(4)]
+    ended[4].set()
+
+    def record_value(task: Any) -> Any:
+        sensor = next(task) if binding == "opaque" else task
+        sensor = sensors[task] if binding == "index" else sensor
+        value = run.record(sensor.read_value if binding == "object" else hide(sensor.read_value))
+        ended[sensor.index].set()
+        sensor.started.set()
+        return value
+
+    def hide(function: Callable[[], Any]) -> Callable[[], Any]:
+        return iter(function, None).__next__
+
+    futures = {}
+    with ThreadPoolExecutor(4) as pool:
+        for sensor in sensors[1:] + sensors[:1] if is_reordered and is_resumed() else sensors:
+            task = {"index": sensor.index, "object": sensor, "opaque": iter([sensor])}[binding]
+            futures[sensor.index] = pool.submit(record_value, task)
+            sensor.started.wait()
+    run.send(Address(Cell, 0), [futures[index].result() for index in range(4)])
+
+
+def record_under_another_stack(run: Run, change: str) -> None:
+    def list_values() -> list[int]:
+        return [run.record(lambda: secrets.randbits(60)) + count_values(run, 0) for _ in range(3)]
+
+    def show_progress() -> list[int]:
+        return list_values()
+
+    if is_resumed():
+        values = list_values()
+    elif change == "wrapper":
+        values = show_progress()
+    else:
+        values = ThreadPoolExecutor(1).submit(list_values).result()
+    run.send(Address(Cell, 0), values)
+
+
+def wait_beside_a_sender(run: Run, waiter: str, has_own_message: bool) -> None:
+    """The second wait ends only in the second driver, and the first one only in the first."""
+    reached = threading.Event()
+    poll_results = []
+
+    def is_due() -> bool:
+        poll_results.append(was_resumed)
+        reached.set()
+        return was_resumed
+
+    def wait_and_send() -> None:
+        if has_own_message:
+            run.send(Address(Cell, 1), 0)
+        run.wait_until(lambda: not is_resumed())
+        run.wait_until(is_due)
+        reached.set()
+        assert poll_results, "the open wait has been skipped"
+
+    def send_values() -> None:
+        reached.wait()
+        run.send(Address(Cell, 0), 0)
+        interrupt_first_launch(run)
+
+    was_resumed = is_resumed()
+    main_task, worker_task = [wait_and_send, send_values][:: 1 if waiter == "main" else -1]
+    future = ThreadPoolExecutor(1).submit(worker_task)
+    main_task()
+    future.result()
+
+
+def wait_with_a_deadline(run: Run) -> None:
+    def run_episodes(deadline: float) -> None:
+        for episode in range(3):
+            for _ in range(2):
+                run.wait_until(lambda: not is_resumed())
+            run.send(Address(Cell, 0), episode)
+
+    ThreadPoolExecutor(1).submit(run_episodes, time.time() + 3600).result()
+
+
+def read_beside_an_observer(run: Run, reader: str) -> None:
+    def report_progress() -> None:
+        print(count_values(run, 0))
+
+    def run_episodes() -> None:
+        for episode in range(3):
+            run.send(Address(Cell, 0), count_values(run, 0))
+            if episode == 0 or not is_resumed():
+                for _ in range(1 + 2 * is_resumed()):
+                    ThreadPoolExecutor(1).submit(report_progress).result()
+            run.wait_until(lambda: count_values(run, 0) > episode)  # noqa: B023
+
+    if reader == "main":
+        run_episodes()
+    else:
+        ThreadPoolExecutor(1).submit(run_episodes).result()
+
+
+def run_jobs_in_a_pool(run: Run) -> None:
+    barrier = threading.Barrier(2, lambda: interrupt_first_launch(run))
+
+    def run_jobs(key: int) -> None:
+        for job in range(2):
+            run.send(Address(Cell, key), job)
+            run.wait_until(lambda: count_values(run, key) > job)  # noqa: B023
+            if not is_resumed():
+                barrier.wait()
+
+    with ThreadPoolExecutor(1 if Path("one-thread").exists() else 2) as pool:
+        list(pool.map(run_jobs, range(2)))
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    name, *arguments = json.loads(Path("hook.json").read_text())
+    globals()[name](run, *arguments)
+    interrupt_first_launch(run)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    return True
+
+
+def interrupt_hook(directory: Path, hook: Callable[..., None], *arguments: object) -> "Workspace":
+    """The hooks send the values that they get, so a launch that resumes fails on any other."""
+    from launch_support import Workspace
+
+    workspace = Workspace(directory)
+    shutil.copy(__file__, directory / "model.py")
+    workspace.write_json("hook", [hook.__name__, *arguments])
+    workspace.launch_run("run", 75)
+    return workspace
+
+
+OPAQUE_TASKS = pytest.mark.xfail(strict=True, reason="only their order tells the calls apart")
+
+
+@pytest.mark.parametrize(
+    ("binding", "is_reordered"),
+    [
+        *[("index", True), ("object", True), ("opaque", False)],
+        pytest.param("opaque", True, marks=OPAQUE_TASKS),
+    ],
+)
+def test_concurrent_records_keep_their_values(
+    tmp_path: Path, binding: str, is_reordered: bool
+) -> None:
+    interrupt_hook(tmp_path, record_concurrently, binding, is_reordered).launch_run("run", 0)
+
+
+@pytest.mark.parametrize("change", ["wrapper", "thread"])
+def test_call_under_another_stack_gets_its_value(tmp_path: Path, change: str) -> None:
+    interrupt_hook(tmp_path, record_under_another_stack, change).launch_run("run", 0)
+
+
+@pytest.mark.parametrize("has_own_message", [False, True])
+@pytest.mark.parametrize("waiter", ["main", "worker"])
+def test_only_an_ended_wait_is_skipped(tmp_path: Path, waiter: str, has_own_message: bool) -> None:
+    interrupt_hook(tmp_path, wait_beside_a_sender, waiter, has_own_message).launch_run("run", 0)
+
+
+def test_ended_wait_of_a_task_with_varying_arguments_is_skipped(tmp_path: Path) -> None:
+    workspace = interrupt_hook(tmp_path, wait_with_a_deadline)
+    workspace.write_config('launch.client_timeout = "10s"')
+    workspace.launch_run("run", 0)
+
+
+@pytest.mark.parametrize("reader", ["main", "worker"])
+def test_changed_code_resumes_with_a_progress_thread(tmp_path: Path, reader: str) -> None:
+    workspace = interrupt_hook(tmp_path, read_beside_an_observer, reader)
+    workspace.edit_model("self.values.append(message)", "self.values += [message]")
+    workspace.launch_run("run", 0, "--upgrade-from", workspace.read_code_id("run"))
+
+
+def test_smaller_pool_is_refused_and_the_run_stays_resumable(tmp_path: Path) -> None:
+    workspace = interrupt_hook(tmp_path, run_jobs_in_a_pool)
+    workspace.write_config('launch.client_timeout = "10s"')
+    (tmp_path / "one-thread").touch()
+    assert "the number of threads" in workspace.launch_run("run", 1)
+    assert workspace.count_accepted("run") == 2
+    (tmp_path / "one-thread").unlink()
+    workspace.write_config()
+    workspace.launch_run("run", 0)
+    assert workspace.count_accepted("run") == 4
+
+
+if __name__ == "__main__":
+    app.main()
