@@ -4,9 +4,12 @@ use std::num::NonZeroUsize;
 
 use super::Cell;
 use crate::id::ActorId;
-use crate::turn::{Turn, TurnKind};
+use crate::status::summarize_error;
+use crate::turn::{TimerId, Turn, TurnKind};
 
 const MAX_ATTEMPTS: u32 = 3;
+/// The most sweeps for idle pairs between two attempts of a turn that waits for room.
+const MAX_RETRY_SWEEP_COUNT: u32 = 8;
 
 /// The recent handler failures of one actor.
 #[derive(Default)]
@@ -18,16 +21,48 @@ pub(super) struct Failures {
     max_batch_lengths: [Option<NonZeroUsize>; TurnKind::ALL.len()],
     /// The longest batch that the actor may join, since it was in a slow one.
     pub slow_batch_length: Option<usize>,
-    message_failure_count: u32,
-    timer_failure_count: u32,
+    message_attempts: Attempts,
+    timer_attempts: Attempts,
+    /// The timer of `timer_attempts`.
+    timer_id: TimerId,
     pub suspension_error: Option<String>,
     /// A message's turn has failed after a refused vote, so messages now wait for room, as steps do.
     is_relay: bool,
-    /// The recipients that have refused a failed turn. Its retry waits for their room.
-    message_blocker: Option<ActorId>,
-    timer_blocker: Option<ActorId>,
-    /// The sweeps for idle pairs since a blocker was first set.
+    /// The sweeps for idle pairs that have found a blocker since the last successful turn.
     blocked_sweep_count: u32,
+}
+
+/// The failed attempts at one message or timer.
+#[derive(Default)]
+struct Attempts {
+    failure_count: u32,
+    retry: Option<Retry>,
+    /// The waits for room that `expire_blockers` has ended.
+    expired_count: u32,
+}
+
+/// How a turn runs again that has failed after a refusal for this recipient.
+#[derive(Clone, Copy)]
+pub(super) enum Retry {
+    /// The handler may have caught the refusal, so it runs without any, and is rolled back. Only a
+    /// success shows that room would help.
+    DryRun(ActorId),
+    /// It waits for room. Other recipients can still refuse it, since it has not waited for them.
+    AfterRoom(ActorId),
+}
+
+impl Attempts {
+    #[inline]
+    fn get_blocker(&self) -> Option<ActorId> {
+        match self.retry? {
+            Retry::DryRun(_) => None,
+            Retry::AfterRoom(recipient) => Some(recipient),
+        }
+    }
+
+    fn is_failing(&self) -> bool {
+        self.failure_count > 0 || matches!(self.retry, Some(Retry::DryRun(_)))
+    }
 }
 
 impl Cell {
@@ -38,12 +73,22 @@ impl Cell {
 
     #[inline]
     pub fn get_message_blocker(&self) -> Option<ActorId> {
-        self.failures.as_ref()?.message_blocker
+        self.failures.as_ref()?.message_attempts.get_blocker()
     }
 
     #[inline]
     pub fn get_timer_blocker(&self) -> Option<ActorId> {
-        self.failures.as_ref()?.timer_blocker
+        self.failures.as_ref()?.timer_attempts.get_blocker()
+    }
+
+    #[inline]
+    pub(super) fn get_message_retry(&self) -> Option<Retry> {
+        self.failures.as_ref()?.message_attempts.retry
+    }
+
+    #[inline]
+    pub(super) fn get_timer_retry(&self, id: TimerId) -> Option<Retry> {
+        self.failures.as_ref().filter(|failures| failures.timer_id == id)?.timer_attempts.retry
     }
 }
 
@@ -51,7 +96,7 @@ impl Failures {
     pub fn get_max_batch_length(&self) -> usize {
         let lengths = self.max_batch_lengths.iter().flatten().map(|length| length.get());
         let lengths = lengths.chain(self.slow_batch_length);
-        let is_failing = self.message_failure_count + self.timer_failure_count > 0;
+        let is_failing = self.message_attempts.is_failing() || self.timer_attempts.is_failing();
         if is_failing || self.isolated_count > 0 { 1 } else { lengths.min().unwrap_or(usize::MAX) }
     }
 
@@ -64,38 +109,52 @@ impl Failures {
     pub fn record_success(&mut self, turn: &Turn) {
         let Some(kind) = turn.get_kind() else { return };
         self.max_batch_lengths[kind as usize] = None;
-        if kind == TurnKind::Timer {
-            (self.timer_failure_count, self.timer_blocker) = (0, None);
-        } else {
-            self.message_failure_count = 0;
-            self.isolated_count = self.isolated_count.saturating_sub(turn.handled_count);
-            self.message_blocker.take_if(|_| kind == TurnKind::Messages);
+        if kind == TurnKind::Timer
+            || turn.context.timer_changes.iter().any(|(id, _)| *id == self.timer_id)
+        {
+            self.timer_attempts = Attempts::default();
         }
-        if self.message_blocker.or(self.timer_blocker).is_none() {
-            self.blocked_sweep_count = 0;
+        if kind == TurnKind::Messages {
+            self.message_attempts = Attempts::default();
+        }
+        if kind != TurnKind::Timer {
+            self.message_attempts.failure_count = 0;
+            self.isolated_count = self.isolated_count.saturating_sub(turn.handled_count);
+        }
+        // With the new state, a turn that waits may have other recipients.
+        self.blocked_sweep_count = 0;
+    }
+
+    /// Makes the input of `turn`, a dry run that has succeeded, wait for room.
+    pub fn confirm_blocker(&mut self, turn: &Turn) {
+        let attempts = self.get_attempts(turn);
+        if let Some(Retry::DryRun(recipient)) = attempts.retry {
+            (attempts.failure_count, attempts.retry) = (0, Some(Retry::AfterRoom(recipient)));
         }
     }
 
-    /// Call once in each sweep. The refusal may not have caused the failure, so a turn that waits
-    /// for room gets another attempt without it, at doubling intervals.
+    /// Call once in each sweep. A turn that waits for room may no longer need it, so it gets another
+    /// attempt without it, at doubling intervals.
     pub fn expire_blockers(&mut self) {
-        if self.message_blocker.or(self.timer_blocker).is_none() {
+        if self.message_attempts.get_blocker().or(self.timer_attempts.get_blocker()).is_none() {
             return;
         }
         self.blocked_sweep_count += 1;
-        if self.blocked_sweep_count.is_power_of_two() {
-            if self.message_blocker.take().is_some() {
-                self.message_failure_count = MAX_ATTEMPTS - 1;
-            }
-            if self.timer_blocker.take().is_some() {
-                self.timer_failure_count = MAX_ATTEMPTS - 1;
+        let sweep_count = self.blocked_sweep_count;
+        if !sweep_count.is_power_of_two() && !sweep_count.is_multiple_of(MAX_RETRY_SWEEP_COUNT) {
+            return;
+        }
+        for attempts in [&mut self.message_attempts, &mut self.timer_attempts] {
+            if attempts.get_blocker().is_some() {
+                (attempts.failure_count, attempts.retry) = (MAX_ATTEMPTS - 1, None);
+                attempts.expired_count += 1;
             }
         }
     }
 
     /// The failure of `turn` has undone `undone_count` messages. Returns whether the actor must be
     /// suspended.
-    pub fn record_failure(&mut self, turn: &Turn, undone_count: usize) -> bool {
+    pub fn record_failure(&mut self, turn: &Turn, error: &str, undone_count: usize) -> bool {
         let refused_recipient = turn.context.backlogged_recipient;
         let is_relayed = turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
         self.is_relay |= is_relayed;
@@ -104,15 +163,30 @@ impl Failures {
             return false;
         }
         self.isolated_count = self.isolated_count.max(undone_count);
-        let (failure_count, blocker) = match turn.timer {
-            Some(_) => (&mut self.timer_failure_count, &mut self.timer_blocker),
-            None => (&mut self.message_failure_count, &mut self.message_blocker),
-        };
-        *failure_count += 1;
-        // The retry is paced, so it fails again only for another reason.
-        if refused_recipient.is_some() && (is_relayed || *failure_count >= MAX_ATTEMPTS) {
-            (*failure_count, *blocker) = (0, refused_recipient);
+        if let Some(timer) = turn.timer.filter(|timer| timer.id != self.timer_id) {
+            (self.timer_id, self.timer_attempts.retry) = (timer.id, None);
         }
-        *failure_count >= MAX_ATTEMPTS
+        let attempts = self.get_attempts(turn);
+        attempts.failure_count += 1;
+        let is_exhausted = attempts.failure_count >= MAX_ATTEMPTS;
+        let Some(recipient) = refused_recipient else { return is_exhausted };
+        if is_exhausted {
+            // The second expiry follows at least one whole sweep of waiting.
+            if attempts.expired_count == 2 && !is_relayed {
+                let (actor, error) = (turn.context.get_actor(), summarize_error(error));
+                tracing::warn!(%actor, %recipient, error, "a failed turn keeps waiting for room");
+            }
+            (attempts.failure_count, attempts.retry) = (0, Some(Retry::DryRun(recipient)));
+        } else if is_relayed {
+            (attempts.failure_count, attempts.retry) = (0, Some(Retry::AfterRoom(recipient)));
+        }
+        false
+    }
+
+    fn get_attempts(&mut self, turn: &Turn) -> &mut Attempts {
+        match turn.timer {
+            Some(_) => &mut self.timer_attempts,
+            None => &mut self.message_attempts,
+        }
     }
 }

@@ -7,6 +7,7 @@ use std::mem;
 use std::sync::Arc;
 
 use super::batch_budget::{self, BatchBudget};
+use super::failures::Retry;
 use super::inbox::Origin;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
@@ -133,7 +134,11 @@ impl ShardHost {
                 self.adapt_batch_length(turn, length);
                 batch_budget::record_output_bytes(&mut self.cells[turn.owner.slot as usize], turn);
             }
-            if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
+            if turn.context.is_dry_run && turn.error.is_none() {
+                let cell = &mut self.cells[turn.owner.slot as usize];
+                cell.failures.get_or_insert_default().confirm_blocker(turn);
+                self.discard_turn(turn);
+            } else if log.get_open_bytes() > max_open_bytes && turn.error.is_none() {
                 self.discard_turn(turn);
             } else {
                 visit(turn, self);
@@ -194,9 +199,11 @@ impl ShardHost {
         match turn.timer {
             Some(timer) => {
                 turn.should_save = true;
-                let is_retry = self.cells[slot as usize].get_timer_blocker().is_some();
-                if timer.pacing == Pacing::AllRecipients || is_retry {
-                    turn.context.reserve_room();
+                match self.cells[slot as usize].get_timer_retry(timer.id) {
+                    _ if timer.pacing == Pacing::AllRecipients => turn.context.reserve_room(),
+                    Some(Retry::DryRun(_)) => turn.context.start_dry_run(),
+                    Some(Retry::AfterRoom(_)) => turn.context.reserve_outbox_room(),
+                    None => {}
                 }
             }
             None => match self.discard_stale_votes(slot, limits, log) {
@@ -368,13 +375,17 @@ impl ShardHost {
             }
         }
         cell.schedule.has_blocked_messages = false;
-        let is_retry = cell.get_message_blocker().is_some();
-        if message_count > 0 && (is_retry || cell.is_relay()) {
+        let retry = cell.get_message_retry();
+        if message_count > 0 && matches!(retry, Some(Retry::DryRun(_))) {
+            turn.context.start_dry_run();
+        } else if message_count > 0 && (retry.is_some() || cell.is_relay()) {
             if !room.has_relay_room(actor, cell) {
                 (cell.schedule.has_blocked_messages, message_count) = (true, 0);
                 self.room_waiters.push(slot, &mut cell.schedule, room);
-            } else if is_retry || room.has_room_on_all_pairs(actor) {
+            } else if cell.is_relay() && room.has_room_on_all_pairs(actor) {
                 turn.context.reserve_room();
+            } else if retry.is_some() {
+                turn.context.reserve_outbox_room();
             }
         }
         let (mailbox, message_count) = (&mut cell.mailbox, message_count.min(max_count));
@@ -497,7 +508,7 @@ impl ShardHost {
         let undone_count =
             self.cells[slot as usize].mailbox.handled_count as usize + turn.inputs.len();
         let cell = self.undo_turn(turn);
-        if cell.failures.get_or_insert_default().record_failure(turn, undone_count) {
+        if cell.failures.get_or_insert_default().record_failure(turn, &error, undone_count) {
             self.suspend_actor(slot, error);
         }
     }

@@ -57,6 +57,10 @@ pub struct TurnContext {
     room_bytes: usize,
     /// The turn has waited for room, so backlogs do not refuse its sends.
     is_paced: bool,
+    /// `room_bytes` started at its maximum, so no wait would prevent an `OutboxFull`.
+    has_outbox_reservation: bool,
+    /// The turn is rolled back even if it succeeds.
+    pub(crate) is_dry_run: bool,
     /// Every member of this group passes admission. It outlasts the turn if nothing is backlogged.
     admitted_group: Option<GroupId>,
     /// The encoded messages, concatenated.
@@ -69,7 +73,8 @@ pub struct TurnContext {
     pub(crate) voters: Option<Vec<ActorId>>,
     pub(crate) numbering: VoteNumbering,
     pub(crate) typed_votes: TypedVotes,
-    /// A recipient that has lacked room, preferably by its own backlog, unless the turn is paced.
+    /// The recipient of the latest refusal that a wait could prevent. The handler has continued
+    /// after the earlier ones.
     pub(crate) backlogged_recipient: Option<ActorId>,
     /// The refusals that the node has not counted yet.
     pub(crate) refusal_counts: Option<RefusalCounts>,
@@ -190,11 +195,22 @@ impl TurnContext {
         self.numbering.reset();
         self.typed_votes.clear();
         (self.is_paced, self.backlogged_recipient) = (false, None);
+        (self.has_outbox_reservation, self.is_dry_run) = (false, false);
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }
 
     pub(crate) fn reserve_room(&mut self) {
         (self.is_paced, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
+    }
+
+    /// Like `reserve_room`, but backlogged recipients and shards are still refused.
+    pub(crate) fn reserve_outbox_room(&mut self) {
+        (self.has_outbox_reservation, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
+    }
+
+    pub(crate) fn start_dry_run(&mut self) {
+        self.reserve_room();
+        self.is_dry_run = true;
     }
 
     pub(crate) fn is_reclaimable(&self, recipient: ActorId) -> bool {
@@ -229,12 +245,8 @@ impl TurnContext {
                 admission.check_address(recipient)
             };
             if let Err(error) = result {
-                if error.is_backlog()
-                    && !self.is_paced
-                    && (self.backlogged_recipient.is_none()
-                        || admission.check_room(self.actor, recipient)
-                            == Err(SendError::RecipientBacklogged))
-                {
+                let is_turn_too_large = self.has_outbox_reservation && self.room_bytes == 0;
+                if error.is_backlog() && !self.is_paced && !is_turn_too_large {
                     self.backlogged_recipient = Some(recipient);
                 }
                 count_refusals(&mut self.refusal_counts, error, 1);
