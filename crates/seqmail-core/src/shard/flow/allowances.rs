@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 
 use crate::config::{Limits, MAX_TURN_SEND_BYTES, PAIR_ALLOWANCE};
+use crate::format::message::Message;
 use crate::format::peer::LaneMessage;
 use crate::format::waits::FullQueue;
 use crate::id::{ActorId, GroupId};
@@ -15,18 +16,29 @@ use crate::shard::{Cell, ShardHost};
 
 /// The least bound of `get_growth_limit`, so that progress does not depend on the inbox's size.
 const MIN_GROWTH_BYTES: usize = 4 << 20;
+/// The least `GroupAllowance::max_parked_bytes`. Few actors of a shard can exceed it, so few need
+/// their pairs raised one at a time.
+const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
 
 /// The allowances that cycles of waits have raised, by recipient and sender. A new primary finds
 /// them again.
 #[derive(Default)]
 pub(super) struct Allowances {
     /// The step actors of a group move together, so each of their pairs would need the same growth.
-    groups: BTreeMap<(GroupId, GroupId), u32>,
+    groups: BTreeMap<(GroupId, GroupId), GroupAllowance>,
     pairs: BTreeMap<(ActorId, ActorId), u32>,
     /// Of the actors with a raised allowance, at the last tick.
     pub parked_bytes: usize,
     /// `parked_bytes` has reached its bound, so the initial allowances apply.
     is_full: bool,
+}
+
+#[derive(Default)]
+struct GroupAllowance {
+    message_count: u32,
+    /// It applies to a recipient that has parked less. Otherwise a voter with far larger votes than
+    /// those of the cycle could use up the bound for cycles.
+    max_parked_bytes: usize,
 }
 
 /// Returns the `Allowances::parked_bytes` from which no queue grows for a deadlock that `is_certain`,
@@ -45,9 +57,11 @@ impl Allowances {
         if self.is_full {
             return initial;
         }
-        let of_group = self.groups.get(&(recipient.group, sender.group));
-        let of_pair = self.pairs.get(&(recipient, sender));
-        of_group.into_iter().chain(of_pair).copied().fold(initial, u32::max)
+        let of_group = (self.groups.get(&(recipient.group, sender.group)))
+            .filter(|allowance| cell.mailbox.parked_bytes < allowance.max_parked_bytes)
+            .map(|allowance| allowance.message_count);
+        let of_pair = self.pairs.get(&(recipient, sender)).copied();
+        of_group.into_iter().chain(of_pair).fold(initial, u32::max)
     }
 
     /// Whether any pair that ends at `recipient` may have a raised allowance.
@@ -135,20 +149,46 @@ impl ShardHost {
         allowances.is_full = allowances.parked_bytes >= get_growth_limit(limits, true);
     }
 
+    /// Returns what the actor would park if each of its senders had `allowance` messages like those
+    /// of `sender` waiting.
+    fn estimate_parked_bytes(
+        &self,
+        slot: Slot,
+        sender: ActorId,
+        allowance: u32,
+        log: &ShardLog,
+    ) -> usize {
+        let inbound = &log.image.actors[slot as usize].inbound;
+        let (mut message_count, mut byte_count) = (0, 0);
+        for envelope in &self.cells[slot as usize].mailbox.envelopes {
+            if inbound.get_peer(envelope.pair_index as usize) == sender {
+                let bytes = &self.inbox.sections[envelope.section as usize].bytes;
+                byte_count += Message::read_validated(bytes, envelope.offset).get_cost();
+                message_count += 1;
+            }
+        }
+        (byte_count / message_count.max(1) * inbound.get_length())
+            .saturating_mul(allowance as usize)
+    }
+
     /// Also lifts the pauses and holds that `allowance` makes unnecessary.
     pub(super) fn raise_allowance(
         &mut self,
+        slot: Slot,
         FullQueue { recipient, sender, .. }: FullQueue,
         allowance: u32,
         limits: &Limits,
         log: &ShardLog,
     ) {
-        let Allowances { groups, pairs, .. } = &mut self.flow.allowances;
+        self.flow.allowances.pairs.insert((recipient, sender), allowance);
         let sender_group = self.application.groups.get(&sender.group);
         if sender_group.is_some_and(|group| !group.voter_groups.is_empty()) {
-            groups.insert((recipient.group, sender.group), allowance);
-        } else {
-            pairs.insert((recipient, sender), allowance);
+            let parked_bytes = self.estimate_parked_bytes(slot, sender, allowance, log);
+            let group =
+                self.flow.allowances.groups.entry((recipient.group, sender.group)).or_default();
+            group.message_count = group.message_count.max(allowance);
+            group.max_parked_bytes =
+                group.max_parked_bytes.max(parked_bytes).max(MIN_GROUP_PARKED_BYTES);
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =

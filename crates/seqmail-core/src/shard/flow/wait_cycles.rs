@@ -223,7 +223,7 @@ impl ShardHost {
         let max_bytes = get_growth_limit(limits, is_certain);
         if self.flow.allowances.parked_bytes < max_bytes {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
-            self.raise_allowance(queue, length.saturating_mul(2), limits, log);
+            self.raise_allowance(slot, queue, length.saturating_mul(2), limits, log);
         } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {
             let error = format!(
                 "it is in a cycle of actors that wait for each other's room, with {length} messages \
