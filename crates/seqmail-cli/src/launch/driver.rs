@@ -38,6 +38,7 @@ use super::records::{CLUSTER_FILE_NAME, Created, LaunchDirectory, Outcome, Statu
 use super::run::{Run, poll_until};
 use super::saved_run::SavedRun;
 use super::shared_file::{create_directory, link_file};
+use super::stalls::InputWait;
 use crate::process::detach_stdin;
 use crate::{Config, Program};
 
@@ -94,6 +95,7 @@ impl DriveArguments {
             terms,
             term: self.term,
             machines: self.machines.clone(),
+            input_wait: Arc::default(),
             ending: Mutex::default(),
         })))
     }
@@ -107,6 +109,7 @@ pub struct Driver {
     pub machines: Vec<String>,
     results: ResultsDirectory,
     pub events: EventCopier,
+    pub input_wait: Arc<InputWait>,
     terms: Terms,
     term: u32,
     /// Held while the final checkpoint is written, so that no other thread exits meanwhile.
@@ -203,6 +206,7 @@ impl Driver {
         write_labels(directory, config, program.seed, &self.results.path)?;
         run.open_input_log(directory, describe_hook(&directory.run_directory, program, config)?)?;
         self.start_storing_outputs()?;
+        run.set_input_wait(self.input_wait.clone());
         supply_input(&directory.run_directory, program, &run)?;
         run.close_input()?;
         tracing::info!("all input has been accepted");

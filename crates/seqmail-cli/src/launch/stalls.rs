@@ -1,9 +1,11 @@
-//! Warns about stalls that have no fault. They may be intended, so they do not end the launch.
+//! Finds stalls that have no fault. Most may be intended, so only a deadlock ends the launch.
 
 use std::collections::BTreeMap;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use seqmail::{App, ClusterStatus, ShardId};
+use seqmail::metrics::DelayCause;
+use seqmail::{ActorId, App, ClusterStatus, ShardId};
 
 use crate::Run;
 
@@ -56,6 +58,53 @@ impl StallMonitor {
                 app.format_address(vote.voter)
             );
         }
+    }
+}
+
+/// Measures for how long the input hook has been waiting for one of its messages to be accepted.
+#[derive(Default)]
+pub struct InputWait {
+    start_time: Mutex<Option<Instant>>,
+}
+
+impl InputWait {
+    pub fn measure_call<T>(&self, call: impl FnOnce() -> T) -> T {
+        *self.lock_start_time() = Some(Instant::now());
+        let result = call();
+        *self.lock_start_time() = None;
+        result
+    }
+
+    /// Returns an error message if, for `timeout`, the input has waited for actors, and actors for
+    /// a client name of the hooks. No later hook runs meanwhile to receive its outputs.
+    pub fn describe_deadlock(
+        &self,
+        status: &ClusterStatus,
+        app: &App,
+        timeout: Duration,
+    ) -> Option<String> {
+        self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
+        let nodes = status.nodes.iter().flat_map(|node| &node.status);
+        let delays = nodes.flat_map(|node| &node.metrics.delays);
+        let name = [Run::CLIENT_NAME, Run::INPUT_NAME].into_iter().find(|name| {
+            let cause = DelayCause::Client { client: ActorId::for_client(name) };
+            delays.clone().any(|delay| delay.cause == cause && delay.duration >= timeout)
+        })?;
+        let actor = delays.clone().find_map(|delay| match delay.cause {
+            DelayCause::Room { actor } => Some(app.format_address(actor)),
+            _ => None,
+        })?;
+        Some(format!(
+            "the input has waited for room for launch.client_timeout ({timeout:?}). Actor {actor} \
+             waits for room too, and the client {name:?} is full and acknowledges nothing. Receive \
+             its outputs while the input is sent, raise limits.client_backlog_bytes, or emit to \
+             {:?} (Run::RESULTS_NAME)",
+            Run::RESULTS_NAME
+        ))
+    }
+
+    fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
+        self.start_time.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 

@@ -7,9 +7,11 @@ use std::sync::{Arc, mpsc};
 use anyhow::{Result, anyhow, bail};
 use seqmail::{ActorId, Client, PendingSend};
 
+use super::Run;
 use super::deferred::DeferredMessages;
 use super::recorder::Recorder;
 use crate::launch::input_log::{InputLog, MessageContent};
+use crate::launch::stalls::InputWait;
 
 pub struct Input {
     client: Arc<Client>,
@@ -21,6 +23,7 @@ pub struct Input {
     /// Called once the run has input of this hook, before a new message is sent.
     pub on_first_input: Option<Box<dyn FnOnce() -> Result<()> + Send>>,
     pending_sends: VecDeque<(ActorId, PendingSend)>,
+    wait: Arc<InputWait>,
     /// They wait for the sync of their digests, so that every accepted message has one.
     held_messages: Vec<(ActorId, Vec<u8>)>,
     held_bytes: usize,
@@ -28,6 +31,12 @@ pub struct Input {
     pub hold_notifier: Option<mpsc::Sender<()>>,
     /// Fails every later send, because one after a refusal would take the refused one's number.
     error: Option<String>,
+}
+
+impl Run {
+    pub(in crate::launch) fn set_input_wait(&self, wait: Arc<InputWait>) {
+        self.lock_input().wait = wait;
+    }
 }
 
 impl Input {
@@ -43,6 +52,7 @@ impl Input {
             deferred: DeferredMessages::default(),
             on_first_input: None,
             pending_sends: VecDeque::new(),
+            wait: Arc::default(),
             held_messages: Vec::new(),
             held_bytes: 0,
             hold_notifier: None,
@@ -152,7 +162,8 @@ impl Input {
     }
 
     fn start_send(&mut self, recipient: ActorId, payload: &[u8]) {
-        self.pending_sends.push_back((recipient, self.client.start_send_to(recipient, payload)));
+        let send = self.wait.measure_call(|| self.client.start_send_to(recipient, payload));
+        self.pending_sends.push_back((recipient, send));
     }
 
     fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
@@ -161,7 +172,7 @@ impl Input {
             && should_wait(send)
         {
             let describe = |failure| format!("cannot send input to actor {recipient}: {failure}");
-            self.error = send.wait().err().map(describe);
+            self.error = self.wait.measure_call(|| send.wait()).err().map(describe);
             self.pending_sends.pop_front();
         }
         self.error.as_ref().map_or(Ok(()), |error| Err(anyhow!("{error}")))
