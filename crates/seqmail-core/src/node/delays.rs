@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::config::Timeouts;
-use crate::id::{NodeId, ShardId};
+use crate::id::{ActorId, NodeId, ShardId};
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use crate::placement::RunPhase;
 use crate::shard::{DelayContext, DownstreamProgress, Room};
@@ -70,6 +70,11 @@ impl Node {
             };
         }
         delays
+    }
+
+    /// Iterates over the recipients whose messages this node's outboxes hold, with repetitions.
+    pub fn iter_held_recipients(&self) -> impl Iterator<Item = ActorId> {
+        self.outbox.iter_held_recipients()
     }
 
     /// Returns the stall of this node's shards, if a pause of its process for `duration` is one.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashSet;
 use super::Outbox;
 use super::lane::Lane;
 use crate::format::peer::{Hold, LaneMessage};
-use crate::id::{NodeId, ShardId};
+use crate::id::{ActorId, NodeId, ShardId};
 use crate::time::Instant;
 use crate::turn::Backlogs;
 
@@ -31,6 +31,11 @@ impl Outbox {
             pairs: self.paused_pairs.keys().copied().chain(held_pairs).collect(),
             held_bytes: self.holds.exempt_bytes.clone(),
         }
+    }
+
+    /// A recipient is repeated for each of its held pairs.
+    pub fn iter_held_recipients(&self) -> impl Iterator<Item = ActorId> {
+        self.holds.queues.keys().map(|(_, hold)| hold.recipient)
     }
 
     /// Call once for each tick of the node, after compaction.

@@ -6,11 +6,13 @@ use proptest::test_runner::RngSeed;
 use super::Outbox;
 use super::chunks::{ChunkKey, ChunkSet, Delivery};
 use super::data_message::DataMessageWriter;
+use super::holds::Holds;
 use super::lane::Lane;
-use crate::config::MAX_MESSAGE_BYTES;
+use crate::config::{Limits, MAX_MESSAGE_BYTES};
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::data::RunForm;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
+use crate::format::peer::Hold;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::frame::{Frame, FramePart};
 use crate::id::{ActorId, Epoch, NodeId, ShardId};
@@ -268,4 +270,26 @@ fn largest_messages_to_many_shards_of_a_node_fit_frames() {
         }
     }
     assert_eq!(message_count, usize::from(SHARD_COUNT));
+}
+
+#[test]
+fn only_bytes_held_for_whole_recipients_shrink_the_reserve() {
+    // Returns the room beyond `chunk_count` held chunks, of which two fill the outbox.
+    let measure_room_bytes = |chunk_count: usize, sender| {
+        let (mut fixture, mut holds) = (Fixture::new(1), Holds::default());
+        let queue: Vec<_> =
+            (0..chunk_count).flat_map(|_| fixture.expand_multicast(1000, 1)).collect();
+        let (source, chunk_bytes, _) = fixture.chunks.get_usage(queue[0].chunk);
+        let hold = Hold { recipient: queue[0].tag.get_recipient(), sender };
+        holds.queues.insert((ShardId(0), hold), queue);
+        let limits = Limits { shard_outbox_bytes: 2 * chunk_bytes, ..Limits::default() };
+        assert!(holds.update_exempt_bytes(&fixture.chunks, &limits));
+        let reserve_bytes = limits.get_outbox_reserve_bytes();
+        (reserve_bytes + holds.exempt_bytes[&source] - chunk_count * chunk_bytes, reserve_bytes)
+    };
+    for (chunk_count, divisor) in [(1, 1), (2, 1), (4, 4), (8, 16), (200, 10_000)] {
+        let (room_bytes, reserve_bytes) = measure_room_bytes(chunk_count, None);
+        assert_eq!(room_bytes, (reserve_bytes / divisor).max(1), "{chunk_count} chunks");
+        assert_eq!(measure_room_bytes(chunk_count, Some(ActorId::default())).0, reserve_bytes);
+    }
 }

@@ -2,6 +2,8 @@
 //!
 //! A limit admits work while any room is left, so each bound allows for the largest overshoot.
 
+use std::collections::BTreeSet;
+
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::id::{ActorId, ShardId};
 use seqmail_core::journal::BLOCK_BYTES;
@@ -27,6 +29,8 @@ pub(crate) struct Bounds<'a> {
     pub sent_bytes: usize,
     /// The sender of each pair that ends at a step actor.
     pub step_senders: Vec<ActorId>,
+    /// Each (sender, recipient) whose recipient has been held.
+    pub held_pairs: Vec<(ActorId, ActorId)>,
 }
 
 impl Bounds<'_> {
@@ -52,16 +56,12 @@ impl Bounds<'_> {
             let extra_count: usize =
                 local.map(|(_, voter_count)| vote_count * voter_count + 2).sum();
             let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
-            // The reserve is an eighth of the limit. A pair that a step actor holds does not count
-            // against the limit, and is refused from then on, so each adds one turn's sends.
+            // A pair that a step actor holds does not count against the limit, and is refused from
+            // then on, so each adds one turn's sends.
             let is_local = |sender: &&ActorId| self.shard_map.get_shard(**sender) == shard.shard;
             let pair_count = self.step_senders.iter().filter(is_local).count();
-            // Nor does a held recipient, which was sent at most the reserve and one more multicast.
-            let reserve_bytes = limits.shard_outbox_bytes.div_ceil(8);
-            let held_bytes =
-                self.actor_count.min(shard.pair_count as usize) * (reserve_bytes + message_bytes);
-            let max_outbox_bytes =
-                (shard.actor_count as usize + pair_count) * turn_bytes + reserve_bytes + held_bytes;
+            let max_outbox_bytes = (shard.actor_count as usize + pair_count) * turn_bytes
+                + self.sum_reserve_bytes(shard.shard, message_bytes);
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
                 Bounded,
@@ -93,6 +93,21 @@ impl Bounds<'_> {
             "an idle journal has {byte_count} bytes, over {max_bytes}"
         );
         Ok(())
+    }
+
+    /// Returns what the held recipients of `shard` can add to its outbox: for each, the reserve that
+    /// remains and one message. The reserve starts at an eighth of the limit, and shrinks with the
+    /// square of the held bytes.
+    fn sum_reserve_bytes(&self, shard: ShardId, message_bytes: usize) -> usize {
+        let pairs =
+            self.held_pairs.iter().filter(|(sender, _)| self.shard_map.get_shard(*sender) == shard);
+        let recipients: BTreeSet<_> = pairs.map(|(_, recipient)| recipient).collect();
+        let limit_bytes = self.config.limits.shard_outbox_bytes;
+        let total_bytes = recipients.iter().fold(limit_bytes, |held_bytes, _| {
+            let share = (limit_bytes as f64 / held_bytes as f64).powi(2);
+            held_bytes + (limit_bytes.div_ceil(8) as f64 * share).ceil() as usize + message_bytes
+        });
+        total_bytes - limit_bytes
     }
 
     /// Iterates over the shard and the number of voters of each step actor.

@@ -10,7 +10,7 @@ mod fault;
 pub(crate) mod observation;
 mod operator;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,6 +64,8 @@ pub struct World {
     drain_operations: BTreeMap<NodeId, (bool, OperationId)>,
     table_watch: Option<OperationId>,
     resume_operations: BTreeMap<ActorId, OperationId>,
+    /// Those that any node has held. Their messages stay in the outboxes after a hold has ended.
+    held_recipients: BTreeSet<ActorId>,
     next_inspection_time: Instant,
     fault_count: usize,
 }
@@ -134,6 +136,7 @@ impl World {
             drain_operations: BTreeMap::new(),
             table_watch: None,
             resume_operations: BTreeMap::new(),
+            held_recipients: BTreeSet::new(),
             next_inspection_time: Instant(0),
             fault_count: 0,
         }
@@ -404,7 +407,11 @@ impl World {
             }
             Event::Poll(host) => {
                 if let Ok(index) = self.nodes.binary_search_by_key(&host, |node| node.host) {
-                    return self.nodes[index].poll(environment);
+                    self.nodes[index].poll(environment)?;
+                    if let Some(node) = self.nodes[index].get_node() {
+                        self.held_recipients.extend(node.iter_held_recipients());
+                    }
+                    return Ok(());
                 }
                 if let Some(process) = self.checkpoints.as_mut().filter(|other| other.host == host)
                 {
@@ -445,6 +452,7 @@ impl World {
             step_senders: [STEP_GROUP, REDUCER_GROUP]
                 .map(|group| workload.history.list_senders(group))
                 .concat(),
+            held_pairs: workload.history.list_pairs(&self.held_recipients),
         }
     }
 

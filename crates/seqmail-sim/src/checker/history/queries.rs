@@ -73,6 +73,11 @@ impl History {
         pairs.map(|(sender, _)| *sender).collect()
     }
 
+    /// Returns each (sender, recipient) that ends at one of `recipients`.
+    pub fn list_pairs(&self, recipients: &BTreeSet<ActorId>) -> Vec<(ActorId, ActorId)> {
+        self.pairs.keys().filter(|(_, recipient)| recipients.contains(recipient)).copied().collect()
+    }
+
     /// Iterates over (message, sender, recipient) for the accepted deliveries that are not handled.
     pub fn iter_unhandled(&self) -> impl Iterator<Item = (MessageId, ActorId, ActorId)> {
         let pending = self.pairs.iter().flat_map(|(&(sender, recipient), pair)| {
