@@ -11,6 +11,9 @@ clock would never vote again, because its only vote so far had come from the mes
 timers run to find out. Votes that may be input wait for any voter that has a timer. An actor whose sends have other causes than
 its timer does not make the model behind it endless.
 
+The first version failed a launch if such a timer had a message in flight when the wait timed out. Those messages now have a timeout
+of their own, in which timers are held.
+
 **Cost.** Such a vote can delay the finish by `launch.client_timeout`, if a sensor has a timer that never votes. A single frame
 behind such a dispatcher still stays without an error if its step can never run, because the sender records the kinds of its
 turns for all recipients together.

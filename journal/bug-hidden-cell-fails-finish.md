@@ -12,6 +12,9 @@ more steps than its recipient for one whose input was left over.
 explain the voter's, but no less than that of such an actor with a sensor. Excusing the votes within a cycle would have missed
 skip connections, and would have hidden a cell that stops early.
 
+Random models then showed the same failure where a hidden cell's actions reach an environment. A relay therefore has the base step
+of the step actors that it answers, also through other relays.
+
 **Cost.** None.
 
 **Test.** `test_votes_beyond_the_input_may_stay` and `test_input_for_a_stopped_cell_fails_the_launch`

@@ -20,6 +20,8 @@ sensor chain stopped being input while the finish waited for it. Each actor ther
 
 Input that an actor keeps after a refusal was dropped in the same way, since its `wake_when_room` timer was held. Such timers now
 run, but beyond `launch.client_timeout` only while their actors catch up, because an endless producer has one too.
+Message counts do not show that for an actor with a fan-out, so a shrinking state counts too. An actor that only counts down in a
+state of constant size cannot be distinguished from an endless producer.
 
 **Cost.** A launch whose sensor votes for one step too many now fails. A cut of counters has up to 12 bytes more for each queued
 message.

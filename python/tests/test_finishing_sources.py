@@ -18,11 +18,15 @@ VOTE_DELAY = 10 if "delay" in OPTIONS else 1
 GRAPHS = {"ring": [(0, 1), (1, 2), (2, 0)], "skip": [(0, 1), (1, 2), (2, 3), (0, 3)]}
 EDGES = [edge for option in OPTIONS for edge in GRAPHS.get(option, [])]
 CELL_KEYS = range(max((key for _, key in EDGES), default=int("loops" in OPTIONS)) + 1)
+# For each cell that acts, the environment that answers. It votes for the cell with its own key.
+ENVIRONMENT_KEYS = {CELL_KEYS[-1]: 0} if "feedback" in OPTIONS else {}
+if "loops" in OPTIONS:
+    ENVIRONMENT_KEYS = {key: key for key in CELL_KEYS}
 
 
 @app.actor(group=1)
 class Dispatcher:
-    """Dispatcher 0 passes on frames and sends statistics. Dispatcher 1 sends ticks."""
+    """Dispatcher 0 passes on frames and sends statistics. 1 sends ticks, and 3 actions."""
 
     def __init__(self, key: int) -> None:
         pass
@@ -31,6 +35,10 @@ class Dispatcher:
         if message == "frame":
             context.send(Address(Sensor, context.key), message)
             context.set_timer(0, 0.05)
+        elif message == "action":
+            context.send(Address(Environment, 0), message)
+        elif "idle" in OPTIONS:
+            time.sleep(0.06)
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
         if context.key:
@@ -42,17 +50,26 @@ class Dispatcher:
 
 @app.actor(group=2)
 class Sensor:
+    """Sensor 1 is a clock. With `idle` it stops, and sensor 0 has a timer that never votes."""
+
     def __init__(self, key: int) -> None:
-        pass
+        self.tick_count = 0
 
     def handle(self, context: Context, sender: Address, message: str) -> None:
         context.send_empty_vote(Cell, [0])
         if message == "tick":
             context.set_timer(0, 3, paced=True)
+        elif "idle" in OPTIONS:
+            context.set_timer(0, 0.05)
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
-        context.send_empty_vote(Cell, [0])
-        context.set_timer(0, 0.05, paced=True)
+        if context.key:
+            context.send_empty_vote(Cell, [0])
+            self.tick_count += 1
+        else:
+            context.send(Address(Dispatcher, 2), "statistics")
+        if "idle" not in OPTIONS or self.tick_count < FRAME_COUNT:
+            context.set_timer(0, 0.05, paced=True)
 
 
 @app.actor(group=3)
@@ -81,7 +98,7 @@ class Cell:
         context.set_voters(
             {
                 Sensor: [] if key else sensors,
-                Environment: [key] * ("feedback" in OPTIONS),
+                Environment: [key] * (key in ENVIRONMENT_KEYS.values()),
                 Cell: [voter for voter, recipient in EDGES if recipient == key],
             }
         )
@@ -91,8 +108,10 @@ class Cell:
     def handle_step(self, context: Context, votes: Batch) -> None:
         self.count += 1
         self.send_votes(context)
-        if "feedback" in OPTIONS:
-            context.send(Address(Environment, context.key), "action")
+        if context.key in ENVIRONMENT_KEYS and "motor" in OPTIONS:
+            context.send(Address(Dispatcher, 3), "action")
+        elif context.key in ENVIRONMENT_KEYS:
+            context.send(Address(Environment, ENVIRONMENT_KEYS[context.key]), "action")
         if "stopped" in OPTIONS and context.key == CELL_KEYS[-1]:
             context.set_voters({Cell: [99]})
 
@@ -109,7 +128,7 @@ def count_steps(run: Run) -> int:
 def supply_input(run: Run) -> None:
     for key in CELL_KEYS:
         run.send(Address(Cell, key), "start")
-        if "feedback" in OPTIONS:
+        if key in ENVIRONMENT_KEYS.values():
             run.send(Address(Environment, key), "action")
     if "clock" in OPTIONS:
         run.send(Address(Sensor, 1), "tick")
@@ -126,6 +145,9 @@ def supply_input(run: Run) -> None:
     if "report" in OPTIONS:
         run.wait_until(lambda: count_steps(run) == FRAME_COUNT)
         run.send(Address(Cell, 0), "report")
+    if "idle" in OPTIONS:
+        clock = Address(Sensor, 1)
+        run.wait_until(lambda: getattr(run.client.read(clock), "tick_count", 0) == FRAME_COUNT)
     time.sleep(0.5)
 
 
@@ -148,6 +170,8 @@ def launch_model(directory: Path, options: str) -> list[int]:
         ("ring delay", [8, 18, 28]),
         ("ring dispatcher", [8, 9, 10]),
         ("skip", [8, 9, 9, 10]),
+        ("ring feedback", [8, 9, 10]),
+        ("ring feedback motor", [8, 9, 10]),
     ],
 )
 def test_votes_beyond_the_input_may_stay(tmp_path: Path, options: str, expected: list[int]) -> None:
@@ -182,6 +206,12 @@ def test_input_for_a_stopped_cell_fails_the_launch(tmp_path: Path, options: str)
     status, log = run_launch(__file__, tmp_path, f"stopped {options}", "launch.client_timeout = 5")
     assert status == 1, log
     assert "accepted messages are unhandled" in log and " to Cell/" in log
+
+
+def test_messages_of_a_timer_that_the_finish_has_run_do_not_fail_it(tmp_path: Path) -> None:
+    status, log = run_launch(__file__, tmp_path, "clock idle", "launch.client_timeout = 10")
+    assert status == 0, log
+    assert read_counts(tmp_path, "Cell") == [FRAME_COUNT]
 
 
 def test_slow_feedback_loop_need_not_reach_the_step_of_a_fast_one(tmp_path: Path) -> None:

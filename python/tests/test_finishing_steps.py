@@ -23,12 +23,14 @@ class Encoder:
 
     def __init__(self, key: int) -> None:
         self.count = 0
+        self.queue: list[str] = []
 
     def handle(self, context: Context, sender: Address, message: str) -> None:
         if message == "start":
             context.set_timer(0, 0)
         elif message == "frame" and "retry" in OPTIONS:
             self.count += 50 if "copies" in OPTIONS else 1
+            self.queue = [message] * self.count if "queue" in OPTIONS else []
             context.wake_when_room(1, Address(Relay, 0))
         elif message == "frame":
             context.send(Address(Relay, 0), message)
@@ -38,6 +40,7 @@ class Encoder:
             time.sleep(0.03)
             context.send(Address(Relay, 0), "frame")
             self.count -= 1
+            del self.queue[:1]
             if self.count:
                 context.wake_when_room(1, Address(Relay, 0))
             return
@@ -230,6 +233,7 @@ def test_backlog_that_grows_by_a_fan_out_does_not_time_out(tmp_path: Path) -> No
     ("options", "expected"),
     [
         ("long", 250),
+        ("copies queue", 600),
         pytest.param(
             "copies",
             600,

@@ -14,7 +14,7 @@ use self::graph::{Graph, VoteQueue};
 pub use self::wind_down::{WindDown, WindDownAction};
 use super::{Auditor, DeliveryKind, Record};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::turn::{Application, Vote, VoteSource, VoteStep};
+use crate::turn::{Application, Vote, VoteStep};
 
 /// A sender and a recipient.
 type Pair = (ActorId, ActorId);
@@ -191,8 +191,7 @@ impl Backlog {
                 (is_required || (is_ahead && recipient.can_catch_up)).then_some(demand)
             }
         } else {
-            let is_feedback = matches!(voter.source, Some(VoteSource::ActorMessages(group))
-                if self.graph.group_steps.get(&group).is_some_and(|it| *it <= recipient.next_step));
+            let is_feedback = !voter.has_stepped && voter.base_step <= recipient.next_step;
             // A timer upstream does not make a relay a clock. A vote without new input does.
             let may_be_endless = voter.may_resume && !voter.awaits_room && recipient.has_stepped;
             let is_endless = may_be_endless && (voter.is_clock || queue.end_step > target_step);

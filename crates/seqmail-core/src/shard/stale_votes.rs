@@ -146,16 +146,15 @@ impl ShardHost {
         }
         let (mailbox, actor) =
             (&self.cells[slot as usize].mailbox, &log.image.actors[slot as usize]);
-        let groups = (mailbox.envelopes.range(..mailbox.handled_count as usize))
+        let mut groups = (mailbox.envelopes.range(..mailbox.handled_count as usize))
             .map(|envelope| actor.inbound.get_peer(envelope.pair_index as usize).group);
+        let group = groups.next().unwrap_or(actor.id.group);
         let source = match turn.timer {
             Some(_) => VoteSource::Timer,
             None if turn.is_step => VoteSource::Step,
-            None if groups.clone().all(|group| group != CLIENT_GROUP) => {
-                VoteSource::ActorMessages(groups.max().unwrap_or(actor.id.group))
-            }
-            None if groups.clone().all(|group| group == CLIENT_GROUP) => VoteSource::ClientMessages,
-            None => VoteSource::Mixed,
+            None if groups.any(|other| other != group) => VoteSource::Mixed,
+            None if group == CLIENT_GROUP => VoteSource::ClientMessages,
+            None => VoteSource::ActorMessages(group),
         };
         log.record_vote_summary(slot, |summary| {
             summary.record_source(source, turn.context.numbering.vote_end.is_some());

@@ -40,7 +40,7 @@ pub enum VoteSource {
     Timer,
     /// All of the turn's messages are from clients.
     ClientMessages,
-    /// With the group of one sender. The votes can be replies to what a step has sent.
+    /// With the senders' group. The votes can be replies to what a step has sent.
     ActorMessages(GroupId),
     /// Several of the other kinds, so the sends may or may not carry input.
     Mixed,

@@ -26,6 +26,10 @@ impl Driver {
             self.change_phase(|client| client.wind_down_run(0))?;
             let backlog = self.client.measure_backlog(&self.app)?;
             let has_long_turn = has_long_turn(&self.client.get_status()?);
+            wind_down.sample_states(&backlog, run_time, |actor| {
+                let state = self.client.inspect(actor)?.and_then(|inspection| inspection.state);
+                anyhow::Ok(state.map_or(0, |bytes| bytes.len() as u64))
+            })?;
             match wind_down.choose_action(&backlog, run_time, has_long_turn) {
                 WindDownAction::Continue { step_limit: Some(limit) } => {
                     self.change_phase(|client| client.wind_down_run(limit))?;

@@ -1,6 +1,7 @@
 //! Who waits for whose votes in a cut, and which actors can therefore still step.
 
-use std::cmp::Reverse;
+mod base_steps;
+
 use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -18,8 +19,6 @@ pub(super) struct Graph {
     pub queues: Vec<VoteQueue>,
     /// How many more messages the actors that wait for room have handled than they have sent.
     pub unforwarded_count: u64,
-    /// The highest next step among each group's actors that have stepped.
-    pub group_steps: FxHashMap<GroupId, u64>,
     /// The distinct values of `VoteSummary::send_source` in each group.
     group_sources: FxHashMap<GroupId, FxHashSet<VoteSource>>,
 }
@@ -39,9 +38,11 @@ pub(super) struct Vertex {
     /// The most steps by which its votes lead `next_step`.
     max_lead: u64,
     /// `next_step` without the steps that only the leads of its direct and indirect voters allow.
-    /// Those steps have no new input, so no recipient must match them.
+    /// Those steps have no new input, so no recipient must match them. A relay has the value of
+    /// the step actors that it answers, and any other actor without a step has `u64::MAX`.
     pub base_step: u64,
-    pub source: Option<VoteSource>,
+    source: Option<VoteSource>,
+    send_source: Option<VoteSource>,
     is_unnumbered: bool,
     /// It has set voters or skipped steps. Any other actor votes only from messages or timers.
     uses_steps: bool,
@@ -123,8 +124,8 @@ impl Graph {
         (&self.vertices[queue.voter as usize], &self.vertices[queue.recipient as usize])
     }
 
-    pub fn has_refused_sends(&self) -> bool {
-        self.vertices.iter().any(|vertex| vertex.awaits_room)
+    pub fn iter_retrying_actors(&self) -> impl Iterator<Item = ActorId> {
+        self.vertices.iter().filter(|vertex| vertex.awaits_room).map(|vertex| vertex.id)
     }
 
     pub fn add_actor(&mut self, actor: &ActorRecord, application: &Application) {
@@ -166,6 +167,7 @@ impl Graph {
             vote_end: summary.vote_end,
             max_lead: leads.map(|lead| lead.step_count).fold(initial_lead, u64::max),
             source: summary.source,
+            send_source: summary.send_source,
             is_unnumbered: has_voters && actor.step_progress.is_none(),
             uses_steps: has_voters || summary.has_set_voters || next_step > 0,
             has_voters,
@@ -283,10 +285,6 @@ impl Graph {
             (vertex.may_resume, vertex.is_finite) = (may_resume[index], is_finite[index]);
             // Format version 2 does not say whether a timer has sent the votes.
             vertex.relays_input = relays_input[index] && vertex.source.is_some();
-            if vertex.has_stepped {
-                let step = self.group_steps.entry(vertex.id.group).or_default();
-                *step = vertex.next_step.max(*step);
-            }
         }
         self.compute_base_steps(&voters);
     }
@@ -299,32 +297,6 @@ impl Graph {
             _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
             _ => Condition::Any(&vertex.senders),
         })
-    }
-
-    fn compute_base_steps(&mut self, voters: &[Vec<u32>]) {
-        // For each actor, the recipients that are level with it or ahead by at most its lead.
-        let mut dependents = vec![Vec::new(); self.vertices.len()];
-        let (mut steps, mut input_steps) = (Vec::new(), Vec::new());
-        for (index, vertex) in (0..).zip(&self.vertices) {
-            let (mut has_sensor, mut has_relay) = (false, false);
-            for &voter_index in &voters[index as usize] {
-                let voter = &self.vertices[voter_index as usize];
-                has_sensor |= voter.relays_input;
-                has_relay |= !voter.uses_steps && voter.is_relay();
-                let lead = vertex.next_step.checked_sub(voter.next_step);
-                if voter.has_stepped && lead.is_some_and(|lead| lead <= voter.max_lead) {
-                    dependents[voter_index as usize].push(index);
-                }
-            }
-            // A relay answers a step with a vote for the next, which is a lead of 1.
-            steps.push(vertex.next_step.saturating_sub(has_relay.into()));
-            input_steps.push(Reverse(if has_sensor { vertex.next_step } else { 0 }));
-        }
-        propagate_minimum(&mut steps, &dependents);
-        propagate_minimum(&mut input_steps, &dependents);
-        for (index, vertex) in self.vertices.iter_mut().enumerate() {
-            vertex.base_step = steps[index].max(input_steps[index].0);
-        }
     }
 
     /// Follows the missing votes of the `waiting` actors. Returns the step limit that lets their
@@ -405,19 +377,5 @@ impl Graph {
             }
         }
         missing_counts.into_iter().map(|count| count == 0).collect()
-    }
-}
-
-/// Lowers each of `values` to the least one from which a path of `dependents` leads to it.
-fn propagate_minimum<T: Copy + Ord>(values: &mut [T], dependents: &[Vec<u32>]) {
-    let mut stack: Vec<_> = (0..values.len()).collect();
-    stack.sort_unstable_by_key(|index| Reverse(values[*index]));
-    while let Some(index) = stack.pop() {
-        for dependent in dependents[index].iter().map(|it| *it as usize) {
-            if values[index] < values[dependent] {
-                values[dependent] = values[index];
-                stack.push(dependent);
-            }
-        }
     }
 }

@@ -27,12 +27,15 @@ pub struct WindDown {
     /// The least that has remained of the generation, and of all work.
     min_lengths: [u128; 2],
     has_timed_out: bool,
-    /// When an action last let all timers run.
-    unlimited_time: Duration,
+    /// When an action last let any timer run.
+    timer_run_time: Duration,
     /// When the current timeout for retries started, and `Graph::unforwarded_count` at that time. For
     /// the first, it is the highest count so far.
     retry_period: (Duration, u64),
     is_retry_over: bool,
+    /// The least total size of the states that wait for room, and whether the last sample lowered it.
+    min_state_bytes: Option<u64>,
+    has_state_shrunk: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,10 +65,31 @@ impl WindDown {
             generation_count: 0,
             min_lengths: [0; 2],
             has_timed_out: false,
-            unlimited_time: Duration::ZERO,
+            timer_run_time: Duration::ZERO,
             retry_period: (Duration::ZERO, 0),
             is_retry_over: false,
+            min_state_bytes: None,
+            has_state_shrunk: false,
         }
+    }
+
+    /// Call before `choose_action`. It measures the states that may hold refused input, in the middle
+    /// of the first timeout for retries and at the end of each.
+    pub fn sample_states<E>(
+        &mut self,
+        backlog: &Backlog,
+        run_time: Duration,
+        read_state_bytes: impl FnMut(ActorId) -> Result<u64, E>,
+    ) -> Result<(), E> {
+        let delay = if self.min_state_bytes.is_some() { self.timeout } else { self.timeout / 2 };
+        if self.is_retrying(backlog) && run_time - self.retry_period.0 >= delay {
+            let sizes = backlog.graph.iter_retrying_actors().map(read_state_bytes);
+            let bytes = sizes.sum::<Result<u64, E>>()?;
+            let previous = self.min_state_bytes.unwrap_or(bytes);
+            (self.min_state_bytes, self.has_state_shrunk) =
+                (Some(bytes.min(previous)), bytes < previous);
+        }
+        Ok(())
     }
 
     /// `backlog` must be from a cut in which timers and steps were held. `run_time` is how long the
@@ -98,16 +122,17 @@ impl WindDown {
             self.progress_time = run_time;
         }
         self.has_timed_out = run_time - self.progress_time >= self.timeout;
-        if !self.has_timed_out && plan.step_limit.is_none() {
-            self.unlimited_time = run_time;
+        if !self.has_timed_out && plan.step_limit != Some(0) {
+            self.timer_run_time = run_time;
         }
         // The messages that those timers have sent get a timeout of their own.
         let has_new_messages =
-            !backlog.messages.is_empty() && run_time - self.unlimited_time < self.timeout;
+            !backlog.messages.is_empty() && run_time - self.timer_run_time < self.timeout;
         match plan.work.iter().find(|work| work.required_count > 0).map(|work| work.pair) {
-            _ if !self.has_timed_out || has_new_messages => {
-                WindDownAction::Continue { step_limit: plan.step_limit }
+            _ if self.has_timed_out && has_new_messages => {
+                WindDownAction::Continue { step_limit: Some(0) }
             }
+            _ if !self.has_timed_out => WindDownAction::Continue { step_limit: plan.step_limit },
             None => WindDownAction::Finish,
             Some((sender, recipient)) => WindDownAction::Fail {
                 message_count: plan.count_required_messages(),
@@ -132,13 +157,14 @@ impl WindDown {
             *start_count = unforwarded_count.max(*start_count);
         }
         if run_time - *start >= self.timeout {
-            self.is_retry_over |= !(1..*start_count).contains(&unforwarded_count);
+            self.is_retry_over |=
+                !self.has_state_shrunk && !(1..*start_count).contains(&unforwarded_count);
             self.retry_period = (run_time, unforwarded_count);
         }
     }
 
     fn is_retrying(&self, backlog: &Backlog) -> bool {
-        !self.is_retry_over && backlog.graph.has_refused_sends()
+        !self.is_retry_over && backlog.graph.iter_retrying_actors().next().is_some()
     }
 
     /// Returns whether less remains than before. A total alone would hide the progress of a stage
