@@ -12,9 +12,11 @@ timers run to find out. Votes that may be input wait for any voter that has a ti
 its timer does not make the model behind it endless.
 
 The first version failed a launch if such a timer had a message in flight when the wait timed out. Those messages now have a timeout
-of their own, in which timers are held.
+of their own, in which timers are held. Such messages also kept the finish from running the timer behind a real relay clock, since
+it waited for a cut without any. It now waits only for those of one cut.
 
-**Cost.** Such a vote can delay the finish by `launch.client_timeout`, if a sensor has a timer that never votes. A single frame
+**Cost.** Such a vote can delay the finish by `launch.client_timeout`, if a timer at or before a sensor never causes a vote.
+A single frame
 behind such a dispatcher still stays without an error if its step can never run, because the sender records the kinds of its
 turns for all recipients together.
 

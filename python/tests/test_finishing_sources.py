@@ -45,7 +45,7 @@ class Dispatcher:
             context.send(Address(Sensor, 1), "frame")
         else:
             context.send(Address(Dispatcher, 2), "statistics")
-        context.set_timer(0, 0.05)
+        context.set_timer(0, 0.7 if context.key else 0.05)
 
 
 @app.actor(group=2)
@@ -56,7 +56,7 @@ class Sensor:
         self.tick_count = 0
 
     def handle(self, context: Context, sender: Address, message: str) -> None:
-        context.send_empty_vote(Cell, [0])
+        context.send_empty_vote(Cell, [CELL_KEYS[-context.key]])
         if message == "tick":
             context.set_timer(0, 3, paced=True)
         elif "idle" in OPTIONS:
@@ -64,7 +64,7 @@ class Sensor:
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
         if context.key:
-            context.send_empty_vote(Cell, [0])
+            context.send_empty_vote(Cell, [CELL_KEYS[-context.key]])
             self.tick_count += 1
         else:
             context.send(Address(Dispatcher, 2), "statistics")
@@ -94,10 +94,11 @@ class Cell:
         key = context.key
         if key and "loops" in OPTIONS:
             context.set_step_rate(2)
-        sensors = [0] * ("loops" not in OPTIONS) + [1] * bool({"clock", "ticker"} & {*OPTIONS})
+        sensors = [0] * (key == 0 and "loops" not in OPTIONS)
+        sensors += [1] * (key == CELL_KEYS[-1] and ("clock" in OPTIONS or "ticker" in OPTIONS))
         context.set_voters(
             {
-                Sensor: [] if key else sensors,
+                Sensor: sensors,
                 Environment: [key] * (key in ENVIRONMENT_KEYS.values()),
                 Cell: [voter for voter, recipient in EDGES if recipient == key],
             }
@@ -170,6 +171,7 @@ def launch_model(directory: Path, options: str) -> list[int]:
         ("ring delay", [8, 18, 28]),
         ("ring dispatcher", [8, 9, 10]),
         ("skip", [8, 9, 9, 10]),
+        ("ring dispatcher ticker", [8, 9, 10]),
         ("ring feedback", [8, 9, 10]),
         ("ring feedback motor", [8, 9, 10]),
     ],

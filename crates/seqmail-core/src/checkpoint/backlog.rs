@@ -54,8 +54,9 @@ struct Work {
 
 struct Plan {
     work: Vec<Work>,
-    /// `None` if the work waits for a timer or a step that the cut cannot identify.
-    step_limit: Option<u64>,
+    step_limit: u64,
+    /// The work waits for a timer or a step that the cut cannot identify.
+    needs_timers: bool,
 }
 
 /// The steps before `end_step` must run if `is_required`, and otherwise should.
@@ -148,8 +149,11 @@ impl Backlog {
             work.iter().filter(|it| it.needs_steps).map(|it| it.range.end - it.range.start);
         let (voter_limit, awaits_relay) =
             self.graph.trace_missing_votes(waiting, step_counts.min().unwrap_or(0));
-        let is_limited = !(awaits_relay || needs_timers) || !self.messages.is_empty();
-        Plan { work, step_limit: is_limited.then_some(step_limit.max(voter_limit)) }
+        Plan {
+            work,
+            step_limit: step_limit.max(voter_limit),
+            needs_timers: needs_timers || awaits_relay,
+        }
     }
 
     /// Returns `None` for votes that may stay queued.
@@ -157,7 +161,7 @@ impl Backlog {
         let (voter, recipient) = self.graph.get_ends(queue);
         let build_demand = |end_step, is_surplus| {
             let is_required = is_surplus || recipient.is_ready;
-            (is_surplus || recipient.may_step).then_some(Demand {
+            (is_surplus || recipient.may_step || recipient.may_tick).then_some(Demand {
                 end_step,
                 is_required,
                 is_alignment: false,
@@ -193,7 +197,10 @@ impl Backlog {
         } else {
             let is_feedback = !voter.has_stepped && voter.base_step <= recipient.next_step;
             // A timer upstream does not make a relay a clock. A vote without new input does.
-            let may_be_endless = voter.may_resume && !voter.awaits_room && recipient.has_stepped;
+            let has_unknown_origin = voter.has_unknown_sender() && voter.base_step == u64::MAX;
+            let may_be_endless = (voter.may_resume || has_unknown_origin)
+                && !voter.awaits_room
+                && recipient.has_stepped;
             let is_endless = may_be_endless && (voter.is_clock || queue.end_step > target_step);
             let may_be_input = !is_feedback && !is_endless;
             let is_surplus = queue.count > 1 && may_be_input;

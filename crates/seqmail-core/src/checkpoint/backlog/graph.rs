@@ -61,6 +61,8 @@ pub(super) struct Vertex {
     pub may_step: bool,
     /// Those, or any other timer, may lead to another vote or message.
     pub may_resume: bool,
+    /// Likewise without the sensors' own timers, which would delay every recurrent model's finish.
+    pub may_tick: bool,
     /// Its next step needs only the steps and clocks that are not ahead of it.
     pub can_catch_up: bool,
     /// Only clients cause its votes.
@@ -102,9 +104,10 @@ impl Vertex {
         !self.uses_steps && self.source == Some(VoteSource::ClientMessages)
     }
 
-    /// Whether its votes answer messages whose pair has since been reclaimed.
-    fn has_unknown_sender(&self) -> bool {
-        self.senders.is_empty() && self.is_relay()
+    /// Whether its sends answer messages whose pair has since been reclaimed.
+    pub fn has_unknown_sender(&self) -> bool {
+        let is_forwarder = matches!(self.send_source, Some(VoteSource::ActorMessages(_)));
+        self.senders.is_empty() && (is_forwarder || self.is_relay())
     }
 
     fn is_relay(&self) -> bool {
@@ -244,9 +247,8 @@ impl Graph {
             queue.is_discardable = (recipient.is_pruned && queue.has_certain_step)
                 || (!recipient.uses_steps && application.is_reduction(voter.id.group));
         }
-        let may_send = self.find_possible_senders(|vertex| vertex.is_clock);
-        let may_resume =
-            self.find_possible_senders(|it| it.is_clock || (it.has_timer && !it.uses_steps));
+        let may_send = self.find_possible_senders(|_| false);
+        let may_resume = self.find_possible_senders(|_| true);
         let is_behind_voters = |vertex: &Vertex| {
             let mut voters = vertex.missing_voters.iter();
             voters.any(|voter| self.vertices[*voter as usize].position > vertex.next_step)
@@ -268,6 +270,7 @@ impl Graph {
             _ if vertex.has_unknown_sender() => Condition::Constant(false),
             _ => Condition::All(&vertex.senders),
         });
+        let may_tick = self.find_possible_senders(|index| !relays_input[index]);
         let is_finite = self.find_least_set(|index, vertex| match vertex.uses_steps {
             true if may_send[index] => Condition::Any(&voters[index]),
             false if vertex.is_clock || vertex.has_unknown_sender() => Condition::Constant(false),
@@ -283,16 +286,20 @@ impl Graph {
                 (may_set_voters || is_completed_by(&may_send), is_completed_by(&will_vote));
             vertex.can_catch_up &= !is_behind[index];
             (vertex.may_resume, vertex.is_finite) = (may_resume[index], is_finite[index]);
+            vertex.may_tick = may_tick[index];
             // Format version 2 does not say whether a timer has sent the votes.
             vertex.relays_input = relays_input[index] && vertex.source.is_some();
         }
         self.compute_base_steps(&voters);
     }
 
-    /// Returns, by index, who may send again if the timers of the `is_active` actors do.
-    fn find_possible_senders(&self, is_active: impl Fn(&Vertex) -> bool) -> Vec<bool> {
-        self.find_least_set(|_, vertex| match vertex {
-            _ if vertex.has_messages || is_active(vertex) => Condition::Constant(true),
+    /// Returns, by index, who may send again if clocks do, and the timers of the `is_active` indexes.
+    fn find_possible_senders(&self, is_active: impl Fn(usize) -> bool) -> Vec<bool> {
+        self.find_least_set(|index, vertex| match vertex {
+            _ if vertex.has_messages || vertex.is_clock => Condition::Constant(true),
+            Vertex { has_timer: true, uses_steps: false, .. } if is_active(index) => {
+                Condition::Constant(true)
+            }
             Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
             _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
             _ => Condition::Any(&vertex.senders),

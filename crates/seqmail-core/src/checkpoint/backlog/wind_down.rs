@@ -20,6 +20,8 @@ pub struct WindDown {
     is_target_fixed: bool,
     /// The cluster's handled messages, and when their number last changed.
     last_handled: (u64, Duration),
+    /// For each pair, the end of the ordinary messages that must be handled before all timers run.
+    awaited_messages: FxHashMap<Pair, u64>,
     progress_time: Duration,
     /// The work of one earlier cut: the end of each range, by pair and by whether it is of steps.
     generation: FxHashMap<(Pair, bool), u64>,
@@ -60,6 +62,7 @@ impl WindDown {
             target_steps: TargetSteps::default(),
             is_target_fixed: false,
             last_handled: (0, Duration::ZERO),
+            awaited_messages: FxHashMap::default(),
             progress_time: Duration::ZERO,
             generation: FxHashMap::default(),
             generation_count: 0,
@@ -111,18 +114,22 @@ impl WindDown {
         if is_target_due {
             backlog.update_target_steps(&mut self.target_steps);
         }
-        self.is_target_fixed |= is_settled;
+        if is_settled && !self.is_target_fixed {
+            (self.is_target_fixed, self.progress_time) = (true, run_time);
+        }
         let plan = backlog.build_plan(&self.target_steps);
+        let is_unlimited = plan.needs_timers && self.check_awaited_messages(backlog);
+        let step_limit = (!is_unlimited).then_some(plan.step_limit);
         if is_retrying {
             self.progress_time = run_time;
-            return WindDownAction::Continue { step_limit: plan.step_limit.map(|it| it.max(1)) };
+            return WindDownAction::Continue { step_limit: step_limit.map(|it| it.max(1)) };
         } else if plan.work.is_empty() {
             return WindDownAction::Finish;
         } else if self.record_progress(&plan) || has_long_turn {
             self.progress_time = run_time;
         }
         self.has_timed_out = run_time - self.progress_time >= self.timeout;
-        if !self.has_timed_out && plan.step_limit != Some(0) {
+        if !self.has_timed_out && step_limit != Some(0) {
             self.timer_run_time = run_time;
         }
         // The messages that those timers have sent get a timeout of their own.
@@ -132,7 +139,7 @@ impl WindDown {
             _ if self.has_timed_out && has_new_messages => {
                 WindDownAction::Continue { step_limit: Some(0) }
             }
-            _ if !self.has_timed_out => WindDownAction::Continue { step_limit: plan.step_limit },
+            _ if !self.has_timed_out => WindDownAction::Continue { step_limit },
             None => WindDownAction::Finish,
             Some((sender, recipient)) => WindDownAction::Fail {
                 message_count: plan.count_required_messages(),
@@ -147,6 +154,21 @@ impl WindDown {
         let plan = backlog.build_plan(&self.target_steps);
         let is_abandoned = self.has_timed_out && plan.count_required_messages() == 0;
         (plan.work.is_empty() || is_abandoned) && !self.is_retrying(backlog)
+    }
+
+    /// Returns true once the ordinary messages of one cut are handled. Waiting for a cut without any
+    /// could take forever, since a voter's timer may keep sending.
+    fn check_awaited_messages(&mut self, backlog: &Backlog) -> bool {
+        let (ends, messages) = (&mut self.awaited_messages, &backlog.messages);
+        if ends.is_empty() {
+            ends.extend(messages.iter().map(|work| (work.pair, work.range.end)));
+        }
+        let is_handled =
+            messages.iter().all(|it| ends.get(&it.pair).is_none_or(|end| it.range.start >= *end));
+        if is_handled {
+            ends.clear();
+        }
+        is_handled
     }
 
     /// An actor that waits for room may hold refused input, or may produce without end. So retries run
