@@ -102,6 +102,8 @@ pub(crate) struct Links {
     control: ControlChannels,
     connections: FxHashMap<ConnectionId, Connection>,
     next_connection: u64,
+    /// The end of this node's latest pause.
+    last_resumed_at: Instant,
     /// Links with a frame to send or a connection to open.
     due: BTreeSet<NodeId>,
     pub pacer: FramePacer,
@@ -176,6 +178,7 @@ impl Links {
             partners: BTreeSet::new(),
             next_dial_at: Instant::NEVER,
             last_tick_at: Instant(0),
+            last_resumed_at: Instant(0),
             traffic: LinkTraffic::default(),
             join_version: 0,
             idle_percent: 0,
@@ -339,9 +342,13 @@ impl Links {
     }
 
     /// Restarts every timeout, after a time in which this node could not have noticed an answer.
+    /// One that spans the previous pause is only extended, or repeated pauses would never let it expire.
     pub fn restart_timeouts(&mut self, now: Instant) {
+        let extension = (now - self.last_tick_at).saturating_sub(self.heartbeat_interval);
+        let resumed_at = mem::replace(&mut self.last_resumed_at, now);
+        let postpone_start = |since| if since <= resumed_at { since + extension } else { now };
         for link in self.links.values_mut() {
-            link.unanswered_since = link.unanswered_since.map(|_| now);
+            link.unanswered_since = link.unanswered_since.map(postpone_start);
         }
     }
 

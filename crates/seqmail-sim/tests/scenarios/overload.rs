@@ -1,6 +1,8 @@
 //! Late answers from an overloaded machine or a congested link, which are not failures.
 
-use seqmail_sim::{DiskCondition, Fault, World, assert_scenario};
+use seqmail_core::config::Limits;
+use seqmail_core::id::ActorId;
+use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -78,5 +80,55 @@ fn kill_after_a_hung_disk_evicts_no_healthy_node_of_a_slow_host() {
             healthy.iter().all(|node| is_up(world, *node) && get_join_version(world, *node) == 1)
         );
         world.check_convergence()
+    });
+}
+
+#[test]
+fn silent_node_is_evicted_while_the_others_stall_repeatedly() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.run_load(millis(500))?;
+        let silent = (world.find_leader().unwrap() + 1) % 5;
+        let mut others = (0..5).filter(|node| *node != silent);
+        world.inject(Fault::Pause(silent))?;
+        for _ in 0..15 {
+            world.inject_all(others.clone().map(Fault::Pause))?;
+            world.run_for(millis(260))?;
+            others.clone().try_for_each(|node| world.lift(&Fault::Pause(node)))?;
+            world.run_for(millis(400))?;
+        }
+        assert!(!is_up(world, silent), "the silent node is still a member");
+        assert!(others.all(|node| is_up(world, node) && get_join_version(world, node) == 1));
+        world.check_convergence()
+    });
+}
+
+/// A known issue: a node sends no heartbeat during a pass, so a long one gets it evicted. The test
+/// counts the work of a pass, since a pass takes no simulated time for it.
+#[test]
+#[should_panic(expected = "actors in one pass")]
+fn burst_of_new_actors_is_created_in_bounded_passes() {
+    const ACTOR_COUNT: u64 = 50_000;
+    let build_config =
+        |seed| WorldConfig { limits: Limits::default(), ..build_five_machines(seed) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject(|_| true);
+        let count_actors = |world: &World| -> u64 {
+            let shards = world.get_status(sender.primary).unwrap().shards;
+            shards.iter().map(|shard| shard.actor_count).sum()
+        };
+        let recipients = (1_000_000..)
+            .map(|key| ActorId { key, ..sender.actor })
+            .filter(|actor| world.get_primary(*actor) == sender.primary);
+        let reaction = Reaction::Multicast(vec![recipients.take(ACTOR_COUNT as usize).collect()]);
+        world.send_reaction(0, sender.actor, reaction);
+        let mut count = count_actors(world);
+        world.run_until("the actors exist", |world| {
+            let created_count = count_actors(world) - count;
+            assert!(created_count <= ACTOR_COUNT / 2, "created {created_count} actors in one pass");
+            count += created_count;
+            count > ACTOR_COUNT
+        })
     });
 }
