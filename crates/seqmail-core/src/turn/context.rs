@@ -208,6 +208,11 @@ impl TurnContext {
         (self.has_outbox_reservation, self.room_bytes) = (true, MAX_TURN_SEND_BYTES);
     }
 
+    /// Whether the turn is a retry that has waited for room, and so may exceed the outbox's limit.
+    pub fn has_outbox_reservation(&self) -> bool {
+        self.has_outbox_reservation
+    }
+
     pub(crate) fn start_dry_run(&mut self) {
         self.reserve_room();
         self.is_dry_run = true;

@@ -2,7 +2,7 @@
 //!
 //! A limit admits work while any room is left, so each bound allows for the largest overshoot.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::id::{ActorId, ShardId};
@@ -31,6 +31,7 @@ pub(crate) struct Bounds<'a> {
     pub step_senders: Vec<ActorId>,
     /// Each (sender, recipient) whose recipient has been held.
     pub held_pairs: Vec<(ActorId, ActorId)>,
+    pub max_retry_bytes: BTreeMap<ActorId, usize>,
 }
 
 impl Bounds<'_> {
@@ -60,8 +61,12 @@ impl Bounds<'_> {
             // then on, so each adds one turn's sends.
             let is_local = |sender: &&ActorId| self.shard_map.get_shard(**sender) == shard.shard;
             let pair_count = self.step_senders.iter().filter(is_local).count();
+            // The outbox refuses no send of a retry that has waited for room.
+            let retries = self.max_retry_bytes.iter().filter(|(sender, _)| is_local(sender));
+            let retry_bytes = retries.map(|(_, byte_count)| *byte_count).max().unwrap_or(0);
+            let turn_bytes = turn_bytes.max(limits.shard_outbox_bytes + retry_bytes);
             let max_outbox_bytes = (shard.actor_count as usize + pair_count) * turn_bytes
-                + self.sum_reserve_bytes(shard.shard, message_bytes);
+                + self.sum_reserve_bytes(shard.shard, message_bytes.max(retry_bytes));
             ensure!(
                 shard.outbox_bytes as usize <= max_outbox_bytes,
                 Bounded,

@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
+use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::format::patch::PatchWriter;
 use seqmail_core::format::{decode_value, encode_value};
 use seqmail_core::id::{ActorId, GroupId};
@@ -75,6 +76,8 @@ pub(crate) struct Workload {
     pub is_inbox_small: bool,
     pub slow_actors: BTreeMap<ActorId, Duration>,
     pub failing_actors: BTreeSet<ActorId>,
+    /// The most that each actor has sent in one retry after a wait for room.
+    pub max_retry_bytes: BTreeMap<ActorId, usize>,
     pub turn: TurnEnvironment,
     reactions: BTreeMap<MessageId, Reaction>,
     tickers: BTreeMap<ActorId, pacing::Ticker>,
@@ -143,6 +146,7 @@ impl SharedWorkload {
             is_inbox_small: false,
             slow_actors: BTreeMap::new(),
             failing_actors: BTreeSet::new(),
+            max_retry_bytes: BTreeMap::new(),
             turn: TurnEnvironment::default(),
             reactions: BTreeMap::new(),
             tickers: BTreeMap::new(),
@@ -349,6 +353,7 @@ impl Actor {
                 turn,
                 pacing: Pacing::None,
                 has_sent: false,
+                sent_bytes: 0,
                 has_stored: false,
             };
             handle(&mut handler)?;
@@ -371,6 +376,7 @@ struct Handler<'a> {
     /// The room that the turn has waited for.
     pacing: Pacing,
     has_sent: bool,
+    sent_bytes: usize,
     /// A `Reaction::Store` has set the data, so it gets no random changes.
     has_stored: bool,
 }
@@ -457,10 +463,16 @@ impl Handler<'_> {
         tracing::debug!("sends {id:?} to {recipients:?}");
         let is_first = !std::mem::replace(&mut self.has_sent, true) && recipients.len() == 1;
         let (prefix, payload) = payload.split_at(self.workload.rng.usize(..MIN_PAYLOAD_BYTES));
-        let mut refusals = Vec::new();
+        let (recipient_count, mut refusals) = (recipients.len(), Vec::new());
         self.context.multicast_with_prefix(recipients, prefix, payload, |recipient, error| {
             refusals.push((recipient, error));
         });
+        let message_bytes = prefix.len() + payload.len() + DELIVERY_OVERHEAD_BYTES;
+        self.sent_bytes += (recipient_count - refusals.len()) * message_bytes;
+        if self.context.has_outbox_reservation() {
+            let max_bytes = self.workload.max_retry_bytes.entry(sender).or_default();
+            *max_bytes = self.sent_bytes.max(*max_bytes);
+        }
         for &(recipient, error) in &refusals {
             tracing::debug!("{id:?} is refused for {recipient}: {error}");
             self.workload.history.record_refusal(id, recipient);

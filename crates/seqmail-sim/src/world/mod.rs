@@ -452,6 +452,7 @@ impl World {
             step_senders: [STEP_GROUP, REDUCER_GROUP]
                 .map(|group| workload.history.list_senders(group))
                 .concat(),
+            max_retry_bytes: workload.max_retry_bytes.clone(),
             held_pairs: workload.history.list_pairs(&self.held_recipients),
         }
     }
