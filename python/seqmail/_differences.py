@@ -10,7 +10,8 @@ from typing import Any
 
 import numpy as np
 
-from seqmail._global_values import is_generator, is_instance_of_library
+from seqmail._global_values import hash_sparse_matrix, is_generator, is_instance_of_library
+from seqmail._library_objects import is_cache_attribute, is_empty
 from seqmail._object_graph import (
     ATOM_TYPES,
     DEFINITION_TYPES,
@@ -19,6 +20,8 @@ from seqmail._object_graph import (
 )
 from seqmail._reducers import reduce_special_object
 from seqmail._streams import read_generator_state
+from seqmail._subclasses import find_attribute_names
+from seqmail._user_code import is_user_data
 
 # A PyTorch scheduler sets it only to warn about the order of calls.
 _IGNORED_NAMES = ("_opt_called",)
@@ -30,12 +33,17 @@ Pair = tuple[str, Any, Any]
 Visited = ChainMap[tuple[int, int], Pair]
 
 
-def find_difference(path: str, expected: Any, actual: Any) -> str | None:
-    """Describes the least deep one. It may consume their iterators."""
-    return _compare_pair((path, expected, actual), ChainMap())
+def find_difference(
+    path: str, expected: Any, actual: Any, *, ignore_caches: bool = False
+) -> str | None:
+    """Describes the least deep one. It may consume their iterators.
+
+    With `ignore_caches`, it omits what a read of a library's object may change.
+    """
+    return _compare_pair((path, expected, actual), ChainMap(), ignore_caches)
 
 
-def _compare_pair(root: Pair, visited: Visited) -> str | None:
+def _compare_pair(root: Pair, visited: Visited, ignore_caches: bool = False) -> str | None:
     pending = deque([root])
     while pending:
         path, expected, actual = pair = pending.popleft()
@@ -44,7 +52,7 @@ def _compare_pair(root: Pair, visited: Visited) -> str | None:
         if type(expected) is not type(actual) or not _are_leaves_equal(expected, actual, visited):
             values = map(reprlib.repr, (expected, actual))
             return "{} is {} without a reload, and {} with one".format(path, *values)
-        pending += _pair_children(path, expected, actual)
+        pending += _pair_children(path, expected, actual, ignore_caches)
     return None
 
 
@@ -75,7 +83,7 @@ def _is_method(value: Any) -> bool:
     return not isinstance(getattr(value, "__self__", None), (*DEFINITION_TYPES, type(None)))
 
 
-def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
+def _pair_children(path: str, expected: Any, actual: Any, ignore_caches: bool) -> Iterator[Pair]:
     if type(expected) in ATOM_TYPES or isinstance(expected, (*DEFINITION_TYPES, np.generic)):
         return
     # The ids of PyTorch's hooks are unique to a process.
@@ -92,6 +100,10 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
         yield f"{path}.grad", expected.grad, actual.grad
     elif is_instance_of_library(expected, "pandas", "DataFrame", "Series"):
         yield path, _list_table_content(expected), _list_table_content(actual)
+        return
+    elif ignore_caches and is_instance_of_library(expected, "scipy.sparse", "spmatrix", "sparray"):
+        yield f"{path}.format", expected.format, actual.format
+        yield path, hash_sparse_matrix(expected), hash_sparse_matrix(actual)
         return
     # These two can encode one value in several ways.
     elif is_instance_of_library(expected, "scipy.spatial", "cKDTree"):
@@ -111,8 +123,20 @@ def _pair_children(path: str, expected: Any, actual: Any) -> Iterator[Pair]:
         is_lazy = type(getattr(type(expected), name, None)) is functools.cached_property
         if name in _IGNORED_NAMES or (is_lazy and not all(name in values for values in attributes)):
             continue
+        if ignore_caches and _is_library_cache(expected, name, attributes):
+            continue
         first, second = (values.get(name, "<unset>") for values in attributes)
         yield f"{path}.{name}", first, second
+
+
+def _is_library_cache(owner: Any, name: str, attributes: tuple[dict[str, Any], ...]) -> bool:
+    owner_type: type = type(owner)
+    if is_user_data(owner):
+        user_names, library_names = find_attribute_names(owner_type)
+        if name not in library_names - user_names:
+            return False
+    is_unset = any(is_empty(values.get(name)) for values in attributes)
+    return is_cache_attribute(owner_type, name, is_unset)
 
 
 def _list_table_content(table: Any) -> dict[str, Any]:

@@ -83,11 +83,14 @@ def _is_unchanged(path: Path, pickled: bytes | None) -> bool:
     return pickled is None or _have_equal_values(pickled, _pickle_global(path))
 
 
+@functools.lru_cache(16)
 def _have_equal_values(first: bytes, second: bytes | None) -> bool:
+    """Once a library has filled a cache, each save repeats the same arguments."""
     # It imports the reducers, which import this module.
     from seqmail._differences import find_difference
 
     return first == second or (
         second is not None
-        and find_difference("", pickle.loads(first), pickle.loads(second)) is None
+        and find_difference("", pickle.loads(first), pickle.loads(second), ignore_caches=True)
+        is None
     )

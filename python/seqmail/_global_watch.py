@@ -31,7 +31,6 @@ from seqmail._object_graph import (
     format_item_label,
     is_constant,
 )
-from seqmail._sparse_layouts import keep_sparse_layout
 from seqmail._subclasses import find_attribute_names, list_items
 from seqmail._user_code import is_user_spec
 
@@ -180,7 +179,6 @@ class _WatchSet:
             self._choose_group(cost).add_watch(content_watch, owner.value, cost)
         else:
             self.polled_watches.append(content_watch)
-            keep_sparse_layout(owner.value)
 
     def find_changes(self) -> list[Path]:
         paths = [path for group in self.groups for path in group.find_changes()]

@@ -2,9 +2,12 @@
 
 import contextlib
 import copyreg
+import dis
+import functools
 import inspect
 import io
 import pickle
+import sys
 import warnings
 import weakref
 import zlib
@@ -122,10 +125,16 @@ class LibraryObject:
         def is_cache(name: str, value: Any) -> bool:
             key = owner_type, name
             if self._is_learning or key not in self._is_cache:
-                is_unset = not self._is_learning or _is_empty(value)
-                self._is_cache[key] = self._is_cache.get(key) or _is_cache(*key, is_unset)
+                is_unset = not self._is_learning or is_empty(value)
+                self._is_cache[key] = self._is_cache.get(key) or is_cache_attribute(*key, is_unset)
             return self._is_cache[key]
 
+        # `minimize` replaces the limits in its argument with broadcast views of them.
+        if _is_optimize_subclass(owner_type, "Bounds"):
+            attributes = {
+                name: _remove_broadcast(item) if type(item) is np.ndarray else item
+                for name, item in attributes.items()
+            }
         return {name: item for name, item in attributes.items() if not is_cache(str(name), item)}
 
 
@@ -144,9 +153,7 @@ def is_pickled_by_name(value: Any) -> bool:
 
 
 def hash_array(value: Any) -> Any:
-    plain = np.asarray(value)
-    # A broadcast array repeats its elements.
-    plain = plain[(*(slice(None if stride else 1) for stride in plain.strides), ...)]
+    plain = _remove_broadcast(np.asarray(value))
     is_bytes = plain.flags.c_contiguous and not plain.dtype.hasobject and plain.size > 1000
     memory: Any = plain.ravel().view(np.uint8) if is_bytes else plain.tobytes()
     return value.shape, zlib.crc32(memory)
@@ -160,13 +167,37 @@ def read_file_position(file: Any) -> Any:
     return None
 
 
-def _is_cache(owner_type: type, name: str, is_unset: bool) -> bool:
+def is_cache_attribute(owner_type: type, name: str, is_unset: bool) -> bool:
+    """`is_unset` tells whether the attribute of a library's object has been absent or empty."""
+    if name in _find_scratch_names(owner_type):
+        return True
     descriptor = inspect.getattr_static(owner_type, name, None)
     is_lazy = hasattr(type(descriptor), "__get__") and name not in list_slot_names(owner_type)
     return is_lazy or "cache" in name.lower() or (is_unset and name.startswith("_"))
 
 
-def _is_empty(value: Any) -> bool:
+@functools.cache
+def _find_scratch_names(owner_type: type) -> frozenset[str]:
+    """Returns the attributes that each use assigns before it reads them, as `no_grad` does."""
+    is_hessian = _is_optimize_subclass(owner_type, "HessianUpdateStrategy")
+    method = inspect.getattr_static(owner_type, "initialize" if is_hessian else "__enter__", None)
+    first_operations: dict[str, str] = {}
+    for instruction in dis.get_instructions(method) if type(method) is FunctionType else ():
+        if instruction.opname in ("LOAD_ATTR", "STORE_ATTR"):
+            first_operations.setdefault(instruction.argval, instruction.opname)
+    return frozenset(name for name, opname in first_operations.items() if opname == "STORE_ATTR")
+
+
+def _is_optimize_subclass(owner_type: type, class_name: str) -> bool:
+    return issubclass(owner_type, getattr(sys.modules.get("scipy.optimize"), class_name, ()))
+
+
+def _remove_broadcast(array: Any) -> Any:
+    """Returns a view without the repeated elements of a broadcast `array`."""
+    return array[(*(slice(None if stride else 1) for stride in array.strides), ...)]
+
+
+def is_empty(value: Any) -> bool:
     return value is None or value is False or (isinstance(value, CONTAINER_TYPES) and not value)
 
 

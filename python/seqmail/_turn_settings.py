@@ -94,7 +94,6 @@ _script_values: dict[str, Values] = {}
 # The libraries whose values a copy of `_context` does not provide
 _explicit_names: set[str] = set()
 _context = contextvars.Context()
-_turn_end_actions: set[Callable[[], None]] = set()
 
 
 def capture_script_settings() -> None:
@@ -113,11 +112,6 @@ def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> An
     _add_libraries({spec.name}, contextvars.Context())
     _publish_context(_list_changed_variables(old_context))
     return module
-
-
-def add_turn_end_action(action: Callable[[], None]) -> None:
-    _turn_end_actions.add(action)
-    set_turn_context(_context, True)
 
 
 def apply_settings() -> None:
@@ -139,8 +133,6 @@ def apply_settings() -> None:
 
 def collect_settings() -> None:
     """A value that is not a constant, such as a `Context`, lasts only until the turn's end."""
-    for run_action in _turn_end_actions:
-        run_action()
     variables = _list_changed_variables(_context)
     changes = {
         name: _list_changes(values, _read_values(name))
@@ -176,7 +168,7 @@ def _publish_context(variables: Values) -> None:
     for name, values in list(_script_values.items()):
         if not _LIBRARIES[name].uses_context or values != context.copy().run(_read_values, name):
             _explicit_names.add(name)
-    set_turn_context(_context := context, bool(_explicit_names or _turn_end_actions))
+    set_turn_context(_context := context, bool(_explicit_names))
 
 
 def _read_values(name: str) -> Values:

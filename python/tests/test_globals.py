@@ -379,19 +379,6 @@ def test_no_turn_commits_with_a_changed_global_until_its_node_restarts(tmp_path:
         assert cluster.wait_until(lambda: client.read(reader), allow_failures=True).total == 0
 
 
-def test_sparse_matrix_that_a_turn_has_sorted_is_unsorted_in_the_next(
-    unused_nodes: Iterator[Node],
-) -> None:
-    node = next(unused_nodes)
-    client, address = (
-        node.cluster.connect("sparse"),
-        Address(Interpreter, node.find_key(Interpreter)),
-    )
-    client.request(address, "SPARSE.max(); assert SPARSE.nnz == 2")
-    client.request(address, "self.entries = SPARSE.data.tolist()")
-    assert client.read(address).entries == [1, 2, 3]
-
-
 def test_containers_past_the_object_limit_are_compared() -> None:
     scan, watches, rows = GlobalScan(10), _WatchSet(100), [({"row": [key]},) for key in range(99)]
     scan.on_found = watches.add_watches

@@ -6,6 +6,7 @@ import subprocess
 import sys
 
 import pytest
+import scipy.sparse
 
 import seqmail
 from node_support import Evaluator
@@ -15,6 +16,7 @@ app = seqmail.App("unchecked-state")
 pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
 
 QUEUE, RATES = queue.Queue[int](), [0.5]
+UNSORTED = scipy.sparse.csr_array(([1.0, 2.0], [1, 0], [0, 2]))
 
 
 @app.actor(1)
@@ -25,8 +27,12 @@ class Module(Evaluator):
 
 @pytest.mark.parametrize(
     ("change", "read"),
-    [("QUEUE.put(1)", "QUEUE.qsize()"), ("os.environ.update(RATE='2')", "os.getenv('RATE')")],
-    ids=["object with a lock", "process-wide setting"],
+    [
+        ("QUEUE.put(1)", "QUEUE.qsize()"),
+        ("os.environ.update(RATE='2')", "os.getenv('RATE')"),
+        ("UNSORTED.max()", "UNSORTED.data.tolist()"),
+    ],
+    ids=["object with a lock", "process-wide setting", "order of sparse entries"],
 )
 def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, read: str) -> None:
     with LocalCluster(app, 2) as cluster:
