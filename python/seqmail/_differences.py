@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from seqmail._global_values import hash_sparse_matrix, is_generator, is_instance_of_library
-from seqmail._library_objects import is_cache_attribute, is_empty
+from seqmail._library_objects import is_cache_attribute, is_empty, list_state_parts
 from seqmail._object_graph import (
     ATOM_TYPES,
     DEFINITION_TYPES,
@@ -89,7 +89,10 @@ def _pair_children(path: str, expected: Any, actual: Any, ignore_caches: bool) -
     # The ids of PyTorch's hooks are unique to a process.
     if is_instance_of_library(expected, "torch.utils.hooks", "RemovableHandle"):
         return
-    attributes = get_attributes(expected), get_attributes(actual)
+    attributes = [get_attributes(expected), get_attributes(actual)]
+    names = attributes[0] | attributes[1] if ignore_caches else ()
+    cache_names = {name for name in names if _is_library_cache(expected, name, attributes)}
+    attributes = [_remove_names(values, cache_names) for values in attributes]
     if isinstance(expected, np.ndarray):
         yield from _pair_elements(path, np.asarray(expected), np.asarray(actual))
     elif isinstance(expected, dict | list | tuple | deque | set | frozenset):
@@ -118,18 +121,19 @@ def _pair_children(path: str, expected: Any, actual: Any, ignore_caches: bool) -
             read_generator_state(actual),
         )
     elif not attributes[0]:
-        yield path, _reduce_value(expected), _reduce_value(actual)
+        reduced = [_reduce_value(expected), _reduce_value(actual)]
+        if cache_names and all(type(parts) is tuple for parts in reduced):
+            reduced = [_remove_state_names(parts, cache_names) for parts in reduced]
+        yield path, reduced[0], reduced[1]
     for name in attributes[0] | attributes[1]:
         is_lazy = type(getattr(type(expected), name, None)) is functools.cached_property
         if name in _IGNORED_NAMES or (is_lazy and not all(name in values for values in attributes)):
-            continue
-        if ignore_caches and _is_library_cache(expected, name, attributes):
             continue
         first, second = (values.get(name, "<unset>") for values in attributes)
         yield f"{path}.{name}", first, second
 
 
-def _is_library_cache(owner: Any, name: str, attributes: tuple[dict[str, Any], ...]) -> bool:
+def _is_library_cache(owner: Any, name: str, attributes: list[dict[str, Any]]) -> bool:
     owner_type: type = type(owner)
     if is_user_data(owner):
         user_names, library_names = find_attribute_names(owner_type)
@@ -137,6 +141,16 @@ def _is_library_cache(owner: Any, name: str, attributes: tuple[dict[str, Any], .
             return False
     is_unset = any(is_empty(values.get(name)) for values in attributes)
     return is_cache_attribute(owner_type, name, is_unset)
+
+
+def _remove_names(attributes: dict[str, Any], names: set[str]) -> dict[str, Any]:
+    return {name: value for name, value in attributes.items() if name not in names}
+
+
+def _remove_state_names(reduced: tuple[Any, ...], names: set[str]) -> tuple[Any, ...]:
+    function, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
+    states = list_state_parts(state, lambda attributes: _remove_names(attributes, names))
+    return function, arguments, states, items, pairs
 
 
 def _list_table_content(table: Any) -> dict[str, Any]:

@@ -113,12 +113,7 @@ class LibraryObject:
             return str, (reduced,)
         self._has_native_state |= _has_native_state(value_type)
         _, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
-        states = [
-            self._remove_caches(value_type, part) if type(part) is dict else part
-            for part in (state if type(state) is tuple else [state])
-        ]
-        # Some omit their `__dict__` until it has a cache.
-        states = [part for part in states if part is not None and (type(part) is not dict or part)]
+        states = list_state_parts(state, functools.partial(self._remove_caches, value_type))
         return object, (), (value_type, arguments, states, list(items or ()), list(pairs or ()))
 
     def _remove_caches(self, owner_type: type, attributes: dict[Any, Any]) -> dict[Any, Any]:
@@ -150,6 +145,15 @@ def is_pickled_by_name(value: Any) -> bool:
     return type(value) in (np.ufunc, type(np.mean)) or (
         type(value).__module__ == "torch" and type(value).__name__ in ("dtype", "layout")
     )
+
+
+def list_state_parts(state: Any, remove_caches: Callable[[Any], Any]) -> list[Any]:
+    """`state` is that of a `__reduce__`. Some omit their `__dict__` until it has a cache."""
+    parts = [
+        remove_caches(part) if type(part) is dict else part
+        for part in (state if type(state) is tuple else [state])
+    ]
+    return [part for part in parts if part is not None and (type(part) is not dict or part)]
 
 
 def hash_array(value: Any) -> Any:

@@ -21,7 +21,6 @@ app = seqmail.App("library-globals")
 @dataclasses.dataclass(frozen=True)
 class Holder:
     value: Any
-    _cache: Any = None
 
 
 class ModeContext:
