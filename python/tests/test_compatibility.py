@@ -19,7 +19,7 @@ from seqmail import Address, Client, SeqmailError
 from seqmail.testing import LocalCluster
 
 
-@pytest.fixture(params=["version-1.tar.gz", "version-2.tar.gz"])
+@pytest.fixture(params=["version-1.tar.gz", "version-2.tar.gz", "version-3.tar.gz"])
 def directory(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
     archive = Path(__file__).parent / "fixtures" / request.param
     options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
@@ -43,6 +43,7 @@ def test_checkpoint_continues(directory: Path) -> None:
         check_run(cluster.cluster_file)
 
 
+@pytest.mark.parametrize("directory", ["version-1.tar.gz"], indirect=True)
 def test_state_and_message_of_a_later_version_are_refused_by_name(directory: Path) -> None:
     (path,) = (directory / "checkpoints").iterdir()
     # A cell's step count of 1, and its four empty lists.

@@ -87,7 +87,7 @@ def test_input_inserted_before_accepted_input_is_refused(tmp_path: Path, step: l
     assert workspace.count_accepted("longer") == workspace.count_accepted("run")
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_interrupted_run_of_an_earlier_release_resumes(tmp_path: Path, version: int) -> None:
     workspace = Workspace(tmp_path)
     archive = Path(__file__).parent / f"fixtures/run-{version}.tar.gz"
