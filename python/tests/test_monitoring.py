@@ -2,6 +2,7 @@
 
 import json
 import math
+import os
 import subprocess
 import sys
 import time
@@ -36,6 +37,21 @@ class Cell:
 
     def handle_step(self, context: Context, votes: Batch) -> None:
         context.send_vote(Cell, [(context.key + 1) % CELL_COUNT], 0)
+
+
+@app.actor(2)
+class Source:
+    """Votes for itself, and for a reader that is never started."""
+
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_voters({Source: [0]})
+        context.send_vote(Source, [0, 1], bytes(100_000))
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        context.send_vote(Source, [0, 1], bytes(100_000))
 
 
 def get_history(cluster: LocalCluster) -> Any:
@@ -122,6 +138,28 @@ def test_pause_of_all_nodes_is_a_stall() -> None:
         for machine in range(3):
             cluster.unpause(machine)
         wait_for_events(cluster, "stalled for", 1, STALL_SECONDS)
+
+
+def test_step_actor_that_waits_for_room_without_end_is_reported() -> None:
+    with LocalCluster(app) as cluster:
+        cluster.connect().send(Address(Source, 0), None)
+        cluster.wait_until(lambda: "no room for the sends" in cluster.run_command("status").stdout)
+
+
+def test_old_disk_does_not_backdate_a_failure(tmp_path: Path) -> None:
+    with LocalCluster(app, 4, data_directory=tmp_path) as cluster:
+        wait_until_healthy(cluster)
+        cluster.wait_until(lambda: len(list(tmp_path.rglob("events.json"))) == 4)
+        cluster.pause(1)
+        wait_for_events(cluster, "shards paused for")
+        cluster.kill(1)
+        day_seconds = 86_400
+        os.utime(sorted(tmp_path.rglob("events.json"))[1], (0, time.time() - day_seconds))
+        cluster.restart(1)
+        wait_for_events(cluster, "restarted")
+        events = get_history(cluster)["events"]
+        pauses = [event["seconds"] for event in events if "shards paused for" in event["text"]]
+        assert max(pauses) < day_seconds / 2
 
 
 def test_cortex_is_never_reported_later_than_it_is(tmp_path: Path) -> None:

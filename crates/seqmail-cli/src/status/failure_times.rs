@@ -52,7 +52,13 @@ pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
         }
         if change != MemberChange::Failed {
             let stopped_at = downtime.and_then(|downtime| event.time.checked_sub(downtime));
-            if let Some((index, stopped_at)) = absent_nodes.remove(&node_id).zip(stopped_at) {
+            // An old copy of a disk overstates the downtime, so a measured silence takes precedence.
+            if let Some((index, stopped_at)) = absent_nodes.remove(&node_id).zip(stopped_at)
+                && matches!(
+                    failures[index].kind,
+                    EventKind::Member(MemberEvent { silence: None, .. })
+                )
+            {
                 extend_silence(&mut failures[index], stopped_at);
             }
             others.push(event);

@@ -101,6 +101,15 @@ pub fn copy_of_a_data_directory_joins_only_after_its_original_stops() {
         table.members.values().any(|member| member.address == address).then_some(())
     });
     client.wait_until_redundant().unwrap();
+
+    // The rejected original is at a listed address, and must not answer for the copy.
+    let table = client.get_status().unwrap().table.unwrap();
+    let nodes = client.get_status().unwrap().nodes;
+    let is_member = |address| table.members.values().any(|member| &member.address == address);
+    let original = nodes.iter().find(|node| !is_member(&node.address)).unwrap();
+    workspace.start_node(0);
+    wait_until("the original listens", || std::net::TcpStream::connect(&original.address).ok());
+    client.wait_until_redundant().unwrap();
 }
 
 pub fn old_disk_is_reported_and_repaired() {

@@ -50,7 +50,13 @@ impl Node {
             let log = &local.replica.copy.log;
             let room = Room::new(admission, &self.config.limits, local.id, log);
             host.visit_delays(
-                DelayContext { now, room, application, downstream },
+                DelayContext {
+                    stall_timeout: self.config.timeouts.stall,
+                    now,
+                    room,
+                    application,
+                    downstream,
+                },
                 log,
                 &mut add_delay,
             );

@@ -22,6 +22,7 @@ pub(crate) struct DelayContext<'a> {
     pub room: Room<'a>,
     pub application: &'a Application,
     pub downstream: &'a DownstreamProgress,
+    pub stall_timeout: Duration,
 }
 
 impl ShardHost {
@@ -93,7 +94,10 @@ impl ShardHost {
             let idle_time = if turn_age > overdue_time { turn_age } else { Duration::ZERO };
             visit(DelayCause::Turn { actor: actor.id }, turn_age, idle_time);
         } else if cell.schedule.is_waiting_for_room {
-            if !is_ahead {
+            // A recipient that has no voters takes no vote, and reports no delay of its own.
+            let is_stopped =
+                step.is_some() && !is_rate_limited && turn_age >= context.stall_timeout;
+            if !is_ahead || is_stopped {
                 visit(DelayCause::Room { actor: actor.id }, turn_age, Duration::ZERO);
             }
         } else if let Some(step) = step

@@ -28,6 +28,8 @@ pub(super) struct BacklogTrend {
     peak_count: u32,
     /// When the backlog last grew by an eighth, newest first.
     growth_times: [Option<Instant>; 3],
+    /// The highest count, and when it was first reached. It shows growth that has slowed down.
+    maximum: (u32, Instant),
 }
 
 impl StepState {
@@ -99,15 +101,47 @@ impl BacklogTrend {
     fn record_count(&mut self, now: Instant, vote_count: u32) {
         if vote_count > self.peak_count + self.peak_count / 8 {
             let [newest, previous, _] = self.growth_times;
-            *self = Self { peak_count: vote_count, growth_times: [Some(now), newest, previous] };
+            (self.peak_count, self.growth_times) = (vote_count, [Some(now), newest, previous]);
         } else if vote_count + 1 < self.peak_count - self.peak_count / 4 {
             *self = Self { peak_count: vote_count, ..Self::default() };
+        }
+        if vote_count > self.maximum.0 {
+            self.maximum = (vote_count, now);
         }
     }
 
     /// Whether the backlog has grown repeatedly, and its next growth is not overdue.
     pub fn is_growing(&self, now: Instant) -> bool {
         let [Some(newest), Some(previous), Some(oldest)] = self.growth_times else { return false };
-        now - newest <= (newest - previous).min(previous - oldest) * 3
+        let interval = (newest - previous).min(previous - oldest);
+        now - self.maximum.1 <= interval * 6
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the states over a minute in which a large backlog gains one vote in each `period`.
+    fn list_growth_states(period: u64) -> Vec<bool> {
+        let mut trend = BacklogTrend::default();
+        let mut record_count = |second: u64, count: u64| {
+            trend.record_count(Instant(second * 1_000_000), count as u32);
+            trend.is_growing(Instant(second * 1_000_000))
+        };
+        (1..=15).for_each(|second| _ = record_count(second, 8 * second));
+        (1..=60).map(|second| record_count(15 + second, 120 + second / period)).collect()
+    }
+
+    #[test]
+    fn backlog_grows_until_it_is_constant() {
+        assert!(!list_growth_states(4).contains(&false));
+        assert_eq!(list_growth_states(u64::MAX).last(), Some(&false));
+    }
+
+    #[test]
+    #[should_panic(expected = "very slow growth is missed")]
+    fn backlog_grows_at_any_rate() {
+        assert!(!list_growth_states(30).contains(&false), "very slow growth is missed");
     }
 }

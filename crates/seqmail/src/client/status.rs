@@ -276,7 +276,11 @@ impl Client {
             let table = self.shared.lock().core.get_table().cloned();
             let members = table.iter().flat_map(|table| &table.members);
             // A member can be listed in the cluster file under another spelling of its address.
-            let answered: BTreeSet<_> = answers.iter().filter_map(Answer::get_node_id).collect();
+            let answered: BTreeSet<_> = answers
+                .iter()
+                .filter(|answer| !is_other_run(table.as_deref(), answer))
+                .filter_map(Answer::get_node_id)
+                .collect();
             let members = members.filter(|(node_id, _)| !answered.contains(node_id));
             let addresses = self.shared.seed_addresses.iter();
             let down = table.as_deref().map(find_down_addresses).unwrap_or_default();
@@ -308,6 +312,14 @@ impl Client {
         }) {
             return self.ask_nodes(build_query, timeout);
         }
+        // A rejected process on a copy of a data directory must not answer for the admitted one.
+        let is_other_run = |answer: &Answer| is_other_run(table.as_deref(), answer);
+        let admitted: BTreeSet<_> = answers
+            .iter()
+            .filter(|answer| !is_other_run(answer))
+            .map(Answer::get_node_id)
+            .collect();
+        answers.retain(|answer| !is_other_run(answer) || !admitted.contains(&answer.get_node_id()));
         let mut node_ids = BTreeSet::new();
         answers.retain(|answer| answer.get_node_id().is_none_or(|id| node_ids.insert(id)));
         let mismatch = answers.iter().find_map(|answer| {
@@ -394,6 +406,14 @@ pub(super) fn is_controller_settled<'a>(
             && members.iter().all(|member| voters.contains(member))
     });
     settled.count() == members.len()
+}
+
+/// Whether the table lists another process of the answering node as up.
+fn is_other_run(table: Option<&Table>, answer: &Answer) -> bool {
+    table.zip(answer.status.as_ref().ok()).is_some_and(|(table, status)| {
+        let member = table.members.get(&status.node_id);
+        member.is_some_and(|member| member.is_up && member.incarnation != status.incarnation)
+    })
 }
 
 fn is_table_current(table: &Table, answers: &[Answer]) -> bool {
