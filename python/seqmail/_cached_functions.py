@@ -4,14 +4,13 @@ import contextvars
 import dataclasses
 import enum
 import functools
-import secrets
 import sys
 from typing import Any
 
 import numpy as np
 
 from seqmail._errors import StateError
-from seqmail._global_scan import Global, scan
+from seqmail._global_scan import Global, Path, scan
 from seqmail._global_values import CACHED_FUNCTION_TYPE, is_generator, is_instance_of_library
 from seqmail._global_watch import ResultWatch
 from seqmail._native import StreamScope, get_streams
@@ -33,30 +32,24 @@ class _UnstableArgumentError(Exception):
     """The value has no description that every process shares."""
 
 
-class _ForbiddenStreams(Streams):
-    def draw_entropy(self, bit_count: int) -> int:
-        """It is no sign of a draw: `RandomState(seed)` also asks for it."""
-        return secrets.randbits(bit_count)
-
-
-def select_caches(found: list[Global]) -> list[Any]:
+def select_caches(found: list[Global]) -> list[Global]:
     """Returns the user's cached functions and properties."""
     return [
-        value
-        for _, value in found
+        Global(path, value)
+        for path, value in found
         if type(value) in (CACHED_FUNCTION_TYPE, functools.cached_property)
         and is_user_module(getattr(getattr(value, "func", value), "__module__", None))
         and not scan.is_cache(value)
     ]
 
 
-def wrap_caches(caches: list[Any], seed: int) -> None:
+def wrap_caches(caches: list[Global], seed: int) -> None:
     """Each cache keeps its identity and its entries."""
-    for cache in caches:
+    for path, cache in caches:
         if type(cache) is functools.cached_property:
             cache.func = _wrap_property(cache.func, seed)
         else:
-            replace_field(cache, cache.__wrapped__, _wrap_function(cache, seed))
+            replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed))
 
 
 def _wrap_property(function: Any, seed: int) -> Any:
@@ -71,12 +64,13 @@ def _wrap_property(function: Any, seed: int) -> Any:
     return compute_value
 
 
-def _wrap_function(cached_function: Any, seed: int) -> Any:
+def _wrap_function(cached_function: Any, path: Path, seed: int) -> Any:
     function, module_name = cached_function.__wrapped__, cached_function.__module__
     name = f"{module_name}.{cached_function.__qualname__}"
-    stream_name = (
-        f"__main__.{cached_function.__qualname__}" if module_name in script_names else name
-    )
+    stream_name = f"{_get_stable_name(module_name)}.{cached_function.__qualname__}"
+    # Lambdas, and the closures of one factory, share a name.
+    if "<" in name:
+        stream_name += _get_stable_name(path[0]) + "".join(path[1:])
     # A driver has no watches.
     watch = ResultWatch(name, cached_function) if scan.on_found else None
 
@@ -84,11 +78,11 @@ def _wrap_function(cached_function: Any, seed: int) -> Any:
         global _miss_depth
         try:
             key = _describe_argument((*arguments, *options.items()))
-            streams, generators = Streams(seed, (stream_name, key)), []
+            streams, generators, is_stable = Streams(seed, (stream_name, key)), [], True
         except _UnstableArgumentError:
             if get_streams() is None:
                 return function(*arguments, **options)
-            streams = _ForbiddenStreams(seed, ())
+            streams, is_stable = Streams(seed, ()), False
             generators = _find_generators([*arguments, *options.values()])
         states = list(map(read_generator_state, generators))
         _enter_miss()
@@ -97,8 +91,8 @@ def _wrap_function(cached_function: Any, seed: int) -> Any:
                 result = function(*arguments, **options)
         finally:
             _miss_depth -= 1
-        is_stable = type(streams) is Streams
-        if (streams and not is_stable) or states != list(map(read_generator_state, generators)):
+        has_drawn = not is_stable and (streams or streams.entropy_count)
+        if has_drawn or states != list(map(read_generator_state, generators)):
             raise StateError(
                 f"the cached function {name} draws random numbers, and would draw others after a "
                 "failover, which empties its cache. Keep its results in an attribute of the actor. "
@@ -109,6 +103,12 @@ def _wrap_function(cached_function: Any, seed: int) -> Any:
         return result
 
     return handle_miss
+
+
+def _get_stable_name(module_name: str) -> str:
+    """The script has another name in some processes."""
+    is_main = module_name in script_names or sys.modules.get(module_name) is sys.modules["__main__"]
+    return "__main__" if is_main else module_name
 
 
 def _enter_miss() -> None:
@@ -133,7 +133,7 @@ def _describe_argument(value: Any) -> Any:
     if isinstance(value, enum.Enum):
         return _describe_argument(value.value) if value == value.value else str(value)
     if isinstance(value, DEFINITION_TYPES) and "<" not in getattr(value, "__qualname__", "<"):
-        return value.__qualname__
+        return _get_stable_name(value.__module__), value.__qualname__
     if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
         return repr(value)
     if dataclasses.is_dataclass(value) and not inherits_methods(value_type, object, "__hash__"):
@@ -171,14 +171,20 @@ def _find_shared_ids(values: list[Any], own_count: int = 1) -> set[int]:
 
     `own_count` is the number of references that each of `values` has besides the list's.
     """
-    counts, shared_ids = list(map(sys.getrefcount, values)), set()
-    for value, count in zip(values, counts, strict=True):
-        # `map` holds one more.
-        if count > own_count + 2 or _has_shared_base(value):
-            shared_ids.add(id(value))
-        elif part_ids := _find_shared_ids([child for _, child in iterate_children(value)]):
-            # A library's object, such as a sparse matrix, is watched only as a whole.
-            shared_ids |= part_ids if is_user_data(value) else {id(value)}
+    shared_ids: set[int] = set()
+    # With the `id` of the library's object that holds them, which is watched only as a whole
+    pending: list[tuple[list[Any], int | None]] = [(values, None)]
+    while pending:
+        values, holder_id = pending.pop()
+        counts = list(map(sys.getrefcount, values))
+        for value, count in zip(values, counts, strict=True):
+            # `map` holds one more.
+            if count > own_count + 2 or _has_shared_base(value):
+                shared_ids.add(holder_id or id(value))
+            else:
+                library_id = holder_id or (None if is_user_data(value) else id(value))
+                pending.append(([child for _, child in iterate_children(value)], library_id))
+        own_count = 1
     return shared_ids
 
 

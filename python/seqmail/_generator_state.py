@@ -161,7 +161,7 @@ def _find_python_field() -> tuple[int, int]:
 
 @functools.cache
 def _find_numpy_fields() -> list[tuple[int, int]]:
-    generator: Any = np.random.RandomState()
+    generator: Any = np.random.RandomState(np.random.MT19937(0))
     generator.set_state(("MT19937", _KNOWN_WORDS, _KNOWN_POSITION, 1, _KNOWN_GAUSSIAN))
     return [
         _find_field(generator._bit_generator, _TABLE.pack(*_KNOWN_WORDS, _KNOWN_POSITION)),

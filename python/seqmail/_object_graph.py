@@ -24,7 +24,15 @@ Child = tuple[str, Any]
 
 def is_constant(value: Any) -> bool:
     """Whether `value` is immutable, and has the same `repr` in every process."""
-    return type(value) in ATOM_TYPES or (type(value) is tuple and all(map(is_constant, value)))
+    if type(value) is not tuple:
+        return type(value) in ATOM_TYPES
+    pending = list(value)
+    while pending:
+        if type(item := pending.pop()) is tuple:
+            pending += item
+        elif type(item) not in ATOM_TYPES:
+            return False
+    return True
 
 
 def get_namespace(value: Any) -> dict[str, Any] | None:

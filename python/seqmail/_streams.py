@@ -13,7 +13,6 @@ import importlib
 import os
 import pickle
 import random
-import secrets
 import sys
 from collections.abc import Callable
 from types import MethodType
@@ -21,6 +20,7 @@ from typing import Any, Self
 
 import numpy as np
 
+from seqmail._entropy import install_entropy_hooks
 from seqmail._native import StreamMethod, clear_streams, get_streams
 from seqmail._numpy_stream import NumpyStream
 from seqmail._references import Replacement, list_bound_methods, replace_field, replace_references
@@ -41,7 +41,7 @@ replaced_generators: dict[str, Any] = {}
 class Streams(dict[str, Any]):
     """The generator of each library that one actor has drawn from, and its library settings."""
 
-    __slots__ = ("entropy_count", "owner", "revision", "seed", "settings")
+    __slots__ = ("entropy_count", "last_entropy", "owner", "revision", "seed", "settings")
 
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
         self.seed, self.owner = seed, owner
@@ -49,10 +49,12 @@ class Streams(dict[str, Any]):
         self.revision = 0
         self.entropy_count = 0
         self.settings: dict[str, dict[Any, Any]] = {}
+        # The call site and the result of NumPy's last request, which is not saved
+        self.last_entropy: tuple[Any, int] | None = None
 
-    def draw_entropy(self, bit_count: int) -> int:
-        """It has its own stream, because NumPy also asks for it to copy or to seed a generator."""
-        sources = repr((self.seed, self.owner, self.entropy_count, _seed_digests.get("numpy")))
+    def draw_entropy(self, bit_count: int, library: str) -> int:
+        """Returns the seed for a generator of `library` that has been given none."""
+        sources = repr((self.seed, self.owner, self.entropy_count, _seed_digests.get(library)))
         self.revision += 1
         self.entropy_count += 1
         digest = hashlib.shake_128(sources.encode()).digest(bit_count // 8 + 1)
@@ -157,7 +159,7 @@ def install_stream_proxies(*libraries: str) -> None:
         index = libraries.index("numpy")
         seed_method = _ProxyMethod(np.random.seed, proxies[index], targets[index])
         replacements.append(Replacement(np.random.seed, seed_method))
-        vars(np.random.bit_generator)["randbits"] = _draw_entropy
+        install_entropy_hooks()
     replace_references(replacements, excluded=originals)
     for old, new in replacements:
         if type(old) is MethodType:
@@ -166,12 +168,6 @@ def install_stream_proxies(*libraries: str) -> None:
         # PyTorch's operators that have no kernel of ours read the original.
         target.append(original if library == "torch" else copy.deepcopy(original))
         replaced_generators[library] = original
-
-
-def _draw_entropy(bit_count: int) -> int:
-    """For `default_rng()` without a seed, which SciPy's solvers and samplers call."""
-    streams = get_streams()
-    return secrets.randbits(bit_count) if streams is None else streams.draw_entropy(bit_count)
 
 
 def _create_proxy(library: str, base: Any, target: list[Any]) -> Any:

@@ -1,9 +1,11 @@
 """A `functools` cache gives the same results in every process, or its use is an error."""
 
+import cmath  # noqa: F401
 import contextlib
 import dataclasses
 import functools
 import importlib
+import math  # noqa: F401
 import subprocess
 import sys
 import weakref
@@ -57,6 +59,11 @@ def get_kernel(key: Any) -> Any:
     return np.ones(3)
 
 
+def create_codebook() -> Any:
+    return functools.cache(lambda key: np.random.rand())
+
+
+CODEBOOKS = [create_codebook(), create_codebook()]
 ENCODER = Encoder()
 for function in get_code, get_prior, get_kernel:
     function("first")
@@ -86,6 +93,14 @@ class Module(Evaluator):
     def get_noise(self, index: int) -> float:
         return self.generator.random() if index > 20 else 0
 
+    @functools.cache  # noqa: B019
+    def get_draw(self, create_generator: Any, seed: int | None) -> Any:
+        return create_generator(seed).random()
+
+    @functools.cache  # noqa: B019
+    def get_chain(self, container_type: type) -> Any:
+        return functools.reduce(lambda tail, _: container_type([tail]), range(3000), None)
+
 
 @pytest.fixture(scope="module")
 def unused_nodes() -> Iterator[Iterator[Node]]:
@@ -99,6 +114,7 @@ def get_late_code() -> Any:
 
 def test_random_results_are_the_same_on_every_node() -> None:
     expressions = [
+        *("CODEBOOKS[0](1)", "CODEBOOKS[1](1)", "get_code(Config)"),
         *("permutation(20)", "get_code(1)", "get_code(Config())", "get_code(ENCODER)"),
         *("ENCODER.weight", "sum_draws(400)", "get_late_code()", "get_code((2, 3))"),
     ]
@@ -133,6 +149,24 @@ def test_late_draw_of_a_cached_method_is_refused(unused_nodes: Iterator[Node]) -
     assert "Module.get_noise draws random numbers" in error
 
 
+@pytest.mark.parametrize("name", ["default_rng", "RandomState"])
+def test_cached_method_needs_a_seed(unused_nodes: Iterator[Node], name: str) -> None:
+    node = next(unused_nodes)
+    assert node.evaluate_expression(Module, f"self.get_draw(np.random.{name}, 0)") > 0
+    error = node.wait_for_error(Module, f"self.get_draw(np.random.{name}, None)")
+    assert "Module.get_draw draws random numbers" in error
+
+
+def test_functions_with_one_name_get_different_numbers(unused_nodes: Iterator[Node]) -> None:
+    expression = "{CODEBOOKS[0](1), CODEBOOKS[1](1), get_code(math.sin), get_code(cmath.sin)}"
+    assert len(next(unused_nodes).evaluate_expression(Module, expression)) == 4
+
+
+def test_cached_method_may_return_a_deep_chain(unused_nodes: Iterator[Node]) -> None:
+    expression = "len(self.get_chain(list)), len(self.get_chain(tuple))"
+    assert next(unused_nodes).evaluate_expression(Module, expression) == (1, 1)
+
+
 def test_result_that_is_part_of_the_state_may_change(unused_nodes: Iterator[Node]) -> None:
     expression = "self.get_views(), self.get_weights(), self.weights.fill(2)"
     assert next(unused_nodes).evaluate_expression(Module, expression)[1].tolist() == [2, 2, 2]
@@ -154,9 +188,11 @@ from seqmail.testing import LocalCluster
 
 app = seqmail.App("model")
 
+get_offset = functools.cache(lambda key: random.random())
+
 @functools.cache
 def get_code(key):
-    return random.random()
+    return random.random() + get_offset(Cell)
 
 @app.actor(1)
 class Cell:

@@ -9,6 +9,7 @@ from seqmail.testing import LocalCluster
 
 app = seqmail.App("torch globals")
 LAYER, TABLE = torch.nn.Linear(300, 300), torch.zeros(100_000)
+NO_GRAD = torch.no_grad()
 
 
 @app.actor(1)
@@ -33,6 +34,7 @@ def test_changed_tensor_is_named(statement: str, name: str) -> None:
     with LocalCluster(app, 2) as cluster:
         client, address = cluster.connect(), Address(Interpreter, 0)
         assert client.request(address, "LAYER(TABLE[:300])")
+        assert client.request(address, "with NO_GRAD: LAYER(TABLE[:300])")
         client.start_request(address, statement)
         error = cluster.wait_until(lambda: client.get_failures().get(address), allow_failures=True)
         assert f"the global test_torch_globals.{name}" in error

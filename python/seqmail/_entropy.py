@@ -1,0 +1,67 @@
+"""Seeds a generator that a handler creates without a seed from the actor's stream.
+
+Code that draws no number must not advance that stream, because a cache may skip it on some nodes.
+"""
+
+import functools
+import operator
+import random
+import secrets
+import sys
+from types import FrameType, SimpleNamespace
+from typing import Any
+
+import numpy as np
+
+from seqmail._native import get_streams
+from seqmail._user_code import is_user_module
+
+_FORWARDING_MODULES = "random", "seqmail._streams"
+_original_seed = random.Random.seed
+
+
+def install_entropy_hooks() -> None:
+    vars(np.random.bit_generator)["randbits"] = _draw_numpy_entropy
+    hooked_operator = SimpleNamespace(**vars(operator) | {"index": _convert_legacy_seed})
+    vars(sys.modules["numpy.random._mt19937"])["operator"] = hooked_operator
+    random.Random.seed = _seed_generator  # type: ignore[method-assign]
+
+
+def _draw_numpy_entropy(bit_count: int) -> int:
+    """For `default_rng()` without a seed, which SciPy's solvers and samplers call."""
+    caller = sys._getframe().f_back
+    # A copy or a load overwrites the state at once.
+    is_copy = caller and caller.f_globals.get("__name__") == "numpy.random._pickle"
+    if is_copy or (streams := get_streams()) is None:
+        return secrets.randbits(bit_count)
+    entropy: int = streams.draw_entropy(bit_count, "numpy")
+    streams.last_entropy = _get_call_site(caller), entropy
+    return entropy
+
+
+def _convert_legacy_seed(seed: Any) -> int:
+    """`RandomState(seed)` draws entropy, and calls this before it discards that for `seed`."""
+    streams = get_streams(should_create=False)
+    if streams is not None and (last := streams.last_entropy):
+        streams.last_entropy = None
+        # That of an earlier `seed(None)` from the same call site has no `SeedSequence` left.
+        if last[0] == _get_call_site(sys._getframe().f_back) and sys.getrefcount(last[1]) > 2:
+            streams.entropy_count -= 1
+    return operator.index(seed)
+
+
+def _get_call_site(frame: FrameType | None) -> Any:
+    return frame and (id(frame), frame.f_code, frame.f_lasti)
+
+
+@functools.wraps(_original_seed)
+def _seed_generator(self: random.Random, a: Any = None, version: int = 2) -> None:
+    """A library's generator, such as that for `tempfile`'s names, keeps the system's entropy."""
+    if a is None:
+        caller = sys._getframe().f_back
+        while caller and caller.f_globals.get("__name__") in _FORWARDING_MODULES:
+            caller = caller.f_back
+        is_user_call = caller and is_user_module(caller.f_globals.get("__name__"))
+        if is_user_call and (streams := get_streams()) is not None:
+            a = streams.draw_entropy(256, "random")
+    _original_seed(self, a, version)
