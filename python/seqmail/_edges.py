@@ -123,9 +123,11 @@ def _convert_whole_floats(nodes: NDArray[Any]) -> NDArray[Any]:
 
 
 def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column | None) -> Edges:
-    if isinstance(table, Mapping) and isinstance(table, Set):
+    if isinstance(table, Mapping) and isinstance(table, Set) and callable(table):
         # A NetworkX edge view maps each edge to its attributes. Its call omits a multigraph's keys.
-        table = list(table() if callable(table) else table)
+        rows = list(table(data="weight" if weight is None else weight))
+        weights = convert_attribute_weights([row[2] for row in rows], weight)
+        return _convert_table([row[:2] for row in rows], columns, None)._replace(weights=weights)
     if (
         isinstance(table, Mapping)
         and columns is None

@@ -83,8 +83,8 @@ def test_pandas_tables(tmp_path: Path, seed: int, ids: list[Any]) -> None:
             check_load(path, pairs, must_load=False, has_text_header=False)
             table.set_axis(range(table.shape[1]), axis=1).to_csv(path, **dialect, **index)
             check_load(path, pairs, must_load=False, has_numeric_header=True)
-            # `test_pandas_header_between_spaces_is_not_an_edge` has that header.
-            if not path.read_bytes().startswith(b"0 1\n"):
+            # With the key 0 or 1, that header has the bytes of an ordinary first edge.
+            if not (path.read_bytes().startswith(b"0 1\n") and pairs.isin([0, 1]).any(axis=None)):
                 check_load(path, pairs, must_load=False)
 
 

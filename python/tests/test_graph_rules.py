@@ -125,14 +125,41 @@ def test_ambiguous_edge_list_is_refused(
         load_text(tmp_path, text, **options)
 
 
-@pytest.mark.xfail(strict=True, reason="NetworkX writes the same bytes for a first edge 0 to 1")
-def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path) -> None:
-    try:
-        topology = load_text(tmp_path, pd.DataFrame(EDGES).to_csv(sep=" ", index=False))
-    except ValueError as error:
-        assert "has_numeric_header" in str(error)
-    else:
-        assert list_edges(topology) == EDGES
+@pytest.mark.parametrize(
+    "edges",
+    [
+        EDGES,
+        [(720575940600000001, 720575940600000002)],
+        list(nx.complete_graph(range(1, 8)).edges),
+    ],
+    ids=["other keys", "64-bit ids", "keys from 1"],
+)
+def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path, edges: list[Any]) -> None:
+    text = pd.DataFrame(edges).to_csv(sep=" ", index=False)
+    with pytest.raises(ValueError, match="has_numeric_header"):
+        load_text(tmp_path, text)
+    assert list_edges(load_text(tmp_path, text, has_numeric_header=True)) == edges
+    assert list_edges(load_text(tmp_path, text, has_numeric_header=False)) == [(0, 1), *edges]
+
+
+@pytest.mark.parametrize(
+    "graph",
+    [
+        *map(nx.path_graph, (2, 3, 50)),
+        *(nx.cycle_graph(9), nx.star_graph(5), nx.balanced_tree(2, 3)),
+        *(nx.karate_club_graph(), nx.Graph([(0, 1), (2, 3), (4, 5)])),
+        nx.DiGraph([(0, 1), (1, 2), (2, 3), (3, 1)]),
+    ],
+)
+def test_first_edge_from_0_to_1_has_the_bytes_of_a_pandas_header(
+    tmp_path: Path, graph: Any
+) -> None:
+    edges = list(graph.edges)
+    nx.write_edgelist(graph, tmp_path / "networkx.txt", data=False)
+    np.savetxt(tmp_path / "numpy.txt", edges, fmt="%d")
+    pd.DataFrame(edges[1:], columns=[0, 1]).to_csv(tmp_path / "pandas.txt", sep=" ", index=False)
+    assert len({path.read_bytes() for path in tmp_path.iterdir()}) == 1
+    assert list_edges(Topology.load(tmp_path / "networkx.txt")) == sorted(edges)
 
 
 def test_small_matrix_and_repeated_index_have_the_bytes_of_an_edge_list(tmp_path: Path) -> None:
@@ -158,6 +185,15 @@ def test_networkx_edge_view_is_a_table() -> None:
     for graph in (nx.DiGraph(EDGES), nx.MultiDiGraph(EDGES)):
         for view in (graph.edges, graph.edges(), graph.in_edges):
             assert list_edges(Topology(view)) == EDGES
+
+
+@pytest.mark.parametrize("graph_type", [nx.DiGraph, nx.MultiDiGraph])
+@pytest.mark.parametrize("weight", [None, "size"])
+def test_networkx_edge_view_keeps_its_weights(graph_type: Any, weight: str | None) -> None:
+    graph = graph_type()
+    graph.add_weighted_edges_from(WEIGHTED_EDGES, weight or "weight")
+    for view in (graph.edges, graph.in_edges):
+        assert list_edges(Topology(view, weight=weight)) == WEIGHTED_EDGES
 
 
 @pytest.mark.parametrize(

@@ -9,6 +9,7 @@
 pub(super) struct FirstEdge {
     edge: Option<[u64; 2]>,
     other_count: u64,
+    min_other_key: Option<u64>,
     max_other_key: u64,
     /// The index of its first repetition among the others.
     repetition_index: Option<u64>,
@@ -22,6 +23,7 @@ impl FirstEdge {
             self.repetition_index.get_or_insert(self.other_count);
         }
         self.other_count += 1;
+        self.min_other_key = Some(self.min_other_key.unwrap_or(u64::MAX).min(edge[0]).min(edge[1]));
         self.max_other_key = self.max_other_key.max(edge[0]).max(edge[1]);
     }
 
@@ -29,7 +31,7 @@ impl FirstEdge {
     pub fn find_header(&self, text: &[u8], fields: &[String]) -> Option<&'static str> {
         let [key_count, edge_count] = self.edge?;
         // `0 1` is the first line of most files from NetworkX and `numpy.savetxt`.
-        let is_from_pandas = text != b"0 1"
+        let is_from_pandas = (text != b"0 1" || !self.is_numbered_from_zero())
             && fields.iter().enumerate().all(|(index, field)| *field == index.to_string());
         let has_counts =
             edge_count == self.other_count && edge_count > 1 && self.max_other_key <= key_count;
@@ -44,6 +46,17 @@ impl FirstEdge {
             _ if is_from_pandas => Some("the header that pandas writes for unnamed columns"),
             None if has_counts => Some("the numbers of keys and edges"),
             _ => None,
+        }
+    }
+
+    /// Whether the other edges fit a graph that has the edge from 0 to 1.
+    fn is_numbered_from_zero(&self) -> bool {
+        match self.min_other_key {
+            None | Some(0) => true,
+            // Key 0 is a leaf, which is usual in a path or a tree, and not in a dense graph.
+            Some(1) => self.other_count / 2 <= self.max_other_key,
+            // The edge is isolated, which is usual only in a list of disjoint pairs.
+            Some(min_key) => (min_key, self.max_other_key) == (2, 2 * self.other_count + 1),
         }
     }
 }
