@@ -92,6 +92,9 @@ def simplify_object(value: Any) -> Any:
         fields = _reduce_to_fields(value)
     else:
         fields = _get_attributes(value)
+    if is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
+        # A CSR matrix has the attributes of its transpose in CSC.
+        fields = {"format": value.format} | fields
     return fields if isinstance(fields, TaggedText) else Instance(type(value).__qualname__, fields)
 
 

@@ -7,6 +7,7 @@ from typing import Any
 
 import pandas as pd
 import pytest
+import scipy.sparse
 
 from seqmail._render import render_value
 
@@ -95,3 +96,12 @@ def test_every_level_of_a_deep_list_is_reachable() -> None:
             for token in tokens:
                 node = node[int(token) if isinstance(node, list) else token]
     assert indices == list(reversed(range(1000)))
+
+
+@pytest.mark.parametrize("matrix_type", [scipy.sparse.csr_array, scipy.sparse.csr_matrix])
+def test_sparse_matrix_differs_from_its_transpose(matrix_type: Any) -> None:
+    matrix = matrix_type([[0, 1], [0, 0]])
+    rendered, transposed = (json.loads(render_value(value)) for value in (matrix, matrix.T))
+    assert (rendered["format"], transposed["format"]) == ("csr", "csc")
+    restored = matrix_type((rendered["data"], rendered["indices"], rendered["indptr"]))
+    assert restored.toarray().tolist() == [[0, 1], [0, 0]]

@@ -2,14 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use ciborium::Value as Cbor;
 use serde::Serialize;
-use serde_json::{Number, Value};
+use serde_content::{Data, Number, Serializer, Value as Content};
+use serde_json::Value;
 
 use crate::CodecError;
 
 /// The only key of an object that stands for a float that is not finite.
 const FLOAT_KEY: &str = "$float";
+
+/// The only key of an object that stands for a `Some` whose content alone would read as another value.
+const SOME_KEY: &str = "$some";
 
 /// The keys of an object that stands for an array or a scalar with a declared element type.
 const DTYPE_KEY: &str = "$dtype";
@@ -38,7 +41,7 @@ pub(crate) fn parse_typed_array(value: &Value) -> Option<TypedArray<'_>> {
 
 /// A map key that is not a string becomes its JSON text, and an integer beyond 64 bits a string.
 pub(crate) fn render_value(value: &impl Serialize) -> Result<Value, CodecError> {
-    (Cbor::serialized(value).map(convert_value))
+    (Serializer::new().serialize(value).map(convert_value))
         .map_err(|error| CodecError::new(format!("cannot render the state: {error}")))
 }
 
@@ -93,17 +96,21 @@ fn convert_large_integer(digits: String) -> Value {
 }
 
 /// A key whose name is taken gets an underscore. String keys have precedence.
-fn convert_map(entries: Vec<(Cbor, Cbor)>) -> Value {
-    let reserved_keys = [FLOAT_KEY, DTYPE_KEY, TEXT_KEY, CLASS_KEY];
-    let string_keys = entries.iter().filter_map(|(key, _)| key.as_text());
+fn convert_map(entries: Vec<(Content<'_>, Content<'_>)>) -> Value {
+    let reserved_keys = [FLOAT_KEY, SOME_KEY, DTYPE_KEY, TEXT_KEY, CLASS_KEY];
+    let entries: Vec<_> =
+        entries.into_iter().map(|(key, value)| (convert_value(key), value)).collect();
+    let string_keys = entries.iter().filter_map(|(key, _)| key.as_str());
     let mut names = string_keys.chain(reserved_keys).map(str::to_owned).collect();
     let mut fields = serde_json::Map::new();
     for (key, value) in entries {
         let name = match key {
-            Cbor::Text(text) if !reserved_keys.contains(&&*text) && !fields.contains_key(&text) => {
+            Value::String(text)
+                if !reserved_keys.contains(&&*text) && !fields.contains_key(&text) =>
+            {
                 text
             }
-            _ => match convert_to_plain_json(convert_value(key)) {
+            _ => match convert_to_plain_json(key) {
                 Value::String(text) => claim_name(text, &mut names),
                 other => claim_name(other.to_string(), &mut names),
             },
@@ -113,29 +120,53 @@ fn convert_map(entries: Vec<(Cbor, Cbor)>) -> Value {
     fields.into()
 }
 
-fn convert_value(value: Cbor) -> Value {
+fn convert_value(value: Content<'_>) -> Value {
     match value {
-        Cbor::Bool(flag) => flag.into(),
-        Cbor::Text(text) => text.into(),
-        Cbor::Bytes(bytes) => bytes.into(),
-        Cbor::Integer(integer) => {
-            let integer = i128::from(integer);
-            Number::from_i128(integer)
-                .map_or_else(|| convert_large_integer(integer.to_string()), Value::Number)
+        Content::Unit | Content::Option(None) => Value::Null,
+        Content::Option(Some(content)) => match convert_value(*content) {
+            inner if inner.is_null() || inner.get(SOME_KEY).is_some() => {
+                Value::from_iter([(SOME_KEY, inner)])
+            }
+            inner => inner,
+        },
+        Content::Bool(flag) => flag.into(),
+        Content::Number(number) => convert_number(number),
+        Content::Char(character) => character.to_string().into(),
+        Content::String(text) => text.into(),
+        Content::Bytes(bytes) => bytes.into_owned().into(),
+        Content::Seq(elements) | Content::Tuple(elements) => {
+            elements.into_iter().map(convert_value).collect()
         }
-        Cbor::Float(float) if float.is_finite() => float.into(),
-        Cbor::Float(float) => {
+        Content::Map(entries) => convert_map(entries),
+        Content::Struct(content) => convert_data(content.data),
+        Content::Enum(content) => match content.data {
+            Data::Unit => content.variant.into(),
+            data => Value::from_iter([(content.variant, convert_data(data))]),
+        },
+    }
+}
+
+fn convert_data(data: Data<'_>) -> Value {
+    match data {
+        Data::Unit => Value::Null,
+        Data::NewType { value } => convert_value(value),
+        Data::Tuple { values } => convert_value(Content::Tuple(values)),
+        Data::Struct { fields } => convert_map(
+            fields.into_iter().map(|(name, field)| (Content::String(name), field)).collect(),
+        ),
+    }
+}
+
+fn convert_number(number: Number) -> Value {
+    match number {
+        Number::F32(float) => convert_number(Number::F64(float.into())),
+        Number::F64(float) if !float.is_finite() => {
             serde_json::json!({FLOAT_KEY: float.to_string().replace("inf", "Infinity")})
         }
-        Cbor::Array(elements) => elements.into_iter().map(convert_value).collect(),
-        Cbor::Map(entries) => convert_map(entries),
-        // Integers beyond 64 bits are tagged byte strings.
-        Cbor::Tag(_, ref content) => {
-            (value.deserialized::<i128>().map(|integer| integer.to_string()))
-                .or_else(|_| value.deserialized::<u128>().map(|integer| integer.to_string()))
-                .map_or_else(|_| convert_value((**content).clone()), convert_large_integer)
-        }
-        _ => Value::Null,
+        // Only an integer beyond 64 bits has JSON text and no `Value`.
+        _ => serde_json::to_value(number).unwrap_or_else(|_| {
+            convert_large_integer(serde_json::to_string(&number).expect("an integer has digits"))
+        }),
     }
 }
 
@@ -144,10 +175,25 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "known issue")]
     fn nested_options_are_rendered_differently() {
-        let [outer, inner] = [None, Some(None::<u8>)].map(|value| render_value(&value));
-        assert_ne!(outer, inner, "known issue: both are null");
+        let values = [None, Some(None), Some(Some(None)), Some(Some(Some(1)))];
+        let expected = serde_json::json!([null, {"$some": null}, {"$some": {"$some": null}}, 1]);
+        assert_eq!(render_value(&values), Ok(expected));
+        assert_eq!(render_value(&Some(())), Ok(serde_json::json!({"$some": null})));
+    }
+
+    #[test]
+    fn ordinary_values_have_the_form_of_serde_json() {
+        #[derive(Serialize)]
+        enum Shape {
+            Empty,
+            Circle(f32),
+            Line(u8, i128),
+            Label { letter: Option<char> },
+        }
+        let label = Shape::Label { letter: Some('a') };
+        let value = ([Shape::Empty, Shape::Circle(0.5), Shape::Line(1, -2), label], 0..3, ());
+        assert_eq!(render_value(&value).unwrap(), serde_json::to_value(&value).unwrap());
     }
 
     #[test]
