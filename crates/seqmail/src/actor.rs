@@ -31,8 +31,8 @@ pub trait Actor: State + Send + Sized + 'static {
 
     /// Whether every saved state is loaded again before it commits, so that a state that could not
     /// be recovered fails its turn instead. The first save of a new actor always is. The check
-    /// does not copy a large [`TrackedBuffer`](crate::TrackedBuffer), which reads as zeros.
-    const SHOULD_VERIFY_EVERY_SAVE: bool = Self::HAS_FALLIBLE_ROUND_TRIP;
+    /// copies large [`TrackedBuffer`](crate::TrackedBuffer)s only if the load reads their elements.
+    const SHOULD_VERIFY_EVERY_SAVE: bool = true;
 
     /// The most turns that one call of a batch handler gets: [`Actor::handle_message_turns`],
     /// [`Actor::handle_timer_turns`] or [`StepActor::handle_step_turns`](crate::StepActor::handle_step_turns).

@@ -27,10 +27,6 @@ pub trait Payload {
 /// commit records the bytes that changed, so a layout with fixed offsets is the cheapest. Keep
 /// large arrays in a [`TrackedBuffer`](crate::TrackedBuffer), which is not copied or compared.
 pub trait State: Sized {
-    /// Whether the value decides if a saved state loads again. It does for `serde` types: an
-    /// untagged enum in a list fails to load only once the list has an element.
-    const HAS_FALLIBLE_ROUND_TRIP: bool = false;
-
     /// Appends the whole state to `buffer`.
     fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError>;
 
@@ -89,8 +85,6 @@ impl<T: Serialize + DeserializeOwned> Payload for T {
 }
 
 impl<T: Serialize + DeserializeOwned> State for T {
-    const HAS_FALLIBLE_ROUND_TRIP: bool = true;
-
     #[inline]
     fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
         append_value(self, buffer)

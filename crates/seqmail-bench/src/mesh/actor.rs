@@ -64,6 +64,8 @@ impl<const IS_GRAPH_PLACED: bool> Actor for VoterActor<IS_GRAPH_PLACED> {
     const GROUP: u16 = if IS_GRAPH_PLACED { 2 } else { 1 };
     const NAME: Option<&str> = Some(if IS_GRAPH_PLACED { "PlacedVoter" } else { "Voter" });
     const PLACEMENT: Placement = if IS_GRAPH_PLACED { Placement::Graph } else { Placement::Hash };
+    // Its fixed layout loads for any values.
+    const SHOULD_VERIFY_EVERY_SAVE: bool = false;
     type Message = [u8];
 
     fn create(key: u64) -> Self {

@@ -1,6 +1,5 @@
 //! An array whose save costs what changed.
 
-use std::borrow::Cow;
 use std::fmt;
 use std::ops::{Bound, Deref, Index, IndexMut, Range, RangeBounds};
 use std::sync::{Mutex, PoisonError};
@@ -12,6 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::collector::{self, Tracking};
 use super::dirty_ranges::DirtyRanges;
+use super::elements::Elements;
 use super::source;
 use crate::CodecError;
 
@@ -35,8 +35,7 @@ pub(super) const MIN_TRACKED_BYTES: usize = 1024;
 /// assert_eq!(weights.iter().sum::<f32>(), 4.5);
 /// ```
 pub struct TrackedBuffer<T: Pod = u8> {
-    /// Borrowed only while a save is verified.
-    elements: Cow<'static, [T]>,
+    elements: Elements<T>,
     /// A save resets it through a shared reference. Writes have `&mut self`, and do not lock.
     tracking: Mutex<Tracking>,
 }
@@ -44,6 +43,17 @@ pub struct TrackedBuffer<T: Pod = u8> {
 impl<T: Pod> TrackedBuffer<T> {
     pub fn new() -> Self {
         Vec::new().into()
+    }
+
+    /// Unlike a read of the elements, it does not make the verification of a save copy them.
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.elements.get_count()
+    }
+
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
     }
 
     /// Returns the elements in `range`, which then count as changed.
@@ -62,7 +72,7 @@ impl<T: Pod> TrackedBuffer<T> {
             Bound::Unbounded => 0,
         };
         self.mark_changed(start..start + length);
-        &mut self.elements.to_mut()[start..start + length]
+        &mut self.elements[start..start + length]
     }
 
     /// Replaces the content with `elements`. Only the ranges that differ count as changed.
@@ -80,7 +90,7 @@ impl<T: Pod> TrackedBuffer<T> {
     /// If `elements` do not fit.
     #[inline]
     pub fn assign_range(&mut self, start: usize, elements: &[T]) {
-        let old = &mut self.elements.to_mut()[start..start + elements.len()];
+        let old = &mut self.elements[start..start + elements.len()];
         let (old, new) = (bytemuck::cast_slice_mut(old), bytemuck::cast_slice(elements));
         let tracking = self.tracking.get_mut().unwrap_or_else(PoisonError::into_inner);
         if tracking.origin.is_some() {
@@ -96,18 +106,18 @@ impl<T: Pod> TrackedBuffer<T> {
 
     pub fn extend_from_slice(&mut self, elements: &[T]) {
         self.mark_changed(self.len()..self.len() + elements.len());
-        self.elements.to_mut().extend_from_slice(elements);
+        self.elements.extend_from_slice(elements);
     }
 
     /// Truncates the buffer to `length`, or extends it with copies of `value`.
     pub fn resize(&mut self, length: usize, value: T) {
         let old_length = self.len();
-        self.elements.to_mut().resize(length, value);
+        self.elements.resize(length, value);
         self.mark_changed(old_length.min(length)..length);
     }
 
     pub fn truncate(&mut self, length: usize) {
-        self.elements.to_mut().truncate(length);
+        self.elements.truncate(length);
     }
 
     /// Appends the buffer to `output`, for a hand-written [`State::save`](crate::State::save).
@@ -165,13 +175,13 @@ impl<T: Pod> TrackedBuffer<T> {
 impl<T: Pod> From<Vec<T>> for TrackedBuffer<T> {
     fn from(elements: Vec<T>) -> Self {
         const { assert!(size_of::<T>() > 0, "the elements of a TrackedBuffer must have a size") };
-        Self { elements: elements.into(), tracking: Mutex::default() }
+        Self { elements: Elements::Present(elements), tracking: Mutex::default() }
     }
 }
 
 impl<T: Pod> From<TrackedBuffer<T>> for Vec<T> {
-    fn from(buffer: TrackedBuffer<T>) -> Self {
-        buffer.elements.into_owned()
+    fn from(mut buffer: TrackedBuffer<T>) -> Self {
+        std::mem::take(&mut buffer.elements)
     }
 }
 

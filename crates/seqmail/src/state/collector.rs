@@ -50,6 +50,8 @@ pub(super) struct Collector {
     /// Indexes of `entries`, by ascending offset.
     order: Vec<usize>,
     encoding: Vec<u8>,
+    /// Whether it copies every buffer whole, and leaves its `Tracking` unchanged.
+    is_copying: bool,
 }
 
 struct Entry {
@@ -67,7 +69,10 @@ pub(super) fn is_saving() -> bool {
 
 /// Adds a buffer to the save in progress, and returns its index.
 pub(super) fn register_buffer(bytes: &[u8], tracking: &mut Tracking) -> usize {
-    COLLECTOR.with(|collector| collector.add_buffer(bytes, tracking))
+    COLLECTOR.with(|collector| match collector.is_copying {
+        true => collector.add_buffer(bytes, &mut Tracking::default()),
+        false => collector.add_buffer(bytes, tracking),
+    })
 }
 
 impl Collector {
@@ -104,6 +109,12 @@ impl Collector {
             .map_err(|error| format!("the state was not saved: {error}"))
     }
 
+    /// Like `collect`, with all contents, and without any effect on the next save.
+    pub fn copy_state(state: &impl State, encoding: &mut Vec<u8>) -> Result<Self, String> {
+        let mut collector = Self { is_copying: true, ..Self::default() };
+        collector.collect(state, None, encoding).map(|()| collector)
+    }
+
     /// Gives each new buffer the smallest gap that fits, or else the end. Returns false if the
     /// result has too much unused space.
     #[inline]
@@ -134,7 +145,7 @@ impl Collector {
 
     pub fn get_contents(&self) -> Vec<Content<'_>> {
         let get_content = |entry: &Entry| match entry.is_retained {
-            true => Content::Zeros(entry.region.length),
+            true => Content::Omitted(entry.region.length),
             false => Content::Bytes(&self.bytes[self.changes[entry.changes.start].1.clone()]),
         };
         self.entries.iter().map(get_content).collect()

@@ -6,6 +6,7 @@
 mod buffer;
 mod collector;
 mod dirty_ranges;
+mod elements;
 mod layout;
 mod source;
 
@@ -61,7 +62,7 @@ impl StateSaver {
                 ));
             }
             if should_verify_every_save || (is_first_save && collector.has_all_contents()) {
-                verify_encoding::<S>(output, collector)?;
+                verify_encoding(state, output, collector)?;
             }
             self.layout = collector.write_state(output);
             Ok(if self.layout.is_some() { SaveFormat::Patches } else { SaveFormat::Whole })
@@ -69,18 +70,28 @@ impl StateSaver {
     }
 }
 
-fn verify_encoding<S: State>(encoding: &[u8], collector: &Collector) -> Result<(), String> {
-    let Err(error) = source::load_with_buffers::<S>(encoding, None, &collector.get_contents())
-    else {
+/// `collector` has only the changes of large buffers, which suffices unless the load reads them.
+fn verify_encoding<S: State>(
+    state: &S,
+    encoding: &[u8],
+    collector: &Collector,
+) -> Result<(), String> {
+    let load_encoding = |encoding: &[u8], collector: &Collector| {
+        let loaded = source::load_with_buffers::<S>(encoding, None, &collector.get_contents());
+        loaded.map(drop).map_err(|error| {
+            format!("the state was not saved, because it would not load again: {error}")
+        })
+    };
+    if collector.has_all_contents() {
+        return load_encoding(encoding, collector);
+    } else if elements::run_until_omitted_access(|| load_encoding(encoding, collector))
+        == Some(Ok(()))
+    {
         return Ok(());
-    };
-    let hint = if collector.has_all_contents() {
-        ""
-    } else {
-        " (in this check a large TrackedBuffer reads as zeros; if loading depends on its elements, \
-         set SHOULD_VERIFY_EVERY_SAVE to false)"
-    };
-    Err(format!("the state was not saved, because it would not load again: {error}{hint}"))
+    }
+    let mut encoding = Vec::new();
+    let collector = Collector::copy_state(state, &mut encoding)?;
+    load_encoding(&encoding, &collector)
 }
 
 #[cfg(test)]

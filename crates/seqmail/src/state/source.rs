@@ -1,13 +1,10 @@
 //! Supplies the elements of large buffers while the runtime loads a state.
 
-use std::borrow::Cow;
-use std::sync::LazyLock;
-
 use bytemuck::Pod;
 use scoped_tls_hkt::scoped_thread_local;
-use seqmail_core::config::MAX_STATE_BYTES;
 
 use super::collector::Origin;
+use super::elements::Elements;
 use super::layout::LayoutId;
 use crate::{CodecError, State};
 
@@ -15,7 +12,7 @@ use crate::{CodecError, State};
 pub(super) enum Content<'a> {
     Bytes(&'a [u8]),
     /// Stands in for this many bytes while a save is verified, at no cost for their number.
-    Zeros(usize),
+    Omitted(usize),
 }
 
 #[derive(Clone, Copy)]
@@ -43,14 +40,14 @@ pub(super) fn is_loading() -> bool {
 /// Returns the elements of the buffer `index` of the state that is being loaded.
 pub(super) fn load_buffer<T: Pod>(
     index: usize,
-) -> Result<(Cow<'static, [T]>, Option<Origin>), CodecError> {
+) -> Result<(Elements<T>, Option<Origin>), CodecError> {
     if !is_loading() {
         return Err(CodecError::new(format!("buffer {index} is read outside its actor's load")));
     }
     SOURCE.with(|source| {
         let elements = match source.contents.get(index) {
-            Some(Content::Bytes(bytes)) => copy_elements(bytes)?.into(),
-            Some(Content::Zeros(length)) => get_zeros(count_elements::<T>(*length)?),
+            Some(Content::Bytes(bytes)) => Elements::Present(copy_elements(bytes)?),
+            Some(Content::Omitted(length)) => Elements::Omitted(count_elements::<T>(*length)?),
             None => return Err(CodecError::new(format!("the state has no buffer {index}"))),
         };
         Ok((elements, source.layout.map(|layout| Origin { layout, index })))
@@ -68,11 +65,4 @@ fn count_elements<T>(byte_count: usize) -> Result<usize, CodecError> {
         .ok_or_else(|| {
             CodecError::new(format!("{byte_count} bytes are not elements of {element_bytes} bytes"))
         })
-}
-
-fn get_zeros<T: Pod>(count: usize) -> Cow<'static, [T]> {
-    /// Never written, so it occupies address space and no memory.
-    static ZEROS: LazyLock<Vec<u8>> = LazyLock::new(|| vec![0; MAX_STATE_BYTES]);
-    let aligned = bytemuck::pod_align_to::<u8, T>(&ZEROS).1;
-    aligned.get(..count).map_or_else(|| bytemuck::zeroed_vec(count).into(), Cow::Borrowed)
 }

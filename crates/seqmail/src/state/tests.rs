@@ -8,7 +8,7 @@ use seqmail_core::format::patch::apply_patches;
 use serde::{Deserialize, Serialize};
 
 use super::*;
-use crate::Payload;
+use crate::{Actor, ActorId, Context, Payload};
 
 /// An actor, and the saved form that a node would hold for it.
 #[derive(Default)]
@@ -27,8 +27,7 @@ impl<S: State + PartialEq> Host<S> {
     #[track_caller]
     fn save_and_check(&mut self) -> usize {
         let mut output = Vec::new();
-        let should_verify = S::HAS_FALLIBLE_ROUND_TRIP;
-        match self.saver.save_state(&self.actor, should_verify, &mut output).unwrap() {
+        match self.saver.save_state(&self.actor, true, &mut output).unwrap() {
             SaveFormat::Whole => self.saved.clone_from(&output),
             SaveFormat::Patches => {
                 apply_patches(&mut self.saved, &mut Reader::new(&output)).unwrap()
@@ -218,8 +217,8 @@ fn hand_written_state_can_depend_on_its_elements() {
     (host.actor.bytes[500], host.actor.checksum) = (3, 3);
     assert!(host.save_and_check() < 32);
 
-    let error = host.saver.save_state(&host.actor, true, &mut Vec::new()).unwrap_err();
-    assert!(error.contains("set SHOULD_VERIFY_EVERY_SAVE to false"), "{error}");
+    (host.actor.bytes[600], host.actor.checksum) = (3, 1);
+    assert!(host.save_and_check() < 32);
 
     let mut standalone = Vec::new();
     host.actor.save(&mut standalone).unwrap();
@@ -227,16 +226,52 @@ fn hand_written_state_can_depend_on_its_elements() {
     assert!(ByHand::load(&standalone[..100]).is_err());
 }
 
-/// A known issue, so this is expected to fail.
+impl Actor for ByHand {
+    const GROUP: u16 = 1;
+    type Message = [u8];
+
+    fn create(length: u64) -> Self {
+        Self { checksum: 0, bytes: vec![0; length as usize].into() }
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, _: &[u8]) {}
+}
+
 #[test]
-#[should_panic(expected = "a state that cannot load was saved")]
 fn later_save_of_a_hand_written_state_that_cannot_load_is_refused() {
-    let mut host = Host::new(ByHand { checksum: 1, bytes: vec![1].into() });
-    host.save_and_check();
-    host.actor.checksum = 2;
-    let should_verify = ByHand::HAS_FALLIBLE_ROUND_TRIP;
-    let result = host.saver.save_state(&host.actor, should_verify, &mut Vec::new());
-    assert!(result.is_err(), "a state that cannot load was saved");
+    for length in [1, 100_000] {
+        let mut host = Host::new(ByHand::create(length));
+        host.save_and_check();
+        host.actor.bytes[0] = 2;
+        let should_verify = ByHand::SHOULD_VERIFY_EVERY_SAVE;
+        let error = host.saver.save_state(&host.actor, should_verify, &mut Vec::new()).unwrap_err();
+        assert!(error.ends_with("would not load again: checksum"), "{error}");
+    }
+}
+
+/// Its load reads only the length of its buffer.
+struct SaveCounter(TrackedBuffer, std::cell::Cell<u32>);
+
+impl State for SaveCounter {
+    fn save(&self, buffer: &mut Vec<u8>) -> Result<(), CodecError> {
+        self.1.set(self.1.get() + 1);
+        self.0.write_to(buffer);
+        Ok(())
+    }
+
+    fn load(mut input: &[u8]) -> Result<Self, CodecError> {
+        let bytes = TrackedBuffer::read_from(&mut input)?;
+        (bytes.len() == 5000).then(|| Self(bytes, 0.into())).ok_or(CodecError::new("length"))
+    }
+}
+
+#[test]
+fn verification_does_not_copy_buffers_whose_elements_the_load_ignores() {
+    let (state, mut saver) = (SaveCounter(vec![1; 5000].into(), 0.into()), StateSaver::default());
+    for _ in 0..3 {
+        saver.save_state(&state, true, &mut Vec::new()).unwrap();
+    }
+    assert_eq!(state.1.get(), 3);
 }
 
 #[test]
