@@ -48,8 +48,15 @@ class Vertex(Account):
 
 
 @app.actor(3, message=bytes)
-class ByteSink(Account):
-    pass
+class ByteSink:
+    def __init__(self, key: int) -> None:
+        self.lengths: list[int] = []
+
+    def handle(self, context: Context, sender: Address, message: bytes) -> None:
+        self.lengths.append(len(message))
+
+    def handle_request(self, context: Context, reply_to: ReplyTo, data: bytes) -> None:
+        context.reply(reply_to, [*self.lengths, len(data)])
 
 
 @pytest.fixture(scope="module")
@@ -237,9 +244,12 @@ def test_calls_time_out_if_no_node_answers(tmp_path: Path) -> None:
                 call()
 
 
-@pytest.mark.xfail(strict=True, raises=seqmail.RefusedError, reason="a header byte counts too")
 def test_bytes_message_of_16_mib_is_accepted(client: Client) -> None:
-    client.send(Address(ByteSink, 0), bytes(16 << 20))
+    address, data = Address(ByteSink, 0), bytes(16 << 20)
+    client.send(address, data)
+    assert client.request(address, data) == [len(data)] * 2
+    with pytest.raises(seqmail.RefusedError, match="the limit is"):
+        client.send(address, data + bytes(1024))
 
 
 def test_suspended_actor_is_listed_in_a_stopped_cluster(tmp_path: Path) -> None:

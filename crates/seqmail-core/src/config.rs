@@ -7,8 +7,8 @@ use serde::Serialize;
 use crate::consensus;
 use crate::id::{Incarnation, NodeId};
 
-/// The largest message payload.
-pub const MAX_MESSAGE_BYTES: usize = 16 << 20;
+/// The largest message payload: 16 MiB of data, and the headers that its encoding adds.
+pub const MAX_MESSAGE_BYTES: usize = (16 << 20) + 1024;
 /// The most that one turn can send, by payload and recipient list.
 pub const MAX_TURN_SEND_BYTES: usize = 64 << 20;
 /// A pair with no more pending messages than this is never paused.

@@ -4,7 +4,7 @@ use seqmail::testing::{TestCluster, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, SendError, TrackedBuffer};
 use serde::{Deserialize, Serialize};
 
-const MAX_MESSAGE_BYTES: usize = 16 << 20;
+const MAX_MESSAGE_BYTES: usize = (16 << 20) + 1024;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Model {
