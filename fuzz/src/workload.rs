@@ -97,6 +97,7 @@ pub fn start_operations(client: &mut ClientCore, tick: u64, node_address: &str) 
                 node_id: NodeId(1),
                 is_draining,
                 min_machine_count: 0,
+                sequence: tick,
             });
         }
     }

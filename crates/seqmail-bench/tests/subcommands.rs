@@ -278,6 +278,17 @@ fn status_names_a_suspended_actor_and_resume_runs_it() {
 }
 
 #[test]
+fn resume_all_fails_while_a_shard_does_not_answer() {
+    let (mut cluster, shell) = (TestCluster::start(App::new("idle", 1)), Shell::new());
+    cluster.file.save_new(&shell.get_path("cluster.toml")).unwrap();
+    assert_eq!(shell.expect_success("resume --all"), "No actor is suspended.\n");
+    // A restarted node alone runs no shard.
+    cluster.stop_all();
+    cluster.start_node(0);
+    shell.expect_error("resume --all --timeout 5", "actors may still be suspended");
+}
+
+#[test]
 fn watch_and_dashboard_keep_reporting_after_a_node_stops() {
     let mut cluster = TestCluster::start(App::new("idle", 1));
     let mut shell = Shell::new();

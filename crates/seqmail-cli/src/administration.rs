@@ -120,20 +120,29 @@ impl ResumeArguments {
         ensure!(status.table.is_some(), NO_TABLE_ERROR);
         let app = select_app(app, &status);
         let suspended = list_suspended_actors(&status);
-        if let Some(actor) = listed.iter().find(|actor| !suspended.contains(actor)) {
-            let actor = app.format_address(*actor);
-            anyhow::bail!("no reachable node reports actor {actor} as suspended");
+        // The poll may have missed the actor's node.
+        for &actor in listed.iter().filter(|actor| !suspended.contains(actor)) {
+            let mut faults = client.inspect(actor)?.into_iter().flat_map(|found| found.faults);
+            let is_suspended = faults.any(|fault| matches!(fault, ActorFault::Suspended { .. }));
+            ensure!(is_suspended, "actor {} is not suspended", app.format_address(actor));
         }
-        let actors = if self.all { suspended } else { listed };
-        if actors.is_empty() {
-            return write_output("No reachable node has a suspended actor.\n");
-        }
-        for actor in actors {
+        let mut resumed = BTreeSet::new();
+        let mut resume_actor = |actor| {
+            if !resumed.insert(actor) {
+                return Ok(());
+            }
             let name = app.format_address(actor);
             client.resume(actor).with_context(|| format!("cannot resume actor {name}"))?;
-            write_output(format_args!("Resumed actor {name}.\n"))?;
+            write_output(format_args!("Resumed actor {name}.\n"))
+        };
+        if !self.all {
+            return listed.into_iter().try_for_each(resume_actor);
         }
-        Ok(())
+        // These come first, so that a stopped shard does not keep them suspended.
+        suspended.into_iter().try_for_each(&mut resume_actor)?;
+        let remaining = client.list_suspended_actors().context("actors may still be suspended")?;
+        remaining.into_iter().try_for_each(|(actor, _)| resume_actor(actor))?;
+        if resumed.is_empty() { write_output("No actor is suspended.\n") } else { Ok(()) }
     }
 }
 

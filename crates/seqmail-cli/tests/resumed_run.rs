@@ -239,12 +239,7 @@ fn check_checkpoint_audit(directory: &Path) -> Result<()> {
     fs::write(&path, &bytes)?;
     check_failure(run_audit(&path, &[])?, mismatch)?;
     let cluster = start_nodes(2)?;
-    Client::restore_cluster(
-        cluster.get_cluster_file(),
-        &build_app(),
-        &Checkpoint::open(&path)?,
-        TIMEOUT,
-    )?;
+    check_failure(build_command(&["restore"], Some(&cluster)).arg(&path).output()?, mismatch)?;
     check_failure(build_command(&["audit"], Some(&cluster)).output()?, mismatch)?;
     *bytes.last_mut().expect("the file is not empty") ^= 1;
     fs::write(&path, &bytes)?;

@@ -33,6 +33,8 @@ pub struct DiskImage {
     pub(crate) segments: Vec<Vec<u8>>,
     /// Whether the next recovery may report damage.
     pub(crate) is_corrupted: bool,
+    /// Whether it is from an earlier creation of the cluster.
+    pub(crate) is_leftover: bool,
 }
 
 pub(crate) struct Disk {
@@ -62,6 +64,7 @@ impl DiskImage {
             node_id: NodeId(rng.u64(1..1 << 56) << 8 | node_index as u64),
             segments: Vec::new(),
             is_corrupted: false,
+            is_leftover: false,
         }
     }
 

@@ -2,6 +2,7 @@
 //! copies from any moment of it.
 
 use std::collections::BTreeSet;
+use std::mem;
 use std::time::Duration;
 
 use crate::checker::Violation;
@@ -22,20 +23,52 @@ struct HistorySchedule<'a> {
     disk_copies: Vec<Vec<(usize, DiskImage)>>,
     /// Machines that stay powered off through later events, and so have intact but stale disks.
     absent_machines: BTreeSet<usize>,
+    /// The last disks of an earlier creation with the same cluster file, by node index.
+    leftover_disks: Vec<DiskImage>,
+    /// The current disks of the one absent machine that runs on its leftover disks instead.
+    unmounted_disks: Vec<(usize, DiskImage)>,
 }
 
 /// Adds, retires, replaces and declares machines, with old disks in between. Each event is repaired
-/// before the next.
+/// before the next. In odd seeds, the machines also have the disks of an earlier creation.
 pub fn run_history_seed(seed: u64) -> SeedReport {
     let mut rng = Rng::with_seed(seed.rotate_left(16));
     let mut config = WorldConfig::draw(seed);
     config.node_counts.truncate([2, 2, 3, 3, 3, 5][rng.usize(..6)]);
     config.workload.amplification_probability = 0.0;
     let script = |world: &mut World| {
-        let (disk_copies, absent_machines) = Default::default();
-        HistorySchedule { world, rng, disk_copies, absent_machines }.run()
+        let (disk_copies, absent_machines, unmounted_disks) = Default::default();
+        let leftover_disks = match seed % 2 {
+            1 => run_earlier_creation(world.get_config(), &mut rng)?,
+            _ => Vec::new(),
+        };
+        HistorySchedule {
+            world,
+            rng,
+            disk_copies,
+            absent_machines,
+            leftover_disks,
+            unmounted_disks,
+        }
+        .run()
     };
     SeedReport { seed, ..run_scenario(config, script) }
+}
+
+/// Returns its disks. Their table version can be below or above that of the next creation.
+fn run_earlier_creation(config: &WorldConfig, rng: &mut Rng) -> Result<Vec<DiskImage>, Violation> {
+    let mut world = World::new(WorldConfig { seed: rng.u64(..), ..config.clone() });
+    world.create_cluster()?;
+    for _ in 0..rng.usize(..6) {
+        let fault = Fault::Kill(rng.usize(..world.get_node_count()));
+        world.inject(fault.clone())?;
+        world.lift(&fault)?;
+        world.wait_until_redundant()?;
+    }
+    world.set_load(true);
+    world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
+    let copy_disk = |node| DiskImage { is_leftover: true, ..world.copy_disk(node) };
+    Ok(world.iter_surviving_nodes().map(copy_disk).collect())
 }
 
 impl HistorySchedule<'_> {
@@ -47,6 +80,7 @@ impl HistorySchedule<'_> {
         for _ in 0..self.rng.usize(1..=2) {
             for _ in 0..self.rng.usize(1..=5) {
                 self.copy_disks();
+                self.start_leftover_nodes()?;
                 self.inject_event()?;
                 self.wait_until_repaired()?;
                 // This bounds the backlog, and its reads tell the administrator of added machines.
@@ -56,6 +90,7 @@ impl HistorySchedule<'_> {
             self.restore_old_disks()?;
             self.wait_until_repaired()?;
         }
+        self.stop_leftover_nodes()?;
         self.world.check_convergence()
     }
 
@@ -135,6 +170,34 @@ impl HistorySchedule<'_> {
         self.world.lift(&Fault::PowerLoss(machine))
     }
 
+    /// Sometimes starts a founder on its leftover disks. It then stays absent through later events,
+    /// unless the cluster needs it.
+    fn start_leftover_nodes(&mut self) -> Result<(), Violation> {
+        let mut founders = self.list_running_machines();
+        founders.retain(|machine| self.list_nodes(*machine)[0] < self.leftover_disks.len());
+        if founders.is_empty() || !self.unmounted_disks.is_empty() || self.rng.bool() {
+            return Ok(());
+        }
+        let machine = founders[self.rng.usize(..founders.len())];
+        self.world.inject(Fault::PowerLoss(machine))?;
+        self.unmounted_disks = self.copy_machine(machine);
+        for node in self.list_nodes(machine) {
+            self.world.mount_disk(node, self.leftover_disks[node].clone());
+        }
+        self.absent_machines.insert(machine);
+        self.world.lift(&Fault::PowerLoss(machine))?;
+        self.wait_until_repaired()
+    }
+
+    /// Leaves their machine powered off, with its current disks.
+    fn stop_leftover_nodes(&mut self) -> Result<(), Violation> {
+        let disks = mem::take(&mut self.unmounted_disks);
+        let Some((node, _)) = disks.first() else { return Ok(()) };
+        self.world.inject(Fault::PowerLoss(self.world.get_machine(*node)))?;
+        disks.into_iter().for_each(|(node, disk)| self.world.mount_disk(node, disk));
+        Ok(())
+    }
+
     /// The old disks start first, while the other machines are off or paused.
     fn restore_old_disks(&mut self) -> Result<(), Violation> {
         let machines = self.list_running_machines();
@@ -173,7 +236,8 @@ impl HistorySchedule<'_> {
     }
 
     fn start_absent_machines(&mut self) -> Result<(), Violation> {
-        let mut machines = std::mem::take(&mut self.absent_machines).into_iter();
+        self.stop_leftover_nodes()?;
+        let mut machines = mem::take(&mut self.absent_machines).into_iter();
         machines.try_for_each(|machine| self.world.lift(&Fault::PowerLoss(machine)))
     }
 

@@ -50,6 +50,7 @@ pub(crate) struct NodeProcess {
 struct Run {
     node: Node,
     incarnation: Incarnation,
+    is_leftover: bool,
     /// The simulated time at which the node's monotonic clock was 0.
     origin: Instant,
     max_wall: WallTime,
@@ -95,8 +96,9 @@ impl NodeProcess {
         }
     }
 
+    /// A node of an earlier creation counts as down, as it does for a client.
     pub fn get_node(&self) -> Option<&Node> {
-        self.run.as_ref().map(|run| &run.node)
+        self.run.as_ref().filter(|run| !run.is_leftover).map(|run| &run.node)
     }
 
     /// Starts or crashes the process, unless it is in `state` already.
@@ -218,6 +220,7 @@ impl NodeProcess {
         self.run = Some(Run {
             node,
             incarnation,
+            is_leftover: self.disk.image.is_leftover,
             origin,
             max_wall: now.wall,
             turns: Vec::new(),
@@ -317,6 +320,12 @@ impl Run {
     fn check_table(&mut self, environment: &mut Environment) -> Result<(), Violation> {
         let Some(table) = self.node.get_table() else { return Ok(()) };
         let previous = std::mem::replace(&mut self.checked_table_version, table.version);
+        if self.is_leftover {
+            // Its own log can still apply a change that had committed.
+            let is_foreign = environment.get_creation_id() != Some(table.creation_id);
+            ensure!(is_foreign, Placement, "a node of an earlier creation has the current table");
+            return Ok(());
+        }
         ensure!(
             previous <= table.version,
             Placement,

@@ -409,19 +409,33 @@ fn write_unbalanced_checkpoint(directory: &Path) -> Checkpoint {
 }
 
 #[test]
-fn message_that_a_checkpoint_lacks_fails_the_audit_of_the_restored_cluster() {
-    let directory = TempDir::new().unwrap();
-    let restored = restore(&write_unbalanced_checkpoint(directory.path()), 3);
-    assert!(!restored.connect("auditor").audit().unwrap().is_balanced());
-}
-
-/// A known issue: a restore runs no audit.
-#[test]
-#[should_panic(expected = "the restore has reported no mismatch")]
 fn restore_reports_a_message_that_the_checkpoint_lacks() {
     let directory = TempDir::new().unwrap();
     let (checkpoint, target) =
         (write_unbalanced_checkpoint(directory.path()), start_empty_nodes(3));
-    Client::restore_cluster(&target.file, &target.app, &checkpoint, TIMEOUT)
-        .expect_err("the restore has reported no mismatch");
+    let result = Client::restore_cluster(&target.file, &target.app, &checkpoint, TIMEOUT);
+    assert!(matches!(result, Err(CheckpointError::Unbalanced { .. })), "{result:?}");
+    let client = Client::connect_anonymous(&target.file).unwrap();
+    client.set_timeout(TIMEOUT);
+    assert_eq!(client.audit().unwrap(), checkpoint.audit().unwrap());
+    assert_eq!(get_phase(&client), RunPhase::Stopped);
+    client.continue_run().unwrap();
+    assert!(!target.connect("auditor").audit().unwrap().is_balanced());
+}
+
+#[test]
+fn wind_down_outlasts_a_stop_and_a_continuation() {
+    let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let (client, expected) = (cluster.connect("operator"), RunPhase::Finishing { step_limit: 7 });
+    client.wind_down_run(7).unwrap();
+    client.continue_run().unwrap();
+    assert_eq!(get_phase(&client), expected);
+    for _ in 0..2 {
+        client.write_checkpoint_and_stop(directory.path()).unwrap();
+    }
+    client.continue_run().unwrap();
+    assert_eq!(get_phase(&client), expected);
+    client.write_checkpoint_and_stop(directory.path()).unwrap();
+    client.cancel_wind_down().unwrap();
+    assert_eq!(get_phase(&client), RunPhase::Running);
 }

@@ -229,6 +229,23 @@ fn commands_do_not_succeed_on_a_cached_table() {
     client.continue_run().unwrap();
 }
 
+/// A request that has timed out can still be in flight, and only a table change voids it.
+#[test]
+fn cancelled_drain_and_repeated_stop_change_the_table() {
+    let (cluster, directory) = (start_cluster(), TempDir::new().unwrap());
+    let client = cluster.connect("operator");
+    let get_table = || client.get_status().unwrap().table.unwrap();
+    let node_id = get_table().controllers[0];
+    client.undrain(node_id).unwrap();
+    assert_eq!(get_table().members[&node_id].drain_sequence, 1);
+
+    let [first_run, second_run] = [(); 2].map(|()| {
+        client.write_checkpoint_and_stop(directory.path()).unwrap();
+        get_table().run
+    });
+    assert!(first_run != second_run && first_run.phase == second_run.phase);
+}
+
 #[test]
 fn concurrent_drains_leave_enough_machines() {
     let app = App::new("creations", 1).register::<Counter>();

@@ -184,7 +184,7 @@ impl Driver {
         // An earlier driver may have stopped the cluster, and died before it published the outcome.
         // Ending that stop also voids a request of that driver to end it later.
         if self.wait_for_foreign_stop()? {
-            self.client.continue_run()?;
+            self.client.cancel_wind_down()?;
             self.clear_own_stop()?;
         }
         let timeout = config.get_launch_settings().client_timeout.0;
@@ -222,7 +222,7 @@ impl Driver {
                 return self.stop(request);
             }
             // The hook's requests may need timers and steps.
-            self.change_phase(Client::continue_run)?;
+            self.change_phase(Client::cancel_wind_down)?;
             write_results(&run).context("the results hook failed")?;
         }
         // A turn that started before the drain can still send after it.

@@ -81,12 +81,8 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
         Administration::SetRunPhase { expected, .. } => table.run != *expected,
         Administration::DeclareLost { node_id } => table.is_lost(*node_id),
         Administration::DeclareAddressLost { .. } => false,
-        Administration::SetDraining { node_id, is_draining, min_machine_count } => {
-            table.count_machines_without(*node_id) < *min_machine_count
-                || table
-                    .members
-                    .get(node_id)
-                    .is_none_or(|member| member.is_draining == *is_draining)
+        Administration::SetDraining { node_id, sequence, .. } => {
+            table.members.get(node_id).is_none_or(|member| member.drain_sequence >= *sequence)
         }
     }
 }

@@ -55,6 +55,8 @@ pub(super) struct Snapshot {
     is_stored: bool,
     /// The newest run state, and when it was first seen.
     run: Option<(RunState, Instant)>,
+    /// The first run state that the operation has seen.
+    initial_run: Option<RunState>,
     run_change: Option<Change>,
 }
 
@@ -72,6 +74,7 @@ impl ClientCore {
             retry_delay: MIN_RETRY_DELAY,
             is_stored: false,
             run: None,
+            initial_run: None,
             run_change: None,
         };
         self.snapshots.insert(operation_id, snapshot);
@@ -182,6 +185,8 @@ impl Snapshot {
             self.fail_attempt(Vec::new(), links);
         }
         let is_renewal_due = links.now - seen_at >= PAUSE_LEASE / RENEWALS_PER_LEASE;
+        let is_earlier_stop =
+            *self.initial_run.get_or_insert(run) == run && run.phase == RunPhase::Stopped;
         let next_phase = match run.phase {
             RunPhase::Running | RunPhase::Finishing { .. } => {
                 Some(RunPhase::Paused { renewal_count: 0 })
@@ -190,6 +195,7 @@ impl Snapshot {
             RunPhase::Paused { renewal_count } if is_renewal_due => {
                 Some(RunPhase::Paused { renewal_count: renewal_count.wrapping_add(1) })
             }
+            RunPhase::Stopped if is_earlier_stop => Some(RunPhase::Stopped),
             RunPhase::Stopped if self.is_stored => {
                 self.is_stored = false;
                 self.steps.push_back(SnapshotStep::Stopped);
@@ -201,6 +207,6 @@ impl Snapshot {
             let start = || Change::new(Administration::SetRunPhase { expected: run, phase });
             self.run_change.get_or_insert_with(start).send_if_due(links);
         }
-        !run.is_running()
+        !run.is_running() && !is_earlier_stop
     }
 }

@@ -149,8 +149,10 @@ fn check_lost_records(table: &Table, next: &mut Table, request: &JoinRequest) ->
 fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
     let is_new_disk = table.is_lost(hello.node_id);
     let mut member = Member::new(hello, table.version + 1);
-    member.is_draining =
-        table.members.get(&hello.node_id).is_some_and(|previous| previous.is_draining);
+    if let Some(previous) = table.members.get(&hello.node_id) {
+        member.is_draining = previous.is_draining;
+        member.drain_sequence = previous.drain_sequence;
+    }
     // Two processes cannot listen on one address, so another node that did has stopped.
     for other in table.members.values_mut().filter(|other| other.address == hello.address) {
         other.is_up = false;
@@ -186,11 +188,15 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
         }
         Administration::DeclareAddressLost { .. } => {}
-        Administration::SetDraining { node_id, is_draining, min_machine_count } => {
-            if table.count_machines_without(*node_id) >= *min_machine_count
-                && let Some(member) = table.members.get_mut(node_id)
+        Administration::SetDraining { node_id, is_draining, min_machine_count, sequence } => {
+            let has_enough_machines = table.count_machines_without(*node_id) >= *min_machine_count;
+            if let Some(member) = table.members.get_mut(node_id)
+                && *sequence > member.drain_sequence
             {
-                member.is_draining = *is_draining;
+                member.drain_sequence = *sequence;
+                if has_enough_machines {
+                    member.is_draining = *is_draining;
+                }
             }
         }
     }

@@ -144,8 +144,9 @@ pub enum Administration {
     /// Sets a graph-placed group's map, indexed by key. Ignored if the group has one.
     PlaceGraph { group: GroupId, shards: GraphMap },
     /// Moves every replica and the controller role off the node, or lets it take them again.
-    /// It is ignored unless `min_machine_count` machines have another eligible node.
-    SetDraining { node_id: NodeId, is_draining: bool, min_machine_count: usize },
+    /// It is refused unless `min_machine_count` machines have another eligible node. It is ignored
+    /// unless `sequence` is above the member's `drain_sequence`, so a late copy undoes nothing.
+    SetDraining { node_id: NodeId, is_draining: bool, min_machine_count: usize, sequence: u64 },
     /// A compare-and-swap: ignored unless the table has `expected`.
     SetRunPhase { expected: RunState, phase: RunPhase },
     /// Says that the node's disk is gone, so that nothing waits for it. Ignored while it is up.

@@ -164,6 +164,7 @@ impl Listing {
                 node_id: NODE,
                 is_draining: true,
                 min_machine_count: 0,
+                sequence: 2,
             }),
             PeerMessage::Evidence(EvidenceMessage::StoreFloor { shard, position: END }),
             PeerMessage::Clock(ClockMessage::Request { sent_at: 1 }),
@@ -296,8 +297,12 @@ impl Listing {
 
     fn add_requests(&mut self) {
         let (request_id, snapshot_id, shard) = (1, 2, SHARD);
-        let set_draining =
-            Administration::SetDraining { node_id: NODE, is_draining: true, min_machine_count: 0 };
+        let set_draining = Administration::SetDraining {
+            node_id: NODE,
+            is_draining: true,
+            min_machine_count: 0,
+            sequence: 2,
+        };
         let batch = ImportBatch { checkpoint_id: 2, shard, previous_item_count: 3, records: BODY };
         self.add_enum(&[
             Request::GetTable { known_version: u64::MAX },
@@ -466,6 +471,7 @@ fn build_delta() -> TableDelta {
 fn build_table() -> Table {
     let member = Member {
         is_lost: false,
+        drain_sequence: 17,
         address: "h:1".into(),
         machine: "m".into(),
         incarnation: INCARNATION,
@@ -505,7 +511,7 @@ fn build_table() -> Table {
         controllers: vec![NODE],
         assignments: vec![assignment],
         shard_map: ShardMap { shard_count: 2, graphs: [(14, build_graph())].into() },
-        run: RunState { generation: 15, phase: RunPhase::Stopped },
+        run: RunState { generation: 15, phase: RunPhase::Stopped, paused_step_limit: Some(18) },
         creation_id: CreationId(16),
     }
 }

@@ -27,7 +27,7 @@ impl Node {
         if matches!(self.run.phase, RunPhase::Paused { .. })
             && self.now - self.run_changed_at >= PAUSE_LEASE
         {
-            let (expected, phase) = (self.run, RunPhase::Running);
+            let (expected, phase) = (self.run, self.run.get_resumed_phase());
             self.controller.handle_administration(Administration::SetRunPhase { expected, phase });
         }
     }

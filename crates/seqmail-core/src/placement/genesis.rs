@@ -108,6 +108,7 @@ impl Member {
             is_draining: false,
             is_lost: false,
             join_version,
+            drain_sequence: 0,
         }
     }
 }

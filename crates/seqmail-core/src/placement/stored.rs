@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{Assignment, GraphMap, Member, RecoveryState, RunState, ShardMap, Table, TableDelta};
+use super::{
+    Assignment, GraphMap, Member, RecoveryState, RunPhase, RunState, ShardMap, Table, TableDelta,
+};
 use crate::format::{DecodeError, append_value, decode_value};
 use crate::id::{Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
@@ -41,18 +43,48 @@ impl Stored for Table {
 
 impl Stored for TableDelta {
     type Version1 = DeltaVersion1;
-    type Version2 = Self;
+    type Version2 = DeltaVersion2;
 }
 
 #[derive(Deserialize)]
 pub(crate) struct TableVersion2 {
     version: u64,
-    members: BTreeMap<NodeId, Member>,
+    members: BTreeMap<NodeId, MemberVersion2>,
     controllers: Vec<NodeId>,
     assignments: Vec<Assignment>,
     shard_map: ShardMap,
-    run: RunState,
+    run: RunStateVersion2,
     recovery: RecoveryState,
+}
+
+#[derive(Deserialize)]
+pub(crate) struct DeltaVersion2 {
+    base_version: u64,
+    is_new_generation: bool,
+    members: Vec<(NodeId, Option<MemberVersion2>)>,
+    controllers: Option<Vec<NodeId>>,
+    assignments: Vec<(ShardId, Assignment)>,
+    graphs: Vec<(GroupId, GraphMap)>,
+    run: Option<RunStateVersion2>,
+    recovery: Option<RecoveryState>,
+}
+
+#[derive(Deserialize)]
+struct MemberVersion2 {
+    address: String,
+    machine: String,
+    incarnation: Incarnation,
+    is_up: bool,
+    is_draining: bool,
+    is_lost: bool,
+    join_version: u64,
+}
+
+/// Also that of version 1.
+#[derive(Deserialize)]
+struct RunStateVersion2 {
+    generation: u64,
+    phase: RunPhase,
 }
 
 #[derive(Deserialize)]
@@ -62,7 +94,7 @@ pub(crate) struct TableVersion1 {
     controllers: Vec<NodeId>,
     assignments: Vec<AssignmentVersion1>,
     shard_map: ShardMap,
-    run: RunState,
+    run: RunStateVersion2,
 }
 
 #[derive(Deserialize)]
@@ -72,7 +104,7 @@ pub(crate) struct DeltaVersion1 {
     controllers: Option<Vec<NodeId>>,
     assignments: Vec<(ShardId, AssignmentVersion1)>,
     graphs: Vec<(GroupId, GraphMap)>,
-    run: Option<RunState>,
+    run: Option<RunStateVersion2>,
 }
 
 #[derive(Deserialize)]
@@ -105,14 +137,51 @@ impl From<TableVersion2> for Table {
     fn from(table: TableVersion2) -> Self {
         Self {
             version: table.version,
-            members: table.members,
+            members: table.members.into_iter().map(|(id, member)| (id, member.into())).collect(),
             controllers: table.controllers,
             assignments: table.assignments,
             shard_map: table.shard_map,
-            run: table.run,
+            run: table.run.into(),
             recovery: table.recovery,
             creation_id: Default::default(),
         }
+    }
+}
+
+impl From<DeltaVersion2> for TableDelta {
+    fn from(delta: DeltaVersion2) -> Self {
+        let members = delta.members.into_iter();
+        Self {
+            base_version: delta.base_version,
+            is_new_generation: delta.is_new_generation,
+            members: members.map(|(id, member)| (id, member.map(Into::into))).collect(),
+            controllers: delta.controllers,
+            assignments: delta.assignments,
+            graphs: delta.graphs,
+            run: delta.run.map(Into::into),
+            recovery: delta.recovery,
+        }
+    }
+}
+
+impl From<MemberVersion2> for Member {
+    fn from(member: MemberVersion2) -> Self {
+        Self {
+            address: member.address,
+            machine: member.machine,
+            incarnation: member.incarnation,
+            is_up: member.is_up,
+            is_draining: member.is_draining,
+            is_lost: member.is_lost,
+            join_version: member.join_version,
+            drain_sequence: 0,
+        }
+    }
+}
+
+impl From<RunStateVersion2> for RunState {
+    fn from(run: RunStateVersion2) -> Self {
+        Self { generation: run.generation, phase: run.phase, paused_step_limit: None }
     }
 }
 
@@ -124,7 +193,7 @@ impl From<TableVersion1> for Table {
             controllers: table.controllers,
             assignments: table.assignments.into_iter().map(Into::into).collect(),
             shard_map: table.shard_map,
-            run: table.run,
+            run: table.run.into(),
             recovery: Default::default(),
             creation_id: Default::default(),
         }
@@ -141,7 +210,7 @@ impl From<DeltaVersion1> for TableDelta {
             controllers: delta.controllers,
             assignments: assignments.map(|(shard, entry)| (shard, entry.into())).collect(),
             graphs: delta.graphs,
-            run: delta.run,
+            run: delta.run.map(Into::into),
             recovery: None,
         }
     }
@@ -157,6 +226,7 @@ impl From<MemberVersion1> for Member {
             is_draining: member.is_draining,
             is_lost: false,
             join_version: member.join_version,
+            drain_sequence: 0,
         }
     }
 }

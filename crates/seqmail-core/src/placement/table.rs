@@ -34,6 +34,8 @@ pub struct Member {
     pub is_lost: bool,
     /// The table version that last admitted the node. Older reports about it are void.
     pub join_version: u64,
+    /// The `sequence` of the last `SetDraining` request that the controller has decided.
+    pub drain_sequence: u64,
 }
 
 /// The replicas of one shard.

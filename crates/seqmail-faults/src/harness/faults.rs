@@ -394,9 +394,11 @@ fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
             // A node that is down and has no replica may be removed from the table.
             Ok(()) | Err(ClientError::UnknownNode(_)) => Ok(None),
             // The machine of a second fault may not have joined again.
-            Err(error @ (ClientError::Timeout { .. } | ClientError::TooFewMachines { .. })) => {
-                Ok(Some(error.to_string()))
-            }
+            Err(
+                error @ (ClientError::Timeout { .. }
+                | ClientError::TooFewMachines { .. }
+                | ClientError::DrainConflict(_)),
+            ) => Ok(Some(error.to_string())),
             Err(error) => Err(error.into()),
         })?;
     }

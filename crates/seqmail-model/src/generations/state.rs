@@ -106,5 +106,6 @@ pub fn build_member(node_id: NodeId) -> Member {
         is_draining: false,
         is_lost: false,
         join_version: 1,
+        drain_sequence: 0,
     }
 }

@@ -107,6 +107,12 @@ impl World {
         (disk.image, disk.was_changed) = (image, true);
     }
 
+    /// Like `restore_disk`, for a disk that has lost no write, and so must not be reported as old.
+    pub(crate) fn mount_disk(&mut self, node_index: usize, image: DiskImage) {
+        self.record_fault(format_args!("intact disk {} in node {node_index}", image.node_id));
+        self.get_idle_disk(node_index).image = image;
+    }
+
     /// Gives a node that is down an empty disk, and so a new `NodeId`.
     pub fn wipe_disk(&mut self, node_index: usize) {
         self.record_fault(format_args!("empty disk in node {node_index}"));
@@ -209,12 +215,12 @@ impl World {
             .filter(|(id, entry)| {
                 has_drain || entry.is_draining || self.drain_operations.contains_key(id)
             })
-            .map(|(id, entry)| (*id, entry.is_draining))
+            .map(|(id, entry)| (*id, entry.is_draining, entry.drain_sequence + 1))
             .collect();
         if let Some(watch) = self.table_watch.take() {
             self.administrator.cancel_operation(watch);
         }
-        for (node_id, was_draining) in members {
+        for (node_id, was_draining, sequence) in members {
             let index = self.find_node(node_id);
             let is_draining = index.is_some_and(|index| self.faults.contains(&Fault::Drain(index)));
             if let Some(&(requested, operation)) = self.drain_operations.get(&node_id) {
@@ -224,13 +230,17 @@ impl World {
                 self.administrator.cancel_operation(operation);
             }
             if is_draining != was_draining {
-                let change =
-                    Administration::SetDraining { node_id, is_draining, min_machine_count: 0 };
+                let change = Administration::SetDraining {
+                    node_id,
+                    is_draining,
+                    min_machine_count: 0,
+                    sequence,
+                };
                 let administrator = &mut self.administrator;
                 let operation = administrator
                     .start_operation(&mut self.environment, |core| core.administer(change));
                 self.drain_operations.insert(node_id, (is_draining, operation));
-                // The request completes at once if the administrator's older table shows the change.
+                // The request completes at once if the administrator's older table lacks the member.
                 self.table_watch.get_or_insert_with(|| {
                     administrator.start_operation(&mut self.environment, ClientCore::watch_table)
                 });

@@ -33,6 +33,15 @@ impl World {
         self.operator.is_enabled = is_enabled;
     }
 
+    /// Runs until the administrator's table shows the request.
+    pub fn apply_administration(&mut self, request: Administration) -> Result<(), Violation> {
+        let operation = (self.administrator)
+            .start_operation(&mut self.environment, |core| core.administer(request));
+        self.run_until("a request is applied", |world| {
+            !world.administrator.is_outstanding(operation)
+        })
+    }
+
     /// Starts to declare the disk lost, rightly or not.
     pub fn declare_lost(&mut self, node_id: NodeId) {
         let previous = self.operator.declarations.get(&node_id);

@@ -2,6 +2,7 @@
 //! checkers for several timings, and ends with `check_convergence` unless the cluster must stop.
 
 mod absent_machines;
+mod administration;
 mod clocks;
 mod disks;
 mod flow_control;

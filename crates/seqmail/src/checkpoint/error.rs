@@ -3,7 +3,7 @@
 use std::io;
 use std::path::PathBuf;
 
-use seqmail_core::checkpoint::{FileError, ValidationError};
+use seqmail_core::checkpoint::{FileError, Mismatch, ValidationError};
 use seqmail_core::format::DecodeError;
 use seqmail_core::placement::Divergence;
 
@@ -33,6 +33,11 @@ pub enum CheckpointError {
     Replaced(PathBuf),
     #[error("cannot resume checkpoint {path}: {error}")]
     Invalid { path: PathBuf, error: ValidationError },
+    #[error(
+        "checkpoint {path} is restored, but the run stays stopped, because its audit found \
+         {mismatch_count} mismatches. The first: {first_mismatch}"
+    )]
+    Unbalanced { path: PathBuf, mismatch_count: u64, first_mismatch: Box<Mismatch> },
     #[error("the run belongs to application {found:?}, not {expected:?}")]
     OtherApplication { found: String, expected: String },
     #[error("cannot restore checkpoint {0}: the nodes already hold a run, and must be empty")]

@@ -1,6 +1,7 @@
 //! Creating a cluster, resuming actors and draining nodes.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::format::client::Administration;
@@ -79,23 +80,22 @@ impl Client {
     /// timeout the moves continue, and another call waits again.
     pub fn drain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("drain");
-        let table = self.fetch_table_for_change(deadline, |table| is_draining(table, node_id))?;
+        let table = self.fetch_newest_table(deadline)?;
         let min_machine_count = check_drain(&table, &table, node_id)?;
-        self.administer(
-            Administration::SetDraining { node_id, is_draining: true, min_machine_count },
-            deadline,
-        )?;
-        let later_table = self.wait_for_table(deadline, 1)?;
+        let later_table = self.set_draining(&table, node_id, true, min_machine_count, deadline)?;
         if !is_draining(&later_table, node_id) {
             check_drain(&table, &later_table, node_id)?;
         }
+        let mut is_cancelled = false;
         self.poll_nodes(deadline, |table, answers| {
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let Some(table) = table else { return Some("no node has a table".to_owned()) };
+            is_cancelled = table.members.get(&node_id).is_some_and(|member| !member.is_draining);
             let roles = list_roles(table, statuses, node_id);
-            (!roles.is_empty())
+            (!roles.is_empty() && !is_cancelled)
                 .then(|| format!("node {node_id} still has {}", join_limited(roles.into_iter())))
-        })
+        })?;
+        if is_cancelled { Err(ClientError::DrainConflict(node_id)) } else { Ok(()) }
     }
 
     /// Says that the node's disk is gone for good, so that no shard and no election waits for it.
@@ -124,14 +124,31 @@ impl Client {
     /// Lets a drained node take replicas again.
     pub fn undrain(&self, node_id: NodeId) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("undrain");
-        let table = self.fetch_table_for_change(deadline, |table| !is_draining(table, node_id))?;
-        if !table.members.contains_key(&node_id) {
-            return Err(ClientError::UnknownNode(node_id));
+        let table = self.fetch_newest_table(deadline)?;
+        let later_table = self.set_draining(&table, node_id, false, 0, deadline)?;
+        if is_draining(&later_table, node_id) {
+            return Err(ClientError::DrainConflict(node_id));
         }
+        Ok(())
+    }
+
+    /// Returns a table in which this request, or another that follows `table`, is decided. It is
+    /// sent even if it changes nothing, because it voids the earlier requests that are still in flight.
+    fn set_draining(
+        &self,
+        table: &Table,
+        node_id: NodeId,
+        is_draining: bool,
+        min_machine_count: usize,
+        deadline: Deadline,
+    ) -> Result<Arc<Table>, ClientError> {
+        let member = table.members.get(&node_id).ok_or(ClientError::UnknownNode(node_id))?;
+        let sequence = member.drain_sequence.saturating_add(1);
         self.administer(
-            Administration::SetDraining { node_id, is_draining: false, min_machine_count: 0 },
+            Administration::SetDraining { node_id, is_draining, min_machine_count, sequence },
             deadline,
-        )
+        )?;
+        self.wait_for_table(deadline, 1)
     }
 
     pub(super) fn wait_for_creation(

@@ -10,7 +10,7 @@ use seqmail_core::checkpoint::{Manifest, Record, RunDescription, decode_records}
 use seqmail_core::client::{SnapshotKind, SnapshotStep};
 use seqmail_core::format::client::{Administration, SnapshotContent};
 use seqmail_core::format::decode_value;
-use seqmail_core::placement::{Divergence, ShardMap};
+use seqmail_core::placement::{Divergence, RunState, ShardMap};
 
 use super::diagnosis::{describe_controller, describe_shards};
 use super::driver::{Deadline, Operation};
@@ -57,33 +57,44 @@ impl Client {
         self.write_snapshot(directory.as_ref(), SnapshotKind::Final).inspect_err(|_| {
             let run = self.shared.lock().core.get_table().map(|table| table.run);
             if let Some(expected) = run.filter(|run| matches!(run.phase, RunPhase::Paused { .. })) {
-                let request = Administration::SetRunPhase { expected, phase: RunPhase::Running };
+                let phase = expected.get_resumed_phase();
+                let request = Administration::SetRunPhase { expected, phase };
                 let _ = self.administer(request, Deadline::new("unpause", UNPAUSE_TIMEOUT));
             }
         })
     }
 
     /// Lets a cluster that was stopped after a checkpoint run again, from its own disks. It does
-    /// nothing to a running cluster.
+    /// nothing to a running cluster, and a wind-down stays in effect.
     pub fn continue_run(&self) -> Result<(), CheckpointError> {
-        self.set_run_phase("continue_run", RunPhase::Running)
+        self.set_run_phase("continue_run", RunState::get_resumed_phase)
     }
 
     /// Lets the accepted messages be handled, and holds every step and timer until
-    /// [`Client::continue_run`], except those that bring a step actor or a voter to `step_limit`.
+    /// [`Client::cancel_wind_down`], except those that bring a step actor or a voter to `step_limit`.
     pub fn wind_down_run(&self, step_limit: u64) -> Result<(), CheckpointError> {
-        self.set_run_phase("wind_down_run", RunPhase::Finishing { step_limit })
+        self.set_run_phase("wind_down_run", |_| RunPhase::Finishing { step_limit })
     }
 
-    fn set_run_phase(&self, name: &'static str, phase: RunPhase) -> Result<(), CheckpointError> {
+    /// Like [`Client::continue_run`], and also releases what [`Client::wind_down_run`] holds.
+    pub fn cancel_wind_down(&self) -> Result<(), CheckpointError> {
+        self.set_run_phase("cancel_wind_down", |_| RunPhase::Running)
+    }
+
+    fn set_run_phase(
+        &self,
+        name: &'static str,
+        choose_phase: impl Fn(RunState) -> RunPhase,
+    ) -> Result<(), CheckpointError> {
         self.check_fence()?;
         let deadline = self.shared.start_deadline(name);
-        let mut expected =
-            self.fetch_table_for_change(deadline, |table| table.run.phase == phase)?.run;
-        while expected.phase != phase {
+        let has_phase = |run: RunState| run.phase == choose_phase(run);
+        let mut expected = self.fetch_table_for_change(deadline, |table| has_phase(table.run))?.run;
+        while !has_phase(expected) {
             if expected.is_restoring() {
                 return Err(CheckpointError::RestoreIncomplete);
             }
+            let phase = choose_phase(expected);
             self.administer(Administration::SetRunPhase { expected, phase }, deadline)?;
             expected = self.wait_for_table(deadline, 1)?.run;
         }

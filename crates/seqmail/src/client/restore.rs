@@ -20,6 +20,9 @@ impl Client {
     ///
     /// The whole file is validated before a node is contacted. No actor runs until all of it is
     /// committed. After an interruption, call it again. `timeout` applies to each step.
+    ///
+    /// If the checkpoint fails its audit, so does this call, and the restored cluster stays stopped
+    /// until [`Client::continue_run`].
     pub fn restore_cluster(
         cluster: &ClusterFile,
         app: &App,
@@ -34,6 +37,7 @@ impl Client {
             shard_count.try_into().unwrap_or(u16::MAX),
             DIGEST_ENTRY_COUNT,
         );
+        let audit = checkpoint.audit()?;
         let client = Self::start(cluster, Some(app.get_identity()), None)?;
         client.set_timeout(timeout);
         let creation = (client.shared).start_operation(|core| {
@@ -54,8 +58,17 @@ impl Client {
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
         client.import_records(checkpoint, &table)?;
-        let request = Administration::SetRunPhase { expected: table.run, phase: RunPhase::Running };
-        Ok(client.administer(request, client.shared.start_deadline("restore_cluster"))?)
+        let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
+        let request = Administration::SetRunPhase { expected: table.run, phase };
+        client.administer(request, client.shared.start_deadline("restore_cluster"))?;
+        let Some(first_mismatch) = audit.mismatches.into_iter().next().map(Box::new) else {
+            return Ok(());
+        };
+        Err(CheckpointError::Unbalanced {
+            path,
+            mismatch_count: audit.mismatch_count,
+            first_mismatch,
+        })
     }
 
     fn import_records(

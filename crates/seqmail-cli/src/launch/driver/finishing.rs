@@ -35,7 +35,7 @@ impl Driver {
                     self.change_phase(|client| client.wind_down_run(limit))?;
                 }
                 WindDownAction::Continue { step_limit: None } => {
-                    self.change_phase(Client::continue_run)?;
+                    self.change_phase(Client::cancel_wind_down)?;
                 }
                 WindDownAction::Finish => break,
                 WindDownAction::Fail { message_count, sender, recipient } => {

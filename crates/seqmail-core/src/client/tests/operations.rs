@@ -188,12 +188,16 @@ fn administration_is_repeated_until_the_table_shows_it() {
         node_id,
         is_draining: true,
         min_machine_count: 0,
+        sequence: 1,
     });
     assert!(matches!(script.take_request().1, Request::Administer(_)));
     script.advance(250);
     assert!(matches!(script.take_request().1, Request::Administer(_)));
     assert!(script.take_result(operation_id).is_none());
-    script.change_table(|table| table.members.get_mut(&node_id).unwrap().is_draining = true);
+    script.change_table(|table| {
+        let member = table.members.get_mut(&node_id).unwrap();
+        (member.is_draining, member.drain_sequence) = (true, 1);
+    });
     script.advance(30);
     assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
 }

@@ -1,0 +1,47 @@
+//! Requests to the controller that arrive late, or whose client has gone.
+
+use seqmail_core::format::client::Administration;
+use seqmail_core::placement::RunPhase;
+use seqmail_sim::{Fault, World, assert_scenario};
+
+use crate::support::*;
+
+#[test]
+fn delayed_drain_request_does_not_undo_its_cancellation() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let node_id = world.get_node_id(0);
+        let is_draining = |world: &World| world.get_table().members[&node_id].is_draining;
+        // The paused node keeps any request that it is sent, and the administrator tries another.
+        for relay in 0..5 {
+            world.inject_all([Fault::Pause(relay), Fault::Drain(0)])?;
+            world.run_until("the drain starts", is_draining)?;
+            world.lift(&Fault::Drain(0))?;
+            world.run_until("the drain is cancelled", |world| !is_draining(world))?;
+            world.lift(&Fault::Pause(relay))?;
+            assert!(!world.run_for_at_most(seconds(2), is_draining)?, "the drain started again");
+            world.wait_until_redundant()?;
+        }
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn expired_pause_keeps_the_step_limit() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let set_phase = |world: &mut World, phase| {
+            // A request counts as applied in any table with another run state.
+            world.wait_until_delivered()?;
+            let expected = world.get_table().run;
+            world.apply_administration(Administration::SetRunPhase { expected, phase })
+        };
+        let expected = RunPhase::Finishing { step_limit: 7 };
+        set_phase(world, expected)?;
+        set_phase(world, RunPhase::Paused { renewal_count: 0 })?;
+        assert!(!world.get_table().run.is_running());
+        world.run_until("the pause expires", |world| world.get_table().run.is_running())?;
+        assert_eq!(world.get_table().run.phase, expected);
+        world.check_convergence()
+    });
+}
