@@ -5,5 +5,5 @@
 - **Cause.** NumPy asks for entropy before it applies that seed, and for each copy. Each request advanced the actor's saved count.
 - **Fix.** A copy gets the system's entropy. A hook in the legacy seeding takes back the request of the same call (`_entropy.py`).
 - **Rejected.** Taking back all entropy that is freed within its call, which `seed(None)` uses first.
-- **Open.** `jumped()` also discards entropy, and has no such hook.
+- **Incomplete.** `jumped()` and others also discard entropy: see `bug-seeded-solver-shifts-entropy.md`.
 - **Test.** `test_entropy.py`.

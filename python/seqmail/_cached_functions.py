@@ -1,35 +1,88 @@
 """Keeps a `functools` cache, which a failover empties, from changing any result."""
 
 import contextvars
-import dataclasses
-import enum
 import functools
+import itertools
 import sys
+import weakref
+from collections.abc import Callable
+from types import BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType
 from typing import Any
 
 import numpy as np
 
+from seqmail._cache_keys import (
+    ArgumentDescriber,
+    LargeArgumentError,
+    UnstableArgumentError,
+    get_stable_name,
+)
+from seqmail._differences import find_difference
 from seqmail._errors import StateError
 from seqmail._global_scan import Global, Path, scan
-from seqmail._global_values import CACHED_FUNCTION_TYPE, is_generator, is_instance_of_library
-from seqmail._global_watch import ResultWatch
+from seqmail._global_values import (
+    CACHED_FUNCTION_TYPE,
+    describe_value,
+    is_generator,
+    is_instance_of_library,
+)
+from seqmail._global_watch import ResultWatch, is_watched_object
 from seqmail._native import StreamScope, get_streams
-from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES, iterate_children, walk_objects
+from seqmail._object_graph import ATOM_TYPES, UNORDERED_LABEL, iterate_children, walk_objects
 from seqmail._references import replace_field
 from seqmail._streams import Streams, read_generator_state
-from seqmail._subclasses import inherits_methods
 from seqmail._user_code import is_user_data, is_user_module
 
-# The module that `launch` would run as `__main__`, if this process has imported it instead
-script_names: set[str] = set()
+# Arguments with more objects are described only if the call draws a number.
+_MAX_EAGER_OBJECT_COUNT = 20
+# So many objects of a result are searched for instances with a cached property.
+_MAX_KEYED_OBJECT_COUNT = 1000
+# Their references are not attributes or items.
+_WRAPPER_TYPES = (
+    *(BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType),
+    functools.partial,
+)
 
-# The arguments that this turn has searched, and the generators in each, by its `id`
+# The objects that this turn has searched, and the generators in each, by its `id`
 _found_generators = contextvars.ContextVar[dict[int, tuple[Any, list[Any]]]]("seqmail.generators")
 _miss_depth = _max_miss_depth = 0
+_property_names: set[str] = set()
+# The call that has created an instance, and its path in the result, by the instance's `id`
+_instance_keys: dict[int, tuple[Any, str]] = {}
 
 
-class _UnstableArgumentError(Exception):
-    """The value has no description that every process shares."""
+class _MissStreams(Streams):
+    """The streams of one call, which depend on its `arguments`."""
+
+    def __init__(self, seed: int, name: str, arguments: Any, outer: Streams | None) -> None:
+        super().__init__(seed, ())
+        del self.owner
+        self._name, self._arguments = name, arguments
+        self.actor = None if outer is None else outer.actor
+
+    @functools.cached_property
+    def owner(self) -> tuple[Any, ...]:  # type: ignore[override]
+        """It is empty if an argument other than the actor has no description."""
+        return self.describe_call(self.actor)
+
+    def describe_call(self, actor: tuple[int, int] | None) -> tuple[Any, ...]:
+        try:
+            return self._name, ArgumentDescriber(actor=actor).describe_value(self._arguments)
+        except (UnstableArgumentError, RecursionError):
+            return ()
+
+    def is_reproducible(self, result: Any, repeat_call: Callable[[], Any]) -> bool:
+        """Whether every process gets `result`, and no other argument has got its numbers."""
+        if self and not self.describe_call(None):
+            unused = Streams(self.seed, self.owner)
+            for library, generator in self.items():
+                if read_generator_state(generator) != read_generator_state(unused[library]):
+                    return False
+        if not any(self.entropy_counts.values()) or self.owner:
+            return True
+        # A solver may create a generator without a seed, and never use it.
+        with StreamScope(Streams(self.seed, ("repetition",))):
+            return result is not None and find_difference("", result, repeat_call()) is None
 
 
 def select_caches(found: list[Global]) -> list[Global]:
@@ -47,43 +100,58 @@ def wrap_caches(caches: list[Global], seed: int) -> None:
     """Each cache keeps its identity and its entries."""
     for path, cache in caches:
         if type(cache) is functools.cached_property:
-            cache.func = _wrap_property(cache.func, seed)
+            _property_names.add(str(cache.attrname))
+            cache.func = _wrap_property(cache.func, path, seed)
         else:
             replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed))
 
 
-def _wrap_property(function: Any, seed: int) -> Any:
+def _wrap_property(function: Any, path: Path, seed: int) -> Any:
+    stream_name = getattr(function, "__name__", path[-1])
+
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
+        key = scan.find_path(instance) or _instance_keys.get(id(instance))
         # The value of any other instance is saved with it.
-        if not (path := scan.find_path(instance)):
+        if not (key or is_watched_object(instance)):
             return function(instance)
-        with StreamScope(Streams(seed, (function.__name__, path))):
-            return function(instance)
+        streams = _MissStreams(seed, stream_name, key or instance, None)
+        with StreamScope(streams):
+            result = function(instance)
+        if not streams.is_reproducible(result, lambda: function(instance)):
+            raise _build_draw_error("".join(path))
+        _add_instance_keys(result, streams)
+        return result
 
     return compute_value
 
 
 def _wrap_function(cached_function: Any, path: Path, seed: int) -> Any:
     function, module_name = cached_function.__wrapped__, cached_function.__module__
-    name = f"{module_name}.{cached_function.__qualname__}"
-    stream_name = f"{_get_stable_name(module_name)}.{cached_function.__qualname__}"
+    # A callable instance has no name.
+    local_name = getattr(cached_function, "__qualname__", "".join(path[1:]).removeprefix("."))
+    name = f"{module_name}.{local_name}"
+    stream_name = f"{get_stable_name(module_name)}.{local_name}"
     # Lambdas, and the closures of one factory, share a name.
-    if "<" in name:
-        stream_name += _get_stable_name(path[0]) + "".join(path[1:])
+    if "<" in name or not hasattr(cached_function, "__qualname__"):
+        stream_name += get_stable_name(path[0]) + "".join(path[1:])
     # A driver has no watches.
     watch = ResultWatch(name, cached_function) if scan.on_found else None
 
     def handle_miss(*arguments: Any, **options: Any) -> Any:
         global _miss_depth
+        key, outer = (*arguments, *options.items()), None
         try:
-            key = _describe_argument((*arguments, *options.items()))
-            streams, generators, is_stable = Streams(seed, (stream_name, key)), [], True
-        except _UnstableArgumentError:
-            if get_streams() is None:
+            (describer := ArgumentDescriber(_MAX_EAGER_OBJECT_COUNT)).describe_value(key)
+            is_immutable = not describer.has_mutable_part
+        except LargeArgumentError:
+            is_immutable = False
+        except UnstableArgumentError:
+            if (outer := get_streams()) is None:
                 return function(*arguments, **options)
-            streams, is_stable = Streams(seed, ()), False
-            generators = _find_generators([*arguments, *options.values()])
+            is_immutable = False
+        streams = _MissStreams(seed, stream_name, key, outer)
+        generators = [] if is_immutable else _find_generators([*arguments, *options.values()])
         states = list(map(read_generator_state, generators))
         _enter_miss()
         try:
@@ -91,24 +159,47 @@ def _wrap_function(cached_function: Any, path: Path, seed: int) -> Any:
                 result = function(*arguments, **options)
         finally:
             _miss_depth -= 1
-        has_drawn = not is_stable and (streams or streams.entropy_count)
-        if has_drawn or states != list(map(read_generator_state, generators)):
-            raise StateError(
-                f"the cached function {name} draws random numbers, and would draw others after a "
-                "failover, which empties its cache. Keep its results in an attribute of the actor. "
-                f"If they do not depend on those numbers, call seqmail.declare_cache({name!r})"
-            )
-        if watch and type(result) not in ATOM_TYPES and not isinstance(result, np.number):
-            watch.add_result(result, set() if is_stable else _find_shared_ids([result], 2))
+        if states != list(map(read_generator_state, generators)) or not streams.is_reproducible(
+            result, functools.partial(function, *arguments, **options)
+        ):
+            raise _build_draw_error(name)
+        if type(result) not in ATOM_TYPES and not isinstance(result, np.number):
+            _add_instance_keys(result, streams)
+            if watch:
+                shared_ids = set() if is_immutable else _find_shared_ids([result])
+                watch.add_result(result, shared_ids)
         return result
 
     return handle_miss
 
 
-def _get_stable_name(module_name: str) -> str:
-    """The script has another name in some processes."""
-    is_main = module_name in script_names or sys.modules.get(module_name) is sys.modules["__main__"]
-    return "__main__" if is_main else module_name
+def _build_draw_error(name: str) -> StateError:
+    return StateError(
+        f"the cached function {name} draws random numbers, and would draw others after a "
+        "failover, which empties its cache. Keep its results in an attribute of the actor. "
+        f"If they do not depend on those numbers, call seqmail.declare_cache({name!r})"
+    )
+
+
+def _add_instance_keys(result: Any, streams: _MissStreams) -> None:
+    """The cached properties of a result's new instances draw numbers that depend on its call."""
+
+    def is_new(value: Any) -> bool:
+        return id(value) not in _instance_keys and not is_watched_object(value)
+
+    if not _property_names:
+        return
+    objects = itertools.islice(walk_objects(result, "", is_new), _MAX_KEYED_OBJECT_COUNT)
+    for path, value in list(objects):
+        if (
+            type(value).__weakrefoffset__
+            and any(hasattr(type(value), name) for name in _property_names)
+            and UNORDERED_LABEL not in path
+            and is_new(value)
+            and streams.owner
+        ):
+            _instance_keys[id(value)] = streams.owner, path
+            weakref.finalize(value, _instance_keys.pop, id(value), None)
 
 
 def _enter_miss() -> None:
@@ -120,37 +211,6 @@ def _enter_miss() -> None:
         sys.setrecursionlimit(min(sys.getrecursionlimit() + 1, 2**31 - 1))
 
 
-def _describe_argument(value: Any) -> Any:
-    """Returns a constant. A NumPy scalar gets that of its Python value, whose entry it shares."""
-    if (value_type := type(value)) in ATOM_TYPES:
-        return value
-    if isinstance(value, tuple):
-        return tuple(map(_describe_argument, value))
-    if isinstance(value, frozenset):
-        return "frozenset", *sorted(map(_describe_argument, value), key=repr)
-    if isinstance(value, np.generic):
-        return _describe_argument(value.item())
-    if isinstance(value, enum.Enum):
-        return _describe_argument(value.value) if value == value.value else str(value)
-    if isinstance(value, DEFINITION_TYPES) and "<" not in getattr(value, "__qualname__", "<"):
-        return _get_stable_name(value.__module__), value.__qualname__
-    if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
-        return repr(value)
-    if dataclasses.is_dataclass(value) and not inherits_methods(value_type, object, "__hash__"):
-        fields = [
-            getattr(value, field.name) for field in dataclasses.fields(value) if field.compare
-        ]
-        return value_type.__qualname__, *map(_describe_argument, fields)
-    if path := scan.find_path(value):
-        return path
-    raise _UnstableArgumentError
-
-
-def _is_standard_value(value_type: type) -> bool:
-    package = str(value_type.__module__).partition(".")[0]
-    return package in ("datetime", "decimal", "fractions", "pathlib", "uuid")
-
-
 def _find_generators(arguments: list[Any]) -> list[Any]:
     """An argument may be the whole actor, so a turn searches each one only once."""
     if (found := _found_generators.get(None)) is None:
@@ -160,16 +220,22 @@ def _find_generators(arguments: list[Any]) -> list[Any]:
         if type(argument) in ATOM_TYPES:
             continue
         if id(argument) not in found:
-            values = (value for _, value in walk_objects(argument, ""))
-            found[id(argument)] = argument, list(filter(is_generator, values))
+            walk = walk_objects(
+                argument, "", lambda value: id(value) not in found or bool(found[id(value)][1])
+            )
+            values = [value for _, value in walk]
+            if held := list(filter(is_generator, values)):
+                found[id(argument)] = argument, held
+            else:
+                found.update((id(value), (value, held)) for value in values)
         generators += found[id(argument)][1]
     return generators
 
 
-def _find_shared_ids(values: list[Any], own_count: int = 1) -> set[int]:
+def _find_shared_ids(values: list[Any]) -> set[int]:
     """Returns the parts of a new result that have another holder, which may be the actor's state.
 
-    `own_count` is the number of references that each of `values` has besides the list's.
+    Each of `values` has one reference besides the list's.
     """
     shared_ids: set[int] = set()
     # With the `id` of the library's object that holds them, which is watched only as a whole
@@ -179,16 +245,23 @@ def _find_shared_ids(values: list[Any], own_count: int = 1) -> set[int]:
         counts = list(map(sys.getrefcount, values))
         for value, count in zip(values, counts, strict=True):
             # `map` holds one more.
-            if count > own_count + 2 or _has_shared_base(value):
+            if count > 3 or _has_shared_base(value):
                 shared_ids.add(holder_id or id(value))
             else:
                 library_id = holder_id or (None if is_user_data(value) else id(value))
-                pending.append(([child for _, child in iterate_children(value)], library_id))
-        own_count = 1
+                pending.append((_list_children(value), library_id))
     return shared_ids
 
 
+def _list_children(value: Any) -> list[Any]:
+    is_wrapper = type(value) in _WRAPPER_TYPES
+    children = describe_value(value).children if is_wrapper else iterate_children(value)
+    return [child for _, child in children if type(child) not in ATOM_TYPES]
+
+
 def _has_shared_base(value: Any) -> bool:
+    if is_instance_of_library(value, "pandas", "DataFrame", "Series"):
+        return bool(_find_shared_ids([block.values for block in value._mgr.blocks]))
     if is_instance_of_library(value, "torch", "Tensor"):
         return value._base is not None
     is_view = isinstance(value, np.ndarray) and value.base is not None

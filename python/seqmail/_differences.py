@@ -4,14 +4,19 @@ import functools
 import itertools
 import pickle
 import reprlib
-from collections import ChainMap, deque
+from collections import ChainMap, defaultdict, deque
 from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
 
 from seqmail._global_values import hash_sparse_matrix, is_generator, is_instance_of_library
-from seqmail._library_objects import is_cache_attribute, is_empty, list_state_parts
+from seqmail._library_objects import (
+    is_cache_attribute,
+    is_empty,
+    list_state_parts,
+    normalize_attributes,
+)
 from seqmail._object_graph import (
     ATOM_TYPES,
     DEFINITION_TYPES,
@@ -93,13 +98,16 @@ def _pair_children(path: str, expected: Any, actual: Any, ignore_caches: bool) -
     names = attributes[0] | attributes[1] if ignore_caches else ()
     cache_names = {name for name in names if _is_library_cache(expected, name, attributes)}
     attributes = [_remove_names(values, cache_names) for values in attributes]
+    if ignore_caches:
+        attributes = [normalize_attributes(type(expected), values) for values in attributes]
+        expected, actual = _remove_read_effects(expected), _remove_read_effects(actual)
     if isinstance(expected, np.ndarray):
         yield from _pair_elements(path, np.asarray(expected), np.asarray(actual))
     elif isinstance(expected, dict | list | tuple | deque | set | frozenset):
         yield f"len({path})", len(expected), len(actual)
         yield from _pair_items(path, expected, actual)
-    elif is_instance_of_library(expected, "torch", "Tensor") and not expected.is_sparse:
-        yield path, expected.tolist(), actual.tolist()
+    elif is_instance_of_library(expected, "torch", "Tensor"):
+        yield path, _list_tensor_content(expected), _list_tensor_content(actual)
         yield f"{path}.grad", expected.grad, actual.grad
     elif is_instance_of_library(expected, "pandas", "DataFrame", "Series"):
         yield path, _list_table_content(expected), _list_table_content(actual)
@@ -151,6 +159,24 @@ def _remove_state_names(reduced: tuple[Any, ...], names: set[str]) -> tuple[Any,
     function, arguments, state, items, pairs = (*reduced, None, None, None)[:5]
     states = list_state_parts(state, lambda attributes: _remove_names(attributes, names))
     return function, arguments, states, items, pairs
+
+
+def _remove_read_effects(value: Any) -> Any:
+    if isinstance(value, defaultdict) and value.default_factory:
+        default = value.default_factory()
+        return {key: item for key, item in value.items() if find_difference("", default, item)}
+    if is_instance_of_library(value, "decimal", "Context"):
+        (value := value.copy()).clear_flags()
+    return value
+
+
+def _list_tensor_content(tensor: Any) -> Any:
+    if tensor.is_nested:
+        return list(tensor.detach().unbind())
+    if "sparse" not in str(tensor.layout):
+        return (tensor.dequantize() if tensor.is_quantized else tensor).tolist()
+    entries = tensor.detach().to_sparse_coo().coalesce()
+    return str(tensor.layout), tensor.shape, entries.indices().tolist(), entries.values().tolist()
 
 
 def _list_table_content(table: Any) -> dict[str, Any]:

@@ -1,14 +1,16 @@
 """Seeds a generator that a handler creates without a seed from the actor's stream.
 
-Code that draws no number must not advance that stream, because a cache may skip it on some nodes.
+Each call stack has its own sequence of seeds, because a cache may skip a call on some nodes.
 """
 
 import functools
+import hashlib
+import itertools
 import operator
 import random
 import secrets
 import sys
-from types import FrameType, SimpleNamespace
+from types import CodeType, FrameType, SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -17,6 +19,8 @@ from seqmail._native import get_streams
 from seqmail._user_code import is_user_module
 
 _FORWARDING_MODULES = "random", "seqmail._streams"
+# These call the user's code with its own streams.
+_SCOPE_MODULES = "seqmail._cached_functions", "seqmail._call_records"
 _original_seed = random.Random.seed
 
 
@@ -34,8 +38,9 @@ def _draw_numpy_entropy(bit_count: int) -> int:
     is_copy = caller and caller.f_globals.get("__name__") == "numpy.random._pickle"
     if is_copy or (streams := get_streams()) is None:
         return secrets.randbits(bit_count)
-    entropy: int = streams.draw_entropy(bit_count, "numpy")
-    streams.last_entropy = _get_call_site(caller), entropy
+    stack_digest = _compute_stack_digest(caller)
+    entropy: int = streams.draw_entropy(bit_count, "numpy", stack_digest)
+    streams.last_entropy = _get_call_site(caller), entropy, stack_digest
     return entropy
 
 
@@ -46,8 +51,25 @@ def _convert_legacy_seed(seed: Any) -> int:
         streams.last_entropy = None
         # That of an earlier `seed(None)` from the same call site has no `SeedSequence` left.
         if last[0] == _get_call_site(sys._getframe().f_back) and sys.getrefcount(last[1]) > 2:
-            streams.entropy_count -= 1
+            streams.entropy_counts[last[2]] -= 1
     return operator.index(seed)
+
+
+def _compute_stack_digest(frame: FrameType | None) -> bytes:
+    """It has each call in the user's code once, so that a recursion has few digests."""
+    locations = set()
+    while frame and (module_name := frame.f_globals.get("__name__")) not in _SCOPE_MODULES:
+        if is_user_module(module_name):
+            locations.add(_describe_location(frame.f_code, frame.f_code.co_qualname, frame.f_lasti))
+        frame = frame.f_back
+    return hashlib.sha256(repr(sorted(locations)).encode()).digest()[:8]
+
+
+@functools.lru_cache(1024)
+def _describe_location(code: CodeType, name: str, offset: int) -> str:
+    """An edit outside the function does not change it."""
+    line, _, *columns = next(itertools.islice(code.co_positions(), offset // 2, None))
+    return repr((name, line and line - code.co_firstlineno, columns))
 
 
 def _get_call_site(frame: FrameType | None) -> Any:
@@ -63,5 +85,5 @@ def _seed_generator(self: random.Random, a: Any = None, version: int = 2) -> Non
             caller = caller.f_back
         is_user_call = caller and is_user_module(caller.f_globals.get("__name__"))
         if is_user_call and (streams := get_streams()) is not None:
-            a = streams.draw_entropy(256, "random")
+            a = streams.draw_entropy(256, "random", _compute_stack_digest(caller))
     _original_seed(self, a, version)

@@ -56,8 +56,8 @@ def describe_generators(
             "numpy" in streams and type(streams["numpy"]._bit_generator) is np.random.MT19937
         )
         stream_seeding = streams.seed, streams.owner, sorted(streams), has_table
-        if streams.entropy_count or streams.settings:
-            stream_seeding += streams.entropy_count, streams.settings
+        if streams.entropy_counts or streams.settings:
+            stream_seeding += streams.entropy_counts, streams.settings
         for library in sorted(streams):
             fields += _list_stream_fields(library, streams[library])
     objects = [generator, streams, *(field[0] for field in fields if isinstance(field, tuple))]
@@ -76,7 +76,7 @@ def restore_generators(content: bytes) -> tuple[np.random.Generator | None, Stre
         seed, owner, libraries, has_table, *rest = stream_seeding
         streams = Streams(seed, owner)
         if rest:
-            streams.entropy_count, streams.settings = rest
+            streams.entropy_counts, streams.settings = rest
         for library in libraries:
             _restore_stream(library, streams[library], source, has_table)
     return generator, streams

@@ -3,11 +3,14 @@
 Saved states name the `restore_` functions, so those keep their names and signatures.
 """
 
+import contextlib
 import functools
 import io
 import pickle
 from types import FunctionType
 from typing import Any
+
+import numpy as np
 
 from seqmail._errors import StateError
 from seqmail._global_scan import Path, resolve_path, scan
@@ -50,6 +53,9 @@ def restore_function(path: Path) -> Any:
 
 class _GlobalPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
+        if type(value) is np.vectorize:
+            # A call fills this cache with a ufunc, which cannot be pickled.
+            return *value.__reduce_ex__(5)[:2], vars(value) | {"_ufunc": {}}
         is_function = type(value) is FunctionType
         return reduce_function(value) if is_function else reduce_global_generator(value)
 
@@ -89,8 +95,10 @@ def _have_equal_values(first: bytes, second: bytes | None) -> bool:
     # It imports the reducers, which import this module.
     from seqmail._differences import find_difference
 
-    return first == second or (
-        second is not None
-        and find_difference("", pickle.loads(first), pickle.loads(second), ignore_caches=True)
-        is None
-    )
+    if first == second or second is None:
+        return first == second
+    # A committed state must load, even if its global cannot be compared.
+    with contextlib.suppress(Exception):
+        values = pickle.loads(first), pickle.loads(second)
+        return find_difference("", *values, ignore_caches=True) is None
+    return False

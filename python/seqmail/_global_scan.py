@@ -83,6 +83,9 @@ class GlobalScan:
             return None
         return found.path
 
+    def has_object(self, value: Any) -> bool:
+        return id(value) in self._globals and id(value) not in self._cache_ids
+
     def is_opaque(self, value: Any) -> bool:
         return id(value) in self._opaque_ids
 

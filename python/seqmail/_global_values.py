@@ -66,6 +66,8 @@ _DATA_MODULES = (
 _UNCOMPARED_PACKAGES = {
     *("__future__", "_pytest", "dataclasses", "logging", "operator", "os", "seqmail"),
     *("decimal", "typing_extensions"),
+    # A call stores compiled code, a drawing or intermediate results in their objects.
+    *("matplotlib", "numba", "statsmodels"),
 }
 _REFERENCE_NAMES: dict[type, tuple[str, ...]] = {
     BuiltinMethodType: ("__self__",),
@@ -91,7 +93,7 @@ class Description(NamedTuple):
     read_content: Callable[[], Any] | None = None
     # Returns the arrays and other objects that hold the content, if comparing those is quicker.
     list_parts: Callable[[], list[Any]] | None = None
-    # Whether it is a mutable object of a library, which may have parts that no watch covers.
+    # Whether it is a mutable object of a library that no watch covers.
     is_opaque: bool = False
     # The names in `namespace` that a library's base class has for itself
     ignored_names: Collection[str] = ()
@@ -114,7 +116,11 @@ def describe_value(value: Any, *, is_compared: bool = False) -> Description:
         names = "__closure__", "__defaults__", "__kwdefaults__"
         return Description(_iterate_references(value, names), vars(value))
     if value_type is FunctionType and "__wrapped__" in vars(value):
-        return Description(_iterate_references(value, ("__wrapped__",)))
+        # That of `functools.singledispatch`
+        registry = vars(value).get("registry")
+        items = list(registry.items()) if type(registry) is MappingProxyType else []
+        children = [(f".registry[{cls.__qualname__}]", function) for cls, function in items]
+        return Description(iter([(".__wrapped__", value.__wrapped__), *children]))
     if value_type in _REFERENCE_NAMES:
         return Description(_iterate_references(value, _REFERENCE_NAMES[value_type]))
     if value_type is CellType:
@@ -379,7 +385,7 @@ def _describe_library_object(value: Any, is_compared: bool) -> Description:
     if is_opaque and is_compared:
         library_object = LibraryObject(value, _has_own_watch, names)
         if library_object.start_comparing():
-            read_content = library_object.read_digest
+            read_content, is_opaque = library_object.read_digest, False
             children += ((UNORDERED_LABEL, part) for part in library_object.parts)
     return Description(
         iter(children), read_content=read_content, is_opaque=is_opaque, ignored_names=names

@@ -224,6 +224,9 @@ class ResultWatch:
             )
         return paths
 
+    def has_object(self, value: Any) -> bool:
+        return self._scan.has_object(value)
+
     def _replace_results(self, results: dict[int, tuple[Any, set[int]]]) -> None:
         self._results, self._watches = results, _WatchSet(_GROUP_COST)
         self._scan = GlobalScan(MAX_OBJECT_COUNT, outer=scan)
@@ -261,6 +264,11 @@ def watch_globals() -> None:
 def watch_memory(array: Any, message: str) -> None:
     _messages[path := (message,)] = message
     scan.add_globals([Global(path, array)])
+
+
+def is_watched_object(value: Any) -> bool:
+    """Whether it is a global, or part of a cached function's result."""
+    return scan.has_object(value) or any(watch.has_object(value) for watch in list(_result_watches))
 
 
 def check_turn_group() -> None:

@@ -124,12 +124,7 @@ class LibraryObject:
                 self._is_cache[key] = self._is_cache.get(key) or is_cache_attribute(*key, is_unset)
             return self._is_cache[key]
 
-        # `minimize` replaces the limits in its argument with broadcast views of them.
-        if _is_optimize_subclass(owner_type, "Bounds"):
-            attributes = {
-                name: _remove_broadcast(item) if type(item) is np.ndarray else item
-                for name, item in attributes.items()
-            }
+        attributes = normalize_attributes(owner_type, attributes)
         return {name: item for name, item in attributes.items() if not is_cache(str(name), item)}
 
 
@@ -154,6 +149,18 @@ def list_state_parts(state: Any, remove_caches: Callable[[Any], Any]) -> list[An
         for part in (state if type(state) is tuple else [state])
     ]
     return [part for part in parts if part is not None and (type(part) is not dict or part)]
+
+
+def normalize_attributes(owner_type: type, attributes: dict[Any, Any]) -> dict[Any, Any]:
+    """`minimize` replaces the limits in its argument with broadcast views of them."""
+    if not _is_optimize_subclass(owner_type, "Bounds"):
+        return attributes
+    return {
+        name: item[:1]
+        if type(item) is np.ndarray and item.ndim and (item == item[:1]).all()
+        else item
+        for name, item in attributes.items()
+    }
 
 
 def hash_array(value: Any) -> Any:

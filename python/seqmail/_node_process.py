@@ -12,7 +12,7 @@ from pathlib import Path
 from typing import Any
 
 from seqmail._app import App
-from seqmail._cached_functions import script_names
+from seqmail._cache_keys import script_names
 from seqmail._errors import SeqmailError
 from seqmail._main_module import get_import_name
 from seqmail._process import fix_hash_seed

@@ -41,22 +41,25 @@ replaced_generators: dict[str, Any] = {}
 class Streams(dict[str, Any]):
     """The generator of each library that one actor has drawn from, and its library settings."""
 
-    __slots__ = ("entropy_count", "last_entropy", "owner", "revision", "seed", "settings")
+    __slots__ = ("actor", "entropy_counts", "last_entropy", "owner", "revision", "seed", "settings")
 
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
         self.seed, self.owner = seed, owner
+        # The group and the key of the actor whose code runs, if its numbers may depend on them
+        self.actor: Any = owner if owner and type(owner[0]) is int else None
         # It changes whenever a state moves to other memory, or one of the next two changes.
         self.revision = 0
-        self.entropy_count = 0
+        self.entropy_counts: dict[bytes, int] = {}
         self.settings: dict[str, dict[Any, Any]] = {}
-        # The call site and the result of NumPy's last request, which is not saved
-        self.last_entropy: tuple[Any, int] | None = None
+        # The call site, the result and the stack digest of NumPy's last request, which is not saved
+        self.last_entropy: tuple[Any, int, bytes] | None = None
 
-    def draw_entropy(self, bit_count: int, library: str) -> int:
+    def draw_entropy(self, bit_count: int, library: str, stack_digest: bytes) -> int:
         """Returns the seed for a generator of `library` that has been given none."""
-        sources = repr((self.seed, self.owner, self.entropy_count, _seed_digests.get(library)))
+        count = self.entropy_counts.get(stack_digest, 0)
+        sources = repr((self.seed, self.owner, stack_digest, count, _seed_digests.get(library)))
         self.revision += 1
-        self.entropy_count += 1
+        self.entropy_counts[stack_digest] = count + 1
         digest = hashlib.shake_128(sources.encode()).digest(bit_count // 8 + 1)
         return int.from_bytes(digest) % (1 << bit_count)
 

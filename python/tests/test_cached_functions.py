@@ -11,10 +11,13 @@ import sys
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
+from types import MappingProxyType  # noqa: F401
 from typing import Any
 
 import numpy as np
+import pandas as pd  # noqa: F401
 import pytest
+from scipy.sparse.linalg import eigsh, svds  # noqa: F401
 
 import seqmail
 from node_support import Evaluator, Node, iterate_unused_nodes
@@ -63,6 +66,35 @@ def create_codebook() -> Any:
     return functools.cache(lambda key: np.random.rand())
 
 
+@dataclasses.dataclass
+class Tree:
+    key: int
+    children: tuple["Tree", ...] = ()
+    value: int = dataclasses.field(default=0, compare=False)
+
+    def __hash__(self) -> int:
+        return self.key
+
+
+@functools.cache
+def double_tree(tree: Tree) -> Tree:
+    return Tree(tree.key + 1, (tree, tree))
+
+
+class Sampler:
+    def __call__(self, key: int) -> float:
+        return np.random.rand()
+
+
+@functools.cache
+def get_encoders(key: int) -> list[Encoder]:
+    return [Encoder(), Encoder()]
+
+
+get_sample = functools.cache(Sampler())
+get_dispatched_code = functools.singledispatch(lambda key: 0.0)
+get_dispatched_code.register(int, create_codebook())
+UNORDERED_ENCODERS = frozenset([Encoder()])
 CODEBOOKS = [create_codebook(), create_codebook()]
 ENCODER = Encoder()
 for function in get_code, get_prior, get_kernel:
@@ -98,6 +130,10 @@ class Module(Evaluator):
         return create_generator(seed).random()
 
     @functools.cache  # noqa: B019
+    def get_value(self, expression: str, key: Any = None) -> Any:
+        return eval(f"lambda self: {expression}")(self)
+
+    @functools.cache  # noqa: B019
     def get_chain(self, container_type: type) -> Any:
         return functools.reduce(lambda tail, _: container_type([tail]), range(3000), None)
 
@@ -115,6 +151,9 @@ def get_late_code() -> Any:
 def test_random_results_are_the_same_on_every_node() -> None:
     expressions = [
         *("CODEBOOKS[0](1)", "CODEBOOKS[1](1)", "get_code(Config)"),
+        *(f"get_encoders({key})[{index}].weight" for key in range(20) for index in (0, 1)),
+        *("get_sample(1)", "get_dispatched_code(1)", "get_code(np.longdouble(0.5))"),
+        "get_code(functools.reduce(lambda tree, _: double_tree(tree), range(60), Tree(0)))",
         *("permutation(20)", "get_code(1)", "get_code(Config())", "get_code(ENCODER)"),
         *("ENCODER.weight", "sum_draws(400)", "get_late_code()", "get_code((2, 3))"),
     ]
@@ -124,6 +163,7 @@ def test_random_results_are_the_same_on_every_node() -> None:
         second.evaluate_expression(Module, "get_code((np.int64(2), 3))")
         expected = first.evaluate_expression(Module, ", ".join(expressions))
         assert second.evaluate_expression(Module, ", ".join(expressions[::-1])) == expected[::-1]
+        assert len(set(map(repr, expected))) == len(expected)
 
 
 @pytest.mark.parametrize(
@@ -150,11 +190,65 @@ def test_late_draw_of_a_cached_method_is_refused(unused_nodes: Iterator[Node]) -
 
 
 @pytest.mark.parametrize("name", ["default_rng", "RandomState"])
-def test_cached_method_needs_a_seed(unused_nodes: Iterator[Node], name: str) -> None:
+def test_cached_method_of_another_object_needs_a_seed(
+    unused_nodes: Iterator[Node], name: str
+) -> None:
     node = next(unused_nodes)
-    assert node.evaluate_expression(Module, f"self.get_draw(np.random.{name}, 0)") > 0
-    error = node.wait_for_error(Module, f"self.get_draw(np.random.{name}, None)")
+    expression = f"self.get_draw(functools.partial(np.random.{name}), {{}})"
+    assert node.evaluate_expression(Module, expression.format(0)) > 0
+    error = node.wait_for_error(Module, expression.format(None))
     assert "Module.get_draw draws random numbers" in error
+
+
+def test_unseeded_generator_of_a_cached_method_depends_only_on_its_actor() -> None:
+    expression = "self.get_value('np.random.default_rng().random()')"
+    addresses = [seqmail.Address(Module, key) for key in range(4)]
+    with LocalCluster(app, 2) as cluster:
+        client = cluster.connect()
+        expected = {address: client.request(address, expression) for address in addresses}
+        assert len(set(expected.values())) == len(addresses)
+        cluster.restart_all()
+        for address in reversed(addresses):
+            assert client.request(address, expression) == expected[address]
+
+
+def test_cached_method_may_leave_a_generator_unused(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    for call in (
+        "eigsh(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[0][0]",
+        "svds(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))[1][0]",
+        "np.random.PCG64(0).jumped().random_raw()",
+    ):
+        assert node.evaluate_expression(Module, f"self.get_value({call!r}, object())") > 0
+
+
+def test_random_property_of_a_global_without_a_path_is_refused(
+    unused_nodes: Iterator[Node],
+) -> None:
+    error = next(unused_nodes).wait_for_error(Module, "min(UNORDERED_ENCODERS).weight")
+    assert "Encoder.weight draws random numbers" in error
+
+
+def test_argument_may_have_a_cycle_and_change(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    for expression in (
+        "setattr(self, 'tree', Tree(1))",
+        "double_tree(self.tree).key, setattr(self.tree, 'value', 1)",
+        "setattr(self.tree, 'children', (self.tree,))",
+    ):
+        node.evaluate_expression(Module, expression)
+    assert node.evaluate_expression(Module, "get_prior(self.tree).sum()") == 3
+
+
+def test_result_may_refer_to_its_actor(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    results = [
+        *("self.handle_request", "lambda: self.weights", "self.weights.sum"),
+        *("functools.partial(np.dot, self.weights)", "MappingProxyType(vars(self))"),
+        "pd.DataFrame(self.weights, copy=False)",
+    ]
+    node.evaluate_expression(Module, f"len(list(map(self.get_value, {results})))")
+    assert node.evaluate_expression(Module, "self.weights.fill(2) or self.weights.sum()") == 6
 
 
 def test_functions_with_one_name_get_different_numbers(unused_nodes: Iterator[Node]) -> None:

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 import pytest
+from scipy.sparse.linalg import eigsh  # noqa: F401
 
 import seqmail
 from node_support import Evaluator, Node
@@ -48,14 +49,13 @@ def draw_after_seed(seed: int | None) -> Any:
         "np.random.RandomState([1, 2])",
         "copy.deepcopy([np.random.default_rng(0), np.random.RandomState(0), random.Random(0)])",
         "tempfile._RandomNameSequence().rng",
-        pytest.param(
-            "np.random.PCG64(0).jumped()",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
-        ),
+        "np.random.PCG64(0).jumped()",
+        "np.random.Philox(key=5), np.random.RandomState().seed(3), random.Random().seed(3)",
+        "eigsh(np.diag([1.0, 2, 3, 4]), 1, v0=np.ones(4))",
     ],
 )
 def test_seeded_generator_does_not_advance_the_stream(node: Node, expression: str) -> None:
-    calls = f"draw_after_expression('0'), draw_after_expression({expression!r})"
+    calls = f"list(map(draw_after_expression, ['0', {expression!r}]))"
     expected, actual = node.evaluate_expression(Module, calls)
     assert actual == expected
 

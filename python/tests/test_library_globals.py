@@ -2,6 +2,9 @@
 
 import contextlib
 import dataclasses
+import decimal
+import functools
+from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
@@ -34,6 +37,11 @@ class ModeContext:
         self.count += self.increment
 
 
+# It stands for `numba.vectorize`, which lists the signatures that it has compiled.
+COMPILED_FUNCTION = type("DUFunc", (), {"__module__": "numba.np.ufunc.dufunc"})()
+COMPILED_FUNCTION.signatures = []
+
+
 def create_series() -> Any:
     return pd.Series([1.0, 2, 3], pd.date_range("2020-01-01", periods=3))
 
@@ -54,6 +62,12 @@ HOLDERS = {
     ".sum()": Holder(create_series().rolling(2)),
     ".mean()": Holder(create_series().ewm(2)),
     ".max()": Holder(create_series().resample("2D")),
+    "(POINTS[0])": Holder(np.vectorize(abs, otypes=[float])),
+    "[0]['absent']": Holder((defaultdict(list), np.poly1d([1, 2]))),
+    "[0].divide(1, 3)": Holder((decimal.Context(), np.poly1d([1, 2]))),
+    "(x0=[0.5, 0.5])": Holder(
+        functools.partial(optimize.minimize, optimize.rosen, bounds=optimize.Bounds(0, 1))
+    ),
     ".shift(1)": Holder(pd.date_range("2020-01-01", periods=9, freq="B")),
 }
 UNSORTED = sparse.csr_array(([20.0, 10.0], [2, 1], [0, 2]))
@@ -108,6 +122,12 @@ def test_only_a_handler_changes_an_optimizer_argument(
         assert node.evaluate_expression(Module, f"optimize.minimize({arguments}).fun") > 0
     error = node.wait_for_error(Module, f"setattr({name}, 'ub', np.array([2]))")
     assert f"{name} was changed" in error
+
+
+def test_numba_may_compile_in_a_handler(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    node.evaluate_expression(Module, "COMPILED_FUNCTION.signatures.append('float64')")
+    assert node.evaluate_expression(Module, "COMPILED_FUNCTION.signatures") == ["float64"]
 
 
 @pytest.mark.parametrize("increment", [0, 1])

@@ -1,5 +1,7 @@
 """A handler that changes a global tensor is stopped before its turn commits."""
 
+import warnings
+
 import pytest
 import torch
 
@@ -12,6 +14,16 @@ LAYER, TABLE = torch.nn.Linear(300, 300), torch.zeros(100_000)
 NO_GRAD = torch.no_grad()
 
 
+class Connectome:
+    def __init__(self) -> None:
+        with warnings.catch_warnings(action="ignore"):
+            dense = torch.eye(4)
+            self.matrices = dense.to_sparse(), dense.to_sparse_csr(), dense.to_sparse_bsc((2, 2))
+
+
+CONNECTOME = Connectome()
+
+
 @app.actor(1)
 class Interpreter:
     def __init__(self, key: int) -> None:
@@ -20,6 +32,14 @@ class Interpreter:
     def handle_request(self, context: Context, reply_to: ReplyTo, statement: str) -> None:
         exec(statement)
         context.reply(reply_to, True)
+
+
+def test_global_instance_with_sparse_tensors_keeps_its_identity() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), Address(Interpreter, 0)
+        assert client.request(address, "self.connectome = CONNECTOME")
+        cluster.restart_all()
+        assert client.request(address, "assert self.connectome is CONNECTOME")
 
 
 @pytest.mark.parametrize(
