@@ -137,7 +137,6 @@ fn read_sees_a_finished_turn_while_the_next_one_hangs() {
 }
 
 #[test]
-#[should_panic(expected = "idle pairs are kept")]
 fn removed_edges_of_step_actors_are_forgotten() {
     let (_cluster, client) = start_cluster();
     client.send(SUBJECT, &()).unwrap();

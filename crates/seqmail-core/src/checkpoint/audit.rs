@@ -134,7 +134,9 @@ impl Auditor {
             let (sender, recipient) =
                 (self.actors[pair.0 as usize].0, self.actors[pair.1 as usize].0);
             // What is parked for a reclaimed pair was handled before that.
-            let stored = parked.filter(|_| handled.is_some()).chain(sent);
+            // A voter's pair is reset to 0 instead, and only if its numbers started above 1.
+            let is_reset = |(sequence, _): &(u64, _)| handled == Some(0) && *sequence > 1;
+            let stored = parked.filter(|_| handled.is_some()).skip_while(is_reset).chain(sent);
             report.pair_count += u64::from(accepted.is_some());
             let (queued_count, mismatch) =
                 check_pair((sender, recipient), accepted, handled, stored);
@@ -198,7 +200,7 @@ fn check_pair(
     handled: Option<u64>,
     stored: impl Iterator<Item = (u64, DeliveryKind)>,
 ) -> (u64, Option<Mismatch>) {
-    // A closed pair's next life may start at any higher number.
+    // A closed pair's next life may start at any higher number, and so may a voter's first.
     let (mut received, mut is_closed) = (handled.unwrap_or(0), handled.is_none());
     let (mut queued_count, mut gap) = (0, None);
     for (sequence, kind) in stored {
@@ -206,8 +208,8 @@ fn check_pair(
         if kind == DeliveryKind::Close {
             is_closed |= sequence == received;
         } else if sequence >= expected {
-            let is_next =
-                if is_closed { kind == DeliveryKind::First } else { sequence == expected };
+            let is_next = (kind == DeliveryKind::First && (is_closed || received == 0))
+                || (!is_closed && sequence == expected);
             if !is_next {
                 gap.get_or_insert(Mismatch::Gap { sender, recipient, expected, found: sequence });
             }

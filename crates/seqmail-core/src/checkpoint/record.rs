@@ -9,7 +9,7 @@ use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{DecodeError, decode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
 use crate::shard::NameOwner;
-use crate::turn::{StepProgress, Timer, VoteHistory};
+use crate::turn::{EdgeHistory, StepProgress, Timer, VoteHistory};
 
 /// Pair tables and delivery tags store 46 bits.
 const MAX_SEQUENCE: u64 = (1 << 46) - 1;
@@ -57,6 +57,8 @@ pub struct ActorRecord {
     pub step_progress: Option<StepProgress>,
     #[serde(skip)]
     pub vote_history: Option<Box<VoteHistory>>,
+    #[serde(skip)]
+    pub edge_history: Option<Box<EdgeHistory>>,
 }
 
 /// The encoding of a `Record`. Version 1 has only the first three variants, and version 2 four.
@@ -67,6 +69,7 @@ enum StoredRecord {
     Parked(ActorId, Bytes, Delivery),
     StepActor(ActorRecord, StepProgress),
     ActorWithHistory(ActorRecord, Option<StepProgress>, Box<VoteHistory>),
+    ActorWithEdges(ActorRecord, Option<StepProgress>, Option<Box<VoteHistory>>, Box<EdgeHistory>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -189,6 +192,10 @@ impl From<StoredRecord> for Record {
             StoredRecord::ActorWithHistory(actor, step_progress, history) => {
                 Self::Actor(ActorRecord { step_progress, vote_history: Some(history), ..actor })
             }
+            StoredRecord::ActorWithEdges(actor, step_progress, vote_history, edges) => {
+                let edge_history = Some(edges);
+                Self::Actor(ActorRecord { step_progress, vote_history, edge_history, ..actor })
+            }
         }
     }
 }
@@ -197,10 +204,19 @@ impl From<Record> for StoredRecord {
     fn from(record: Record) -> Self {
         match record {
             Record::Actor(mut actor) => {
-                match (actor.step_progress.take(), actor.vote_history.take()) {
-                    (progress, Some(history)) => Self::ActorWithHistory(actor, progress, history),
-                    (Some(progress), None) => Self::StepActor(actor, progress),
-                    (None, None) => Self::Actor(actor),
+                match (
+                    actor.step_progress.take(),
+                    actor.vote_history.take(),
+                    actor.edge_history.take(),
+                ) {
+                    (progress, history, Some(edges)) => {
+                        Self::ActorWithEdges(actor, progress, history, edges)
+                    }
+                    (progress, Some(history), None) => {
+                        Self::ActorWithHistory(actor, progress, history)
+                    }
+                    (Some(progress), None, None) => Self::StepActor(actor, progress),
+                    (None, None, None) => Self::Actor(actor),
                 }
             }
             Record::Sent { sender, payload, deliveries } => Self::Sent(sender, payload, deliveries),

@@ -4,6 +4,7 @@
 //! of operations that applies atomically. Replicas never run handlers.
 
 mod clock_offsets;
+mod edges;
 mod operation;
 mod pending;
 mod record;
@@ -20,6 +21,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 
 pub(crate) use clock_offsets::{ClockSample, TOLERANCE_MICROS};
+pub(crate) use edges::EdgeChange;
 pub(crate) use pending::PendingTransfer;
 pub(crate) use record::ShardLog;
 pub(crate) use snapshot::ShardSnapshot;
@@ -33,7 +35,7 @@ use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
 use crate::id::{ActorId, Position};
 use crate::pair::{InboundPairs, OutboundPairs};
-use crate::turn::{StepProgress, VoteHistory};
+use crate::turn::{EdgeHistory, StepProgress, VoteHistory};
 
 /// An actor's index in its shard. The same on every replica.
 pub(crate) type Slot = u32;
@@ -67,6 +69,7 @@ pub(crate) struct ActorImage {
     /// `None` until a turn of a step actor is recorded.
     step_progress: Option<Box<StepProgress>>,
     vote_history: Option<Box<VoteHistory>>,
+    edge_history: Option<Box<EdgeHistory>>,
     pub timers: TimerSet,
     /// `None` until a turn is recorded.
     pub state: Option<SavedState>,

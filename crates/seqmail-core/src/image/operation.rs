@@ -60,6 +60,8 @@ pub(super) const VOTE_HISTORY: u8 = 18;
 pub(super) const VOTE_SUMMARY: u8 = 19;
 /// A step, which becomes each current voter's entry in `VoteHistory::voter_ends`.
 pub(super) const END_VOTERS: u8 = 20;
+/// An `EdgeChange`, as `postcard`.
+pub(super) const EDGE_CHANGE: u8 = 21;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -220,7 +222,7 @@ impl ShardImage {
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
-                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=END_VOTERS) => {
+                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=EDGE_CHANGE) => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
                         if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
@@ -270,12 +272,6 @@ impl ShardImage {
 }
 
 impl ActorImage {
-    /// The last pair takes the removed pair's index.
-    pub(super) fn remove_recipient(&mut self, index: usize) {
-        self.sequence_floor = self.sequence_floor.max(self.outbound.get_count(index));
-        self.outbound.swap_remove(index);
-    }
-
     #[inline]
     fn apply_operation(&mut self, tag: u8, reader: &mut Reader<'_>) -> Result<(), DecodeError> {
         match tag {
@@ -289,10 +285,13 @@ impl ActorImage {
             }
             ADD_INBOUND => add_pairs(&mut self.inbound, reader)?,
             ADD_OUTBOUND => add_pairs(&mut self.outbound, reader)?,
-            REMOVE_INBOUND if !self.voters.is_empty() => {
-                return Err(DecodeError("a step actor keeps its pairs"));
+            REMOVE_INBOUND => {
+                let index = read_pair_index(&self.inbound, reader)?;
+                if self.find_voter_rank(index).is_some() {
+                    return Err(DecodeError("a step actor keeps its voters' pairs"));
+                }
+                self.remove_sender(index);
             }
-            REMOVE_INBOUND => self.inbound.swap_remove(read_pair_index(&self.inbound, reader)?),
             REMOVE_OUTBOUND => self.remove_recipient(read_pair_index(&self.outbound, reader)?),
             SET_INBOUND => self
                 .inbound
@@ -305,6 +304,7 @@ impl ActorImage {
                 self.vote_history.get_or_insert_default().summary = reader.read_value()?
             }
             END_VOTERS => self.end_voters(reader.read_value()?),
+            EDGE_CHANGE => self.apply_edge_change(reader.read_value()?),
             TIMERS => {
                 self.timers = TimerSet::default();
                 for _ in 0..reader.read_varint()? {
@@ -325,6 +325,10 @@ impl ActorImage {
                 self.voters.clear();
                 for _ in 0..reader.read_varint()? {
                     self.voters.push(read_pair_index(&self.inbound, reader)? as u32);
+                }
+                let voters = self.voters.iter().map(|index| self.inbound.get_peer(*index as usize));
+                if !voters.is_sorted_by(|left, right| left < right) {
+                    return Err(DecodeError("an actor's voters are not sorted and distinct"));
                 }
             }
         }

@@ -14,16 +14,18 @@ use super::operation::{
     write_put_chunk, write_remove_chunk, write_reset_actor, write_tag, write_value,
 };
 use super::state::IndexRange;
-use super::{ActorImage, ChunkId, ClockOffsets, PendingTransfer, ShardImage, Slot, Update};
+use super::{
+    ActorImage, ChunkId, ClockOffsets, EdgeChange, PendingTransfer, ShardImage, Slot, Update,
+};
 use crate::format::append_value;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::codec::{Reader, Writer};
 use crate::format::message::Message;
 use crate::format::patch::PatchWriter;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
-use crate::id::{ActorId, Epoch, Position};
+use crate::id::{ActorId, CLIENT_GROUP, Epoch, Position};
 use crate::prefetch::prefetch_range;
-use crate::turn::{StepProgress, Timer, TimerId, TurnContext};
+use crate::turn::{StepProgress, Timer, TimerId, TurnContext, Vote};
 
 const MAX_PREFERRED_DELTA_BYTES: usize = 16 << 20;
 
@@ -151,7 +153,7 @@ impl ShardLog {
     /// The last pair takes the removed pair's index.
     pub fn remove_sender(&mut self, slot: Slot, index: usize) {
         self.request_commit();
-        self.image.modify_actor(slot).inbound.swap_remove(index);
+        self.image.modify_actor(slot).remove_sender(index);
         write_tag(&mut self.operations, REMOVE_INBOUND, slot);
         self.operations.write_length(index);
     }
@@ -215,31 +217,30 @@ impl ShardLog {
             chunk.messages.reserve(self.size_hints.chunk_bytes);
         }
         chunk.messages.extend_from_slice(&context.messages);
-        let ActorImage { outbound, sequence_floor, accepted_total, .. } =
-            self.image.modify_actor(slot);
-        *accepted_total += context.recipients.len() as u64;
+        let actor = self.image.modify_actor(slot);
+        actor.accepted_total += context.recipients.len() as u64;
         let (mut message_start, mut recipient_start) = (0, 0);
         // Actors usually send to their neighbors in the same order every time.
         let mut run = 0..0;
         for &(message_end, recipient_end) in &context.send_ends {
             let recipients = &context.recipients[recipient_start..recipient_end as usize];
             chunk.write_entry(message_end as usize - message_start, recipients.len());
+            let message_offset = message_start as u32;
             (message_start, recipient_start) = (message_end as usize, recipient_end as usize);
             for &recipient in recipients {
-                let tag = match outbound.increment_at(run.end as usize, recipient) {
+                let tag = match actor.outbound.increment_at(run.end as usize, recipient) {
                     Some(sequence) => DeliveryTag::new(recipient, sequence, DeliveryKind::Next),
                     None => {
                         let mut kind = DeliveryKind::Next;
-                        let index = outbound.find_index(recipient).unwrap_or_else(|| {
+                        let index = actor.outbound.find_index(recipient).unwrap_or_else(|| {
                             kind = DeliveryKind::First;
-                            let count =
-                                if context.is_reclaimable(recipient) { *sequence_floor } else { 0 };
-                            let index = outbound.push(recipient, count);
-                            write_pairs(&mut self.operations, ADD_OUTBOUND, slot, outbound, index);
-                            index
+                            let vote = (context.is_vote(recipient)).then(|| {
+                                Message::read_validated(&context.messages, message_offset).payload
+                            });
+                            actor.add_recipient(&mut self.operations, slot, recipient, vote)
                         });
                         self.pair_runs.push(mem::replace(&mut run, index as u32..index as u32));
-                        DeliveryTag::new(recipient, outbound.increment(index), kind)
+                        DeliveryTag::new(recipient, actor.outbound.increment(index), kind)
                     }
                 };
                 run.end += 1;
@@ -343,6 +344,10 @@ impl ShardLog {
         self.image.modify_actor(slot)
     }
 
+    pub fn record_edge_change(&mut self, slot: Slot, change: EdgeChange) {
+        self.image.modify_actor(slot).record_edge_change(&mut self.operations, slot, change);
+    }
+
     pub(super) fn record_clock_offsets(&mut self, offsets: ClockOffsets) {
         self.request_commit();
         write_clock_offsets(&mut self.operations, &offsets);
@@ -404,6 +409,34 @@ impl ShardLog {
             }
         }
         delta
+    }
+}
+
+impl ActorImage {
+    /// Returns the new pair's index. `vote` is the payload of its first message, if that is a vote.
+    #[cold]
+    fn add_recipient(
+        &mut self,
+        operations: &mut Vec<u8>,
+        slot: Slot,
+        recipient: ActorId,
+        vote: Option<&[u8]>,
+    ) -> usize {
+        let step = vote.and_then(|payload| Vote::decode(payload).ok()?.step.get_number());
+        if step > Some(0) {
+            self.record_edge_change(
+                operations,
+                slot,
+                EdgeChange::AddReclaimableRecipient(recipient),
+            );
+        } else if vote.is_some() && self.sequence_floor > 0 {
+            let change = EdgeChange::SetRecipientBase(recipient, self.sequence_floor);
+            self.record_edge_change(operations, slot, change);
+        }
+        let count = if recipient.group == CLIENT_GROUP { 0 } else { self.sequence_floor };
+        let index = self.outbound.push(recipient, count);
+        write_pairs(operations, ADD_OUTBOUND, slot, &self.outbound, index);
+        index
     }
 }
 

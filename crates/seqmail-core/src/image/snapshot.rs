@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
-use super::{ActorImage, SavedState, ShardImage, ShardLog};
+use super::{ActorImage, EdgeChange, SavedState, ShardImage, ShardLog};
 use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, PART_BYTES, Record};
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::client::SnapshotContent;
@@ -95,6 +95,7 @@ impl ActorImage {
             state: state.map(SavedState::share_bytes),
             step_progress: self.step_progress.as_deref().cloned(),
             vote_history: self.vote_history.clone(),
+            edge_history: self.edge_history.clone(),
         }
     }
 }
@@ -173,6 +174,9 @@ impl ShardLog {
         }
         if let Some(history) = record.vote_history.as_deref() {
             self.record_vote_history(slot, history.clone());
+        }
+        if let Some(history) = record.edge_history.as_deref() {
+            self.record_edge_change(slot, EdgeChange::Replace(history.clone()));
         }
         if !record.timers.is_empty() {
             self.record_timers(slot, record.timers.iter().map(|timer| (timer.id, Some(*timer))));

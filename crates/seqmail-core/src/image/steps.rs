@@ -79,7 +79,10 @@ impl ActorImage {
 
     /// Returns the next step, or for an actor without step numbers the most votes of any voter.
     pub fn estimate_next_step(&self) -> u64 {
-        let counts = self.voters.iter().map(|index| self.inbound.get_count(*index as usize));
+        let counts = self.voters.iter().map(|index| {
+            let (history, index) = (self.get_vote_history(), *index as usize);
+            history.count_votes(self.inbound.get_peer(index), self.inbound.get_count(index))
+        });
         self.get_next_step().or_else(|| counts.max()).unwrap_or(0)
     }
 

@@ -8,12 +8,14 @@ use std::mem;
 use bytes::{Bytes, BytesMut};
 
 use super::operation::{
-    ADD_INBOUND, ADD_OUTBOUND, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS, TIMERS,
-    VOTE_HISTORY, VOTERS, write_clock_offsets, write_pairs, write_put_chunk, write_reset_actor,
-    write_retain_chunks, write_tag, write_value,
+    ADD_INBOUND, ADD_OUTBOUND, EDGE_CHANGE, GROUP, GROUP_HEADER_BYTES, STATE, STEP_PROGRESS,
+    TIMERS, VOTE_HISTORY, VOTERS, write_clock_offsets, write_pairs, write_put_chunk,
+    write_reset_actor, write_retain_chunks, write_tag, write_value,
 };
 use super::state::MIN_LOGGED_STATE_BYTES;
-use super::{ActorImage, Chunk, ChunkId, PendingTransfer, SavedState, ShardImage, Slot, Update};
+use super::{
+    ActorImage, Chunk, ChunkId, EdgeChange, PendingTransfer, SavedState, ShardImage, Slot, Update,
+};
 use crate::format::DecodeError;
 use crate::format::codec::Reader;
 use crate::format::patch::{PatchWriter, validate_patches};
@@ -89,6 +91,9 @@ impl TransferWriter {
             }
             if let Some(history) = &actor.vote_history {
                 write_value(buffer, VOTE_HISTORY, slot, history);
+            }
+            if let Some(history) = actor.get_edge_history() {
+                write_value(buffer, EDGE_CHANGE, slot, &EdgeChange::Replace(history.clone()));
             }
         });
         let Some(state) = &actor.state else { return };

@@ -115,14 +115,14 @@ impl Node {
                 id,
                 is_placed: group.placement == Placement::Hash
                     || table.shard_map.graphs.contains_key(&id),
-                is_reclaimable: group.voter_groups.is_empty(),
+                voter_groups: group.voter_groups.clone(),
                 typed_voter_groups: group.typed_voter_groups.clone(),
                 max_batch_length: group.batch_handler.as_ref().map(|handler| handler.max_length),
             });
             let clients = GroupRule {
                 id: CLIENT_GROUP,
                 is_placed: true,
-                is_reclaimable: false,
+                voter_groups: Vec::new(),
                 typed_voter_groups: Vec::new(),
                 max_batch_length: None,
             };

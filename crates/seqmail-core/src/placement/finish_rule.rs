@@ -34,6 +34,10 @@ impl FinishRule {
         let is_vote = |recipient_group| self.vote_groups.contains(&(group, recipient_group));
         let vote_pairs = actor.outbound.iter_pairs().filter(|(peer, _)| is_vote(peer.group));
         self.vote_groups.iter().any(|(voter_group, _)| *voter_group == group)
-            && actor.get_vote_history().summary.estimate_clock_step(vote_pairs) < self.step_limit
+            && actor
+                .get_vote_history()
+                .summary
+                .estimate_clock_step(actor.get_edge_history(), vote_pairs)
+                < self.step_limit
     }
 }

@@ -119,7 +119,7 @@ impl ShardHost {
             };
             mailbox.envelopes.push_back(Envelope { section: section.key, offset, pair_index });
             if let Some((step, next_step)) = &mut step {
-                step.count_arrival(message, sequence, pending_count, *next_step);
+                step.count_arrival(message, sequence, pending_count, *next_step, actor);
             }
             section.added_count += 1;
             position += 1;
@@ -147,7 +147,7 @@ impl ShardHost {
             let pending_count = actor.inbound.get_pending_count(envelope.pair_index as usize);
             let sequence =
                 actor.inbound.get_count(envelope.pair_index as usize) + u64::from(pending_count);
-            step.count_arrival(message, sequence, pending_count, actor.get_next_step());
+            step.count_arrival(message, sequence, pending_count, actor.get_next_step(), actor);
         }
         if cell.has_runnable_message(actor) {
             self.scheduler.wake_actor(slot, &mut cell.schedule);
@@ -232,13 +232,20 @@ impl ShardHost {
                 }
                 Err(Outcome::Done)
             }
-            (DeliveryKind::First, None) => Ok(log.add_sender(slot, sender, previous)),
+            (DeliveryKind::First, None) => {
+                self.record_base_count(slot, sender, previous, log);
+                Ok(log.add_sender(slot, sender, previous))
+            }
             (DeliveryKind::Next, None) => Err(Outcome::Gap(1)),
             (_, Some(index)) => {
                 let inbound = &log.image.actors[slot as usize].inbound;
-                let pending_count = u64::from(inbound.get_pending_count(index));
-                // The pair's previous life is still here, because its close was deferred.
-                if previous > inbound.get_count(index) + pending_count {
+                let received =
+                    inbound.get_count(index) + u64::from(inbound.get_pending_count(index));
+                if previous >= received {
+                    self.record_base_count(slot, sender, previous, log);
+                }
+                // The pair is a voter's, or the close of its previous life was deferred.
+                if previous > received {
                     self.restart_pair(slot, index, previous, log);
                 }
                 Ok(index)

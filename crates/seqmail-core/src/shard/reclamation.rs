@@ -5,6 +5,9 @@
 //! could, so the `Close` also carries a table version in which every earlier primary is gone, and
 //! the receiver takes no more data from a node with an older table. If the pair is used again, it
 //! starts above all its earlier numbers.
+//!
+//! A client resolves its sends by its pairs' counts, so its pairs are kept. `turn/edge_history.rs`
+//! says which of the pairs that carry votes are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
@@ -14,15 +17,16 @@ use rustc_hash::FxHashMap;
 use super::ShardHost;
 use super::inbox::Origin;
 use super::mailbox::{Envelope, Mailbox};
+use super::scheduler::TurnState;
 use crate::config::NodeConfig;
 use crate::format::chunk::{ChunkView, ChunkWriter};
 use crate::format::message::Message;
 use crate::format::tag::{DeliveryKind, DeliveryTag};
 use crate::format::{decode_value, encode_value};
 use crate::id::{ActorId, CLIENT_GROUP};
-use crate::image::{ActorImage, ChunkId, ShardLog, Slot};
+use crate::image::{ActorImage, ChunkId, EdgeChange, ShardLog, Slot};
 use crate::time::Instant;
-use crate::turn::Admission;
+use crate::turn::{Admission, TurnContext};
 
 /// The longest mailbox that is searched for a single close.
 const MAX_SEARCHED_LENGTH: usize = 64;
@@ -40,6 +44,9 @@ pub(super) struct Reclamation {
     deferred: BTreeMap<(Slot, ActorId), (PairClose, ChunkId)>,
     /// By recipient and sender, how far the current deliveries have moved the pairs that restarted.
     shifts: BTreeMap<Slot, FxHashMap<ActorId, u64>>,
+    /// The indexes of idle outbound pairs of actors with a running turn. That turn marks its votes by
+    /// what the actor had forgotten at its start, so they are closed after it.
+    postponed: BTreeMap<Slot, Vec<usize>>,
 }
 
 #[derive(Clone, Copy)]
@@ -92,6 +99,7 @@ impl Reclamation {
             next_slot: usize::MAX,
             deferred: BTreeMap::new(),
             shifts: BTreeMap::new(),
+            postponed: BTreeMap::new(),
         }
     }
 
@@ -114,21 +122,28 @@ impl ShardHost {
         let progress =
             (now - self.reclamation.sweep_started_at).div_duration_f64(config.timeouts.idle_pair);
         let end_slot = (self.cells.len() as f64 * progress.min(1.0)) as usize;
-        let notice = encode_value(&self.reclamation.start_version);
         for slot in self.reclamation.next_slot..end_slot {
             let actor = &mut log.image.actors[slot];
-            let (sender, outbound) = (actor.id, &mut actor.outbound);
-            let pair_count = if sender.group == CLIENT_GROUP { 0 } else { outbound.get_length() };
+            let sender = actor.id;
+            let pair_count =
+                if sender.group == CLIENT_GROUP { 0 } else { actor.outbound.get_length() };
             // A paused pair stays, because a paced timer waits only for the pairs that exist.
             let is_closable = |index: &usize| {
-                let recipient = outbound.get_peer(*index);
-                outbound.replace_idle_flag(*index, true)
-                    && admission.is_reclaimable(recipient)
+                let recipient = actor.outbound.get_peer(*index);
+                actor.outbound.replace_idle_flag(*index, true)
+                    && self.is_reclaimable(actor, recipient)
                     && admission.check_room(sender, recipient).is_ok()
             };
             let idle: Vec<_> = (0..pair_count).rev().filter(is_closable).collect();
-            if !idle.is_empty() {
-                log.remove_recipients(slot as Slot, &idle, &notice);
+            self.reclamation.postponed.remove(&(slot as Slot));
+            let is_running = self.cells[slot].schedule.state == TurnState::Running;
+            if is_running && actor.get_edge_history().is_some() {
+                self.reclamation.postponed.insert(slot as Slot, idle);
+            } else {
+                self.close_recipients(slot as Slot, &idle, log);
+            }
+            if self.cells[slot].step.is_some() {
+                self.remove_former_voters(slot as Slot, log);
             }
             self.cells[slot].mailbox.free_if_unused();
             if self.cells[slot].schedule.is_waiting_for_room {
@@ -140,6 +155,74 @@ impl ShardHost {
         if progress >= 1.0 {
             self.start_sweep(now, log);
         }
+    }
+
+    fn is_reclaimable(&self, sender: &ActorImage, recipient: ActorId) -> bool {
+        if self.application.is_vote(sender.id.group, recipient.group) {
+            let edges = sender.get_edge_history();
+            return edges.is_some_and(|edges| edges.reclaimable_recipients.contains(&recipient));
+        }
+        self.application.groups.contains_key(&recipient.group)
+    }
+
+    fn close_recipients(&self, slot: Slot, indexes: &[usize], log: &mut ShardLog) {
+        if !indexes.is_empty() {
+            log.remove_recipients(slot, indexes, &encode_value(&self.reclamation.start_version));
+        }
+    }
+
+    /// Call after the turn's sends and step numbers are recorded.
+    #[inline]
+    pub(super) fn record_edge_changes(
+        &mut self,
+        slot: Slot,
+        context: &TurnContext,
+        log: &mut ShardLog,
+    ) {
+        let edges = log.image.actors[slot as usize].get_edge_history();
+        let end_step = context.numbering.early_vote_end;
+        if end_step > edges.map_or(0, |edges| edges.early_vote_end) {
+            log.record_edge_change(slot, EdgeChange::SetEarlyVoteEnd(end_step));
+        }
+        if let Some(mut indexes) = self.reclamation.postponed.remove(&slot) {
+            indexes.retain(|index| log.image.actors[slot as usize].outbound.is_dormant(*index));
+            self.close_recipients(slot, &indexes, log);
+        }
+    }
+
+    /// Records that the pair's first message follows number `base_count`, if it carries votes.
+    pub(super) fn record_base_count(
+        &mut self,
+        slot: Slot,
+        sender: ActorId,
+        base_count: u64,
+        log: &mut ShardLog,
+    ) {
+        if let Some(step) = &mut self.cells[slot as usize].step
+            && step.is_voter_group(sender.group)
+            && base_count > 0
+        {
+            step.scan.has_base_counts = true;
+            log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base_count));
+        }
+    }
+
+    /// Removes the pairs that existed only to name a voter, which no sender will close.
+    fn remove_former_voters(&mut self, slot: Slot, log: &mut ShardLog) {
+        let ActorImage { inbound, voters, .. } = &log.image.actors[slot as usize];
+        let is_unused = |index: &usize| {
+            inbound.get_count(*index) == 0
+                && inbound.get_pending_count(*index) == 0
+                && inbound.get_peer(*index).group != CLIENT_GROUP
+        };
+        let mut indexes: BTreeSet<_> = (0..inbound.get_length()).filter(is_unused).collect();
+        voters.iter().for_each(|index| _ = indexes.remove(&(*index as usize)));
+        let mut moves = PairMoves::default();
+        for index in indexes.into_iter().rev() {
+            remove_pair(slot, index, Some(&mut moves), log);
+        }
+        moves.apply(&mut self.cells[slot as usize].mailbox);
+        log.forget_oldest_voters(slot);
     }
 
     /// Forgets the receiving end of a pair once its messages are handled, unless it is used again.
@@ -238,25 +321,21 @@ impl ShardHost {
         moves: Option<&mut PairMoves>,
         log: &mut ShardLog,
     ) -> bool {
-        let inbound = &log.image.actors[close.slot as usize].inbound;
+        let actor @ ActorImage { inbound, .. } = &log.image.actors[close.slot as usize];
         let Some(index) = inbound.find_index(close.sender) else { return true };
         let pending_count = inbound.get_pending_count(index);
-        let cell = &self.cells[close.slot as usize];
-        if inbound.get_count(index) + u64::from(pending_count) != close.last_sequence
-            || cell.step.is_some()
-        {
-            return true;
+        if inbound.get_count(index) + u64::from(pending_count) != close.last_sequence {
+            true
+        } else if pending_count > 0 {
+            false
+        } else if actor.find_voter_rank(index).is_some() {
+            // The pair is then as `set_voters` adds it.
+            log.request_commit();
+            log.restart_sender(close.slot, index, 0);
+            true
+        } else {
+            remove_pair(close.slot, index, moves, log)
         }
-        if pending_count > 0 {
-            return false;
-        }
-        let last_index = inbound.get_length() - 1;
-        if inbound.get_pending_count(last_index) > 0 {
-            let Some(moves) = moves else { return false };
-            moves.record_move(last_index as u32, index as u32);
-        }
-        log.remove_sender(close.slot, index);
-        true
     }
 
     /// A pair with a delivery in the outbox counts as used. Any later send marks its pair itself.
@@ -283,4 +362,21 @@ impl ShardHost {
             moves.apply(&mut self.cells[slot as usize].mailbox);
         }
     }
+}
+
+/// Returns false if the pair that would take its index has messages, and there is no `moves`.
+fn remove_pair(
+    slot: Slot,
+    index: usize,
+    moves: Option<&mut PairMoves>,
+    log: &mut ShardLog,
+) -> bool {
+    let inbound = &log.image.actors[slot as usize].inbound;
+    let last_index = inbound.get_length() - 1;
+    if inbound.get_pending_count(last_index) > 0 {
+        let Some(moves) = moves else { return false };
+        moves.record_move(last_index as u32, index as u32);
+    }
+    log.remove_sender(slot, index);
+    true
 }

@@ -20,7 +20,7 @@ pub(super) struct VoteScan {
     /// As of the last scan. New voters cause another, so until then only a stale vote needs one.
     has_no_voters: bool,
     /// A vote's sequence number alone does not give its step.
-    has_base_counts: bool,
+    pub has_base_counts: bool,
 }
 
 /// What a scan has seen of one pair.
@@ -45,13 +45,15 @@ impl VoteScan {
         sequence: u64,
         pending_count: u32,
         next_step: u64,
+        find_base_count: impl FnOnce() -> Option<u64>,
     ) {
+        let needs_base = self.has_base_counts && vote.step.get_number().is_none();
+        let base_count = needs_base.then(find_base_count).flatten();
         let expected = next_step.wrapping_add(pending_count.into()).wrapping_sub(1);
         let is_regular =
             |step| if self.has_no_voters { step >= next_step } else { step == expected };
         self.is_due |= vote.step == VoteStep::Unknown
-            || (self.has_base_counts && vote.step.get_number().is_none())
-            || !vote.get_step(sequence, None).is_none_or(is_regular);
+            || !vote.get_step(sequence, base_count).is_none_or(is_regular);
     }
 }
 
@@ -105,6 +107,14 @@ impl ShardHost {
                     return Err(format!(
                         "voter {voter} has sent two votes for step {step}, or one after a vote for \
                          a later step. Send each recipient one vote for each step, in order"
+                    ));
+                } else if matches!(vote.step, VoteStep::Backdated { .. })
+                    && actor.get_edge_history().is_some_and(|it| step < it.forgotten_voter_end)
+                {
+                    return Err(format!(
+                        "voter {voter} may have sent two votes for step {step}: it had voted for \
+                         that step or a later one on an idle pair, and the voters of that step are \
+                         no longer known. Send votes in the order of their steps"
                     ));
                 }
                 pair.stale_count += 1;

@@ -83,12 +83,15 @@ impl StepState {
         sequence: u64,
         pending_count: u32,
         next_step: Option<u64>,
+        actor: &ActorImage,
     ) {
         if !self.is_voter_group(message.actor.group) {
             self.ordinary_count += 1;
         } else if let Some(next_step) = next_step {
             let Ok(vote) = Vote::decode(message.payload) else { return self.scan.is_due = true };
-            self.scan.check_arrival(vote, sequence, pending_count, next_step);
+            let find_base_count =
+                || actor.get_vote_history().base_counts.get(&message.actor).copied();
+            self.scan.check_arrival(vote, sequence, pending_count, next_step, find_base_count);
             self.max_vote_delay = self.max_vote_delay.max(vote.get_delay());
         }
     }

@@ -59,9 +59,7 @@ pub(crate) struct GroupRule {
     pub id: GroupId,
     /// Whether the group's actors have a shard.
     pub is_placed: bool,
-    /// A client resolves its sends by its pairs' counts, and a step actor's voters are pairs, so a
-    /// pair that ends at either is never reclaimed.
-    pub is_reclaimable: bool,
+    pub voter_groups: Vec<GroupId>,
     pub typed_voter_groups: Vec<GroupId>,
     /// `None` unless the group has a batch handler.
     pub max_batch_length: Option<usize>,
@@ -104,10 +102,6 @@ impl Admission {
 
     pub fn is_awaiting_graph(&self, group: GroupId) -> bool {
         self.find_rule(group).is_some_and(|rule| !rule.is_placed)
-    }
-
-    pub fn is_reclaimable(&self, recipient: ActorId) -> bool {
-        self.find_rule(recipient.group).is_some_and(|rule| rule.is_reclaimable)
     }
 
     #[inline]

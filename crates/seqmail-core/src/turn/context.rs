@@ -218,8 +218,9 @@ impl TurnContext {
         self.is_dry_run = true;
     }
 
-    pub(crate) fn is_reclaimable(&self, recipient: ActorId) -> bool {
-        self.admission.as_ref().is_some_and(|admission| admission.is_reclaimable(recipient))
+    pub(crate) fn is_vote(&self, recipient: ActorId) -> bool {
+        let rule = self.admission.as_ref().and_then(|it| it.find_rule(recipient.group));
+        rule.is_some_and(|rule| rule.voter_groups.contains(&self.get_actor().group))
     }
 
     pub(crate) fn has_outputs(&self) -> bool {

@@ -14,6 +14,8 @@ pub(crate) const MAX_VOTE_HEADER_BYTES: usize = 1 + 9 + 2;
 /// The step and the delay follow, as varints. A delay of 0 stands for `VoteStep::Any`.
 const DELAYED_CODE: u64 = 3;
 const FIRST_STEP_CODE: u64 = 4;
+/// Added to the delay of `VoteStep::Backdated`.
+const BACKDATED_DELAY_OFFSET: u16 = 2048;
 
 /// Which of its recipient's steps a vote is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +33,12 @@ pub(crate) enum VoteStep {
     Exact(u64),
     /// Like `Exact`, with a delay of 2 or more, which flow control must allow for.
     Delayed {
+        step: u64,
+        delay: u16,
+    },
+    /// Like `Delayed`, with any delay. The sender may have voted for this step or a later one on a
+    /// pair that it has forgotten, so only such a vote can repeat one of an earlier life of its pair.
+    Backdated {
         step: u64,
         delay: u16,
     },
@@ -53,7 +61,9 @@ impl VoteStep {
 
     pub fn get_number(self) -> Option<u64> {
         match self {
-            Self::Exact(step) | Self::Delayed { step, .. } => Some(step),
+            Self::Exact(step) | Self::Delayed { step, .. } | Self::Backdated { step, .. } => {
+                Some(step)
+            }
             Self::Unknown | Self::Any | Self::Counted | Self::Initial => None,
         }
     }
@@ -68,6 +78,9 @@ impl<'a> Vote<'a> {
             code @ FIRST_STEP_CODE.. => VoteStep::Exact(code - FIRST_STEP_CODE),
             DELAYED_CODE => match (reader.read_varint()?, reader.read_integer()?) {
                 (_, 0) => VoteStep::Any,
+                (step, delay @ BACKDATED_DELAY_OFFSET..) => {
+                    VoteStep::Backdated { step, delay: delay - BACKDATED_DELAY_OFFSET }
+                }
                 (step, delay) => VoteStep::Delayed { step, delay },
             },
             2 => VoteStep::Initial,
@@ -85,12 +98,15 @@ impl<'a> Vote<'a> {
             VoteStep::Counted => 1,
             VoteStep::Initial => 2,
             VoteStep::Exact(step) => FIRST_STEP_CODE + step,
-            VoteStep::Delayed { .. } | VoteStep::Any => DELAYED_CODE,
+            VoteStep::Delayed { .. } | VoteStep::Backdated { .. } | VoteStep::Any => DELAYED_CODE,
         };
         buffer.write_varint(code << 1 | u64::from(self.value.is_some()));
         if let VoteStep::Delayed { step, delay } = self.step {
             buffer.write_varint(step);
             buffer.write_varint(delay.into());
+        } else if let VoteStep::Backdated { step, delay } = self.step {
+            buffer.write_varint(step);
+            buffer.write_varint((delay + BACKDATED_DELAY_OFFSET).into());
         } else if self.step == VoteStep::Any {
             buffer.extend([0, 0]);
         }
@@ -102,7 +118,9 @@ impl<'a> Vote<'a> {
     pub(crate) fn get_step(self, sequence: u64, base_count: Option<u64>) -> Option<u64> {
         let count_votes = |base_count: u64| sequence.saturating_sub(base_count.saturating_add(1));
         match self.step {
-            VoteStep::Exact(step) | VoteStep::Delayed { step, .. } => Some(step),
+            VoteStep::Exact(step)
+            | VoteStep::Delayed { step, .. }
+            | VoteStep::Backdated { step, .. } => Some(step),
             VoteStep::Counted | VoteStep::Initial => Some(count_votes(base_count.unwrap_or(0))),
             VoteStep::Unknown => base_count.map(count_votes),
             VoteStep::Any => None,
@@ -116,7 +134,10 @@ impl<'a> Vote<'a> {
 
     #[inline(always)]
     pub(crate) fn get_delay(self) -> u16 {
-        if let VoteStep::Delayed { delay, .. } = self.step { delay } else { 1 }
+        match self.step {
+            VoteStep::Delayed { delay, .. } | VoteStep::Backdated { delay, .. } => delay,
+            _ => 1,
+        }
     }
 }
 
@@ -133,6 +154,7 @@ mod tests {
             VoteStep::Counted,
             VoteStep::Initial,
             VoteStep::new(MAX_STEP, 300),
+            VoteStep::Backdated { step: MAX_STEP, delay: MAX_VOTE_DELAY as u16 },
         ];
         for step in exact_steps.into_iter().chain(other_steps) {
             for value in [None, Some(&[][..]), Some(&[0x80, 1])] {

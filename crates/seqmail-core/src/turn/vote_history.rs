@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::EdgeHistory;
 use crate::id::{ActorId, GroupId};
 
 /// Present on each actor that has sent a message or has a step handler.
@@ -11,9 +12,11 @@ use crate::id::{ActorId, GroupId};
 pub struct VoteHistory {
     pub summary: VoteSummary,
     pub initial_votes: InitialVotes,
-    /// For each voter of an earlier set of voters, the step after the last one that named it.
+    /// For each voter of an earlier set of voters, the step after the last one that named it. The
+    /// oldest of those whose pairs are reclaimed become `EdgeHistory::forgotten_voter_end`.
     pub voter_ends: BTreeMap<ActorId, u64>,
-    /// For each sender from before the actor had step numbers, its messages before that for step 0.
+    /// The number before that of a sender's counted vote for step 0, if its pair is older than the
+    /// actor's step numbers or has not started at number 1.
     pub base_counts: BTreeMap<ActorId, u64>,
 }
 
@@ -58,6 +61,13 @@ struct RecipientVotes {
     has_inferred_step: bool,
 }
 
+impl VoteHistory {
+    /// Returns how many votes `voter` has sent, if `sequence` is the number of the last.
+    pub(crate) fn count_votes(&self, voter: ActorId, sequence: u64) -> u64 {
+        sequence.saturating_sub(*self.base_counts.get(&voter).unwrap_or(&0))
+    }
+}
+
 impl VoteSummary {
     /// Records a turn of kind `source` that has sent to an actor.
     pub(crate) fn record_source(&mut self, source: VoteSource, has_voted: bool) {
@@ -71,8 +81,15 @@ impl VoteSummary {
     }
 
     /// Returns the step of the next vote of an actor without steps, from its pairs that carry votes.
-    pub(crate) fn estimate_clock_step(self, pairs: impl Iterator<Item = (ActorId, u64)>) -> u64 {
-        pairs.map(|(_, count)| count).fold(self.vote_end, u64::max)
+    pub(crate) fn estimate_clock_step(
+        self,
+        edges: Option<&EdgeHistory>,
+        pairs: impl Iterator<Item = (ActorId, u64)>,
+    ) -> u64 {
+        let count_votes = |(recipient, sequence)| {
+            edges.map_or(sequence, |it| it.count_votes(recipient, sequence))
+        };
+        pairs.map(count_votes).fold(self.vote_end, u64::max)
     }
 }
 

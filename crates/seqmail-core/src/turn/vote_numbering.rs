@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::vote::{MAX_STEP, MAX_VOTE_DELAY, Vote, VoteStep};
-use super::{InitialVotes, SendError, TurnContext};
+use super::{InitialVotes, SendError, TurnContext, VotePosition};
 use crate::config::MAX_TURN_SEND_BYTES;
 use crate::format::message::{DELIVERY_OVERHEAD_BYTES, Message};
 use crate::id::{ActorId, GroupId};
@@ -50,6 +50,9 @@ pub(crate) struct VoteNumbering {
     pub initial_votes: InitialVotes,
     /// `None` unless the turn has voted. Otherwise the step after the highest one that it has named.
     pub vote_end: Option<u64>,
+    /// `EdgeHistory::early_vote_end`, of the turn's votes alone.
+    pub early_vote_end: u64,
+    pub forgotten_votes: VotePosition,
     /// The step of each vote that has a number, and its range in the turn's recipients.
     exact_votes: Vec<(u64, Range<usize>)>,
     /// A vote has been refused for lack of room.
@@ -96,7 +99,7 @@ impl VoteNumbering {
         self.voter_kind = VoterKind::Ordinary;
         self.exact_votes.clear();
         (self.has_backlogged_vote, self.error) = (false, None);
-        self.vote_end = None;
+        (self.vote_end, self.early_vote_end) = (None, 0);
     }
 
     /// Prepares a turn of a step actor, whose `progress` is `None` if it is unnumbered.
@@ -177,6 +180,30 @@ impl VoteNumbering {
             // Another type may step at another rate, and the number of steps before a timer or a
             // message depends on timing.
             _ => VoteStep::Counted,
+        }
+    }
+
+    /// Returns the step after those that the steps before `next_step` vote for, without naming one.
+    #[inline]
+    fn get_inferred_end(&self, next_step: u64, sender_group: GroupId, group: GroupId) -> u64 {
+        if self.voter_kind != VoterKind::Numbered || next_step == 0 {
+            return 0;
+        }
+        let lead = self.progress.find_lead(group).unwrap_or((group == sender_group).into());
+        next_step.saturating_add(lead)
+    }
+
+    /// Marks `vote` if it is backdated, and counts it if it is early.
+    #[inline]
+    fn classify_vote(&mut self, sender_group: GroupId, group: GroupId, vote: &mut Vote<'_>) {
+        let Some(step) = vote.step.get_number() else { return };
+        let VotePosition { next_step, early_vote_end } = self.forgotten_votes;
+        if step < early_vote_end.max(self.get_inferred_end(next_step, sender_group, group)) {
+            vote.step = VoteStep::Backdated { step, delay: vote.get_delay() };
+        }
+        // A pair with a vote for step 0 is not reclaimed.
+        if step >= self.get_inferred_end(self.progress.next_step, sender_group, group).max(1) {
+            self.early_vote_end = self.early_vote_end.max(step + 1);
         }
     }
 
@@ -270,7 +297,7 @@ impl TurnContext {
         &mut self,
         group: GroupId,
         keys: &[u64],
-        vote: Vote<'_>,
+        mut vote: Vote<'_>,
         mut on_refusal: impl FnMut(ActorId, SendError),
     ) -> Range<usize> {
         let step = vote.step.get_number();
@@ -279,6 +306,8 @@ impl TurnContext {
             self.numbering.error = Some(error);
             return 0..0;
         }
+        let sender_group = self.get_actor().group;
+        self.numbering.classify_vote(sender_group, group, &mut vote);
         let mut header = mem::take(&mut self.numbering.header);
         header.clear();
         vote.write_header(&mut header);
@@ -304,9 +333,12 @@ impl TurnContext {
     #[cold]
     fn repeat_vote(&mut self, indexes: Range<usize>, steps: Range<u64>, value: Option<&[u8]>) {
         let delay = steps.end - steps.start;
+        let (sender_group, group) = (self.get_actor().group, self.recipients[indexes.start].group);
         for step in steps.skip(1) {
             let (mut payload, first_index) = (Vec::new(), self.recipients.len());
-            Vote { step: VoteStep::new(step, delay), value }.write_header(&mut payload);
+            let mut vote = Vote { step: VoteStep::new(step, delay), value };
+            self.numbering.classify_vote(sender_group, group, &mut vote);
+            vote.write_header(&mut payload);
             payload.extend_from_slice(value.unwrap_or_default());
             if self.messages.len() + first_index * DELIVERY_OVERHEAD_BYTES > MAX_TURN_SEND_BYTES {
                 return self.numbering.error = Some(format!(

@@ -138,12 +138,22 @@ impl Graph {
             self.group_sources.entry(id.group).or_default().insert(source);
         }
         let base_counts = history.iter().flat_map(|history| &history.base_counts);
-        self.base_counts.extend(base_counts.map(|(voter, count)| ((*voter, id), *count)));
+        let inbound_bases = base_counts.map(|(voter, count)| ((*voter, id), *count));
+        // The recipient learns a pair's base from its first vote, which may still be queued.
+        let outbound_bases = (actor.edge_history.iter().flat_map(|edges| &edges.base_counts))
+            .map(|(recipient, count)| ((id, *recipient), *count));
+        for (pair, count) in inbound_bases.chain(outbound_bases) {
+            let base_count = self.base_counts.entry(pair).or_default();
+            *base_count = count.max(*base_count);
+        }
         let voter_pairs =
             actor.inbound.iter().filter(|(peer, _)| actor.voters.binary_search(peer).is_ok());
+        let count_votes = |&(voter, sequence): &(ActorId, u64)| {
+            history.map_or(sequence, |history| history.count_votes(voter, sequence))
+        };
         let (first_step, next_step) = match &actor.step_progress {
             Some(progress) => (progress.first_step, progress.next_step),
-            None => (0, voter_pairs.map(|(_, count)| *count).max().unwrap_or(0)),
+            None => (0, voter_pairs.map(count_votes).max().unwrap_or(0)),
         };
         let mut voters: Vec<_> = actor.voters.iter().map(|id| self.find_index(*id)).collect();
         voters.sort_unstable();
@@ -159,6 +169,7 @@ impl Graph {
             next_step,
             position: match application.get_voter_groups(id.group) {
                 [] => summary.estimate_clock_step(
+                    actor.edge_history.as_deref(),
                     actor
                         .outbound
                         .iter()
@@ -213,7 +224,9 @@ impl Graph {
         let count = count.min(end_step.saturating_sub(recipient.next_step));
         let is_from_step = match step {
             VoteStep::Counted => false,
-            VoteStep::Exact(step) => step >= voter.vote_end || !voter.has_stepped,
+            VoteStep::Exact(step) | VoteStep::Backdated { step, delay: 1 } => {
+                step >= voter.vote_end || !voter.has_stepped
+            }
             _ => true,
         };
         self.queues.extend((count > 0).then_some(VoteQueue {
