@@ -140,7 +140,18 @@ fn convert_to_version_1(checkpoint: &Checkpoint, directory: &TempDir) -> Checkpo
     for record in reader {
         let mut record = record.unwrap();
         match &mut record {
-            Record::Actor(actor) => (actor.step_progress, actor.vote_history) = (None, None),
+            Record::Actor(actor) => {
+                // Each pair that carries votes starts at number 1 in that version.
+                let base_counts = actor.vote_history.take().unwrap_or_default().base_counts;
+                for (sender, count) in &mut actor.inbound {
+                    *count = count.saturating_sub(*base_counts.get(sender).unwrap_or(&0));
+                }
+                let edges = actor.edge_history.take().unwrap_or_default();
+                for (recipient, count) in &mut actor.outbound {
+                    *count -= u64::from(edges.reclaimable_recipients.contains(recipient));
+                }
+                actor.step_progress = None;
+            }
             Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
                 if sender.group == Module::GROUP {
                     let value = Vote::decode(payload).unwrap().value.unwrap();
