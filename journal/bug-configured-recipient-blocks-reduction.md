@@ -9,6 +9,6 @@ the results that such an actor still has.
 
 **Fix.** Both apply until the actor calls `set_voters` or `skip_to_step`.
 
-**Cost.** A recipient that needs every result must set its voters within `timeouts.unused_votes` of holding up the reduction.
+**Cost.** That of `bug-joiner-blocks-reduction.md`.
 
 **Test.** `configured_recipient_does_not_stop_a_reduction_and_can_join_it` in `crates/seqmail/tests/unused_votes.rs`.

@@ -8,10 +8,9 @@ so the model that would have created it.
 **Cause.** That of `bug-pruned-actor-blocks-voters.md`. A reduction's members are fixed, so the program could not withhold the
 results.
 
-**Fix.** The same rule applies to the results for an actor that has had no turn. Its other votes always wait, since they are
-normal while a model is being set up.
+**Fix.** The same rule applies to the results for an actor that has had no turn.
 
-**Cost.** A recipient that needs every result must exist within 10 s of its results exceeding `actor_backlog_bytes`. Otherwise
-it is suspended with an error that names the timeout.
+**Cost.** Beyond the bound of that rule, a joiner must be created early and call `skip_to_step`, or the run must set
+`timeouts.unused_votes`.
 
 **Test.** `absent_recipient_does_not_stop_a_reduction_and_can_join_it` in `crates/seqmail/tests/unused_votes.rs`.

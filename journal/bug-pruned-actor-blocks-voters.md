@@ -7,15 +7,12 @@
 **Cause.** A vote was discarded only once its recipient had passed its step. Without steps the backlog grew until it paused
 every voter.
 
-**Fix.** Once such an actor has held up a sender for `timeouts.unused_votes`, it discards its oldest numbered votes whenever
-they would pause one. It keeps each pair's newest vote, so a step that needs a discarded one is an error and never a wait. The
-finish ignores its votes.
+**Fix.** The queues of such an actor grow to a bound for its shard. An actor that skips to a step which the run never reaches
+needs no queue, and `timeouts.unused_votes` discards the oldest votes of those that do not.
 
-An actor that has left looks like one that has paused and will resume at its next step, and bounded memory cannot serve both for
-ever. Discarding on arrival would break every pause, including a model that ends in this way and is continued later. The timeout
-keeps pauses working unless they both fill the backlog and last.
+**Failed attempt.** That timeout was on by default, which lost the votes of paused actors. `bug-paused-actor-loses-votes.md` shows why no
+rule serves both beyond the bound.
 
-**Cost.** The model stands still once for 10 s. An actor that pauses for longer, with voters that run on without it, must keep a
-voter or raise the timeout.
+**Cost.** Up to half of `shard_inbox_bytes` in each shard with such actors.
 
-**Test.** `pruned_actor_does_not_stop_its_voters_and_never_takes_another_vote` in `crates/seqmail/tests/unused_votes.rs`.
+**Test.** `crates/seqmail/tests/unused_votes.rs`.

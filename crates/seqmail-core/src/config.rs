@@ -112,6 +112,7 @@ pub struct Timeouts {
     /// How long a call of a batch handler may hold several actors before each runs again alone.
     pub batch_call: Duration,
     /// How long a step actor without voters may hold up a sender before it discards its oldest votes.
+    /// With `Duration::MAX` it keeps them all.
     pub unused_votes: Duration,
     /// A pair that has sent nothing for one to two such intervals is reclaimed.
     pub idle_pair: Duration,
@@ -138,7 +139,7 @@ impl Default for Timeouts {
             receipt_delay: Duration::from_millis(150),
             park_delay: Duration::from_secs(2),
             batch_call: Duration::from_secs(1),
-            unused_votes: Duration::from_secs(10),
+            unused_votes: Duration::MAX,
             idle_pair: Duration::from_secs(5),
             standby_interval: Duration::from_secs(1),
             cold_start: Duration::from_secs(2),

@@ -10,7 +10,7 @@ use clap::Parser;
 use rayon::prelude::*;
 use seqmail_sim::{
     SeedReport, Totals, run_checkpoint_seed, run_history_seed, run_long_form_seed, run_seed,
-    run_step_seed,
+    run_step_model_seed, run_step_seed,
 };
 use tracing::Level;
 
@@ -34,6 +34,9 @@ struct Arguments {
     /// Adds, retires, replaces and declares machines, and then starts some on old disks.
     #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms"])]
     histories: bool,
+    /// Runs a generated step model, and compares each step with a serial reference.
+    #[arg(long, conflicts_with_all = ["checkpoints", "steps", "long_forms", "histories"])]
+    step_models: bool,
     /// The number of threads. The default is one for each core, or one with --trace.
     #[arg(long)]
     jobs: Option<usize>,
@@ -43,7 +46,7 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { seeds, checkpoints, steps, long_forms, histories, jobs, trace } =
+    let Arguments { seeds, checkpoints, steps, long_forms, histories, step_models, jobs, trace } =
         Arguments::parse();
     if let Some(level) = trace {
         let format = tracing_subscriber::fmt().without_time().with_target(false).with_ansi(false);
@@ -59,6 +62,7 @@ fn main() -> ExitCode {
         running.lock().unwrap().insert(seed, Instant::now());
         let report = match (checkpoints, steps, long_forms) {
             _ if histories => run_history_seed(seed),
+            _ if step_models => run_step_model_seed(seed),
             (true, ..) => run_checkpoint_seed(seed),
             (_, true, _) => run_step_seed(seed),
             (.., true) => run_long_form_seed(seed),

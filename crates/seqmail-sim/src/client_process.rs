@@ -47,6 +47,8 @@ struct Run {
     /// The cost of the messages that were received after the last acknowledged batch.
     batch_bytes: usize,
     next_action_time: Instant,
+    /// The result of the last read that `start_operation` has started.
+    read_values: Vec<Option<Bytes>>,
 }
 
 enum Operation {
@@ -109,6 +111,7 @@ impl ClientProcess {
                 received_count: None,
                 batch_bytes: 0,
                 next_action_time: scheduler.get_time(),
+                read_values: Vec::new(),
             });
             scheduler.wake(self.host, scheduler.get_time());
         }
@@ -146,7 +149,7 @@ impl ClientProcess {
         run.operations.insert(operation_id, Operation::ReadPairCounts(actors));
     }
 
-    /// Starts an operation whose result matters only if it is an error.
+    /// Starts an operation whose result is not checked, unless it is an error.
     pub fn start_operation(
         &mut self,
         environment: &mut Environment,
@@ -156,6 +159,10 @@ impl ClientProcess {
         let operation_id = start(&mut run.core);
         run.operations.insert(operation_id, Operation::Other);
         operation_id
+    }
+
+    pub fn take_read_values(&mut self) -> Vec<Option<Bytes>> {
+        std::mem::take(&mut self.get_run().read_values)
     }
 
     pub fn cancel_operation(&mut self, operation_id: OperationId) {
@@ -403,7 +410,7 @@ impl ClientProcess {
                     );
                 }
             }
-            Operation::Other => {}
+            Operation::Other => self.get_run().read_values = values.to_vec(),
         }
         Ok(())
     }

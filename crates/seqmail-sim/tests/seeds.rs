@@ -3,7 +3,7 @@
 use rayon::prelude::*;
 use seqmail_sim::{
     Fault, Property, SeedReport, Violation, World, WorldConfig, run_history_seed,
-    run_long_form_seed, run_scenario, run_seed, run_step_seed,
+    run_long_form_seed, run_scenario, run_seed, run_step_model_seed, run_step_seed,
 };
 
 #[test]
@@ -14,6 +14,11 @@ fn a_thousand_seeds_keep_every_promise() {
 #[test]
 fn step_actors_that_return_early_votes_keep_every_promise() {
     assert_seeds_pass(200, run_step_seed);
+}
+
+#[test]
+fn step_models_finish_with_the_values_of_their_reference() {
+    assert_seeds_pass(600, run_step_model_seed);
 }
 
 #[test]

@@ -1,16 +1,19 @@
-//! A step actor without voters does not stop those that vote for it.
+//! A step actor without voters keeps its votes within a bound, unless a timeout discards them.
 
 use std::time::Duration;
 
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Activity, Actor, ActorFault, ActorId, Address, App, Client, Context, Limits, Reduction,
-    ReductionPlan, StepActor, Votes,
+    ReductionPlan, StepActor, Timeouts, Votes,
 };
+use seqmail_core::metrics::DelayCause;
 use serde::{Deserialize, Serialize};
 
 const STEP_COUNT: u64 = 100;
 const SOURCE: Address<Source> = Address::new(0);
+const SOURCE_OF_LARGE_VOTES: Address<Source> = Address::new(1);
+const LARGE_VOTE_BYTES: usize = 200 << 10;
 const READER: Address<Reader> = Address::new(0);
 
 /// A step number, and padding.
@@ -48,8 +51,8 @@ impl Actor for Source {
 
     fn handle(&mut self, context: &mut Context, _: ActorId, should_contribute: &bool) {
         self.should_contribute = *should_contribute;
-        context.set_voters([SOURCE]);
-        context.send_empty_vote([SOURCE]).unwrap();
+        context.set_voters([Address::<Self>::new(context.get_key())]);
+        context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap();
     }
 }
 
@@ -57,14 +60,15 @@ impl StepActor for Source {
     type Vote = ();
 
     fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
-        let value = (self.step_count, vec![0; 1000]);
+        let is_large = context.get_key() == SOURCE_OF_LARGE_VOTES.get_key();
+        let value = (self.step_count, vec![0; if is_large { LARGE_VOTE_BYTES } else { 1000 }]);
         match self.should_contribute {
             true => context.contribute::<Broadcast>(Some(&value)).unwrap(),
             false => context.send_vote([READER], &value).unwrap(),
         }
         self.step_count += 1;
         if !self.step_count.is_multiple_of(STEP_COUNT) {
-            context.send_empty_vote([SOURCE]).unwrap();
+            context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap();
         }
     }
 }
@@ -99,14 +103,22 @@ impl StepActor for Reader {
 }
 
 fn start_cluster() -> (TestCluster, Client) {
+    start_cluster_with_timeout(Duration::from_millis(100))
+}
+
+fn start_cluster_with_timeout(unused_votes: Duration) -> (TestCluster, Client) {
     let app = App::new("unused-votes", 1).register_step_actor::<Source>();
     let app = app.register_step_actor::<Reader>().register_reduction::<Broadcast>();
-    let limits =
-        Limits { actor_backlog_bytes: 4 << 10, shard_inbox_bytes: 16 << 10, ..Limits::default() };
+    let limits = Limits {
+        actor_backlog_bytes: 4 << 10,
+        shard_inbox_bytes: 16 << 10,
+        lane_queue_bytes: 1 << 20,
+        ..Limits::default()
+    };
     let mut cluster = TestCluster::start_with_limits(app, limits);
     cluster.stop_all();
     cluster.timeouts.park_delay = Duration::from_millis(1);
-    cluster.timeouts.unused_votes = Duration::from_millis(100);
+    cluster.timeouts.unused_votes = unused_votes;
     cluster.start_all();
     let client = cluster.connect("driver");
     (cluster, client)
@@ -205,15 +217,79 @@ fn actor_that_is_not_set_up_or_has_skipped_keeps_its_votes() {
     }
 }
 
-/// A known issue: nothing distinguishes a long pause from a removal.
+/// Pauses the reader, and returns the source's step count a while after it has sent 4 MiB.
+fn fill_reader(client: &Client) -> u64 {
+    client.send(READER, &(None, None)).unwrap();
+    client.send(SOURCE_OF_LARGE_VOTES, &false).unwrap();
+    wait_until("the reader's queue has reached its bound", || {
+        let step_count = client.read(SOURCE_OF_LARGE_VOTES).unwrap()?.step_count;
+        (step_count * LARGE_VOTE_BYTES as u64 >= 4 << 20).then_some(())
+    });
+    std::thread::sleep(Duration::from_secs(2));
+    client.read(SOURCE_OF_LARGE_VOTES).unwrap().unwrap().step_count
+}
+
 #[test]
-#[should_panic(expected = "discarded earlier votes")]
 fn actor_that_resumes_after_a_long_pause_without_voters_takes_every_vote() {
-    let (_cluster, client) = start_cluster();
+    let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
     client.send(READER, &(None, None)).unwrap();
     client.send(SOURCE, &false).unwrap();
     wait_for_source(&client, STEP_COUNT);
-    wait_for_discards(&client);
     client.send(READER, &(None, Some(SOURCE.into()))).unwrap();
     check_reader(&client, 0);
+}
+
+#[test]
+fn recipient_that_is_created_late_takes_every_result() {
+    let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    client.start_reduction(&ReductionPlan::new::<Broadcast>([0], [0], 0).unwrap()).unwrap();
+    client.send(SOURCE, &true).unwrap();
+    wait_for_source(&client, STEP_COUNT);
+    client.send(READER, &(None, Some(Broadcast::get_voter(0)))).unwrap();
+    check_reader(&client, 0);
+}
+
+/// The message that creates the reader could come from the source's last step.
+#[test]
+fn actor_that_does_not_exist_yet_does_not_stop_its_voter_for_good() {
+    let (_cluster, client) = start_cluster();
+    client.send(SOURCE, &false).unwrap();
+    wait_for_source(&client, STEP_COUNT);
+    client.send(READER, &(None, Some(SOURCE.into()))).unwrap();
+    check_reader(&client, 0);
+}
+
+#[test]
+fn paused_actor_has_a_bounded_queue_and_takes_every_vote() {
+    let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    let step_count = fill_reader(&client);
+    assert!(step_count as usize * LARGE_VOTE_BYTES < 16 << 20, "{step_count} votes are queued");
+    client.send(READER, &(None, Some(SOURCE_OF_LARGE_VOTES.into()))).unwrap();
+    check_reader(&client, 0);
+}
+
+#[test]
+fn full_actor_that_skips_all_steps_releases_its_voters() {
+    let (cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    fill_reader(&client);
+    wait_until("a node reports the reader", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        let mut delays = nodes.flat_map(|node| node.metrics.delays);
+        delays.find(|delay| delay.cause == DelayCause::Voterless { actor: READER.into() })
+    });
+    client.send(READER, &(Some(1 << 60), None)).unwrap();
+    wait_until("the source has run its steps", || {
+        client.read(SOURCE_OF_LARGE_VOTES).unwrap().filter(|it| it.step_count == STEP_COUNT)
+    });
+    wait_until("nothing prevents a finish", || {
+        (client.measure_backlog(&cluster.app).unwrap().message_count == 0).then_some(())
+    });
+}
+
+/// A known issue: nothing distinguishes this removal from the pause above.
+#[test]
+#[should_panic(expected = "the source waits for the removed reader")]
+fn actor_that_only_removes_its_voters_never_stops_them() {
+    let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    assert_eq!(fill_reader(&client), STEP_COUNT, "the source waits for the removed reader");
 }

@@ -14,12 +14,19 @@ pub struct StallMonitor {
     client_backlog_bytes: u64,
     backlogs: BTreeMap<ShardId, Gauge>,
     turn_count: Gauge,
+    has_voterless_stall: bool,
 }
 
 impl StallMonitor {
     pub fn new(timeout: Duration, client_backlog_bytes: usize) -> Self {
-        let (backlogs, turn_count) = Default::default();
-        Self { timeout, client_backlog_bytes: client_backlog_bytes as u64, backlogs, turn_count }
+        let (backlogs, turn_count, has_voterless_stall) = Default::default();
+        Self {
+            timeout,
+            client_backlog_bytes: client_backlog_bytes as u64,
+            backlogs,
+            turn_count,
+            has_voterless_stall,
+        }
     }
 
     pub fn report_stalls(&mut self, status: &ClusterStatus, app: &App) {
@@ -41,6 +48,22 @@ impl StallMonitor {
                 );
             }
         }
+        let voterless_actor =
+            nodes.clone().flat_map(|node| &node.metrics.delays).find_map(|delay| {
+                match delay.cause {
+                    DelayCause::Voterless { actor } if delay.duration >= timeout => Some(actor),
+                    _ => None,
+                }
+            });
+        if let Some(actor) = voterless_actor.filter(|_| !self.has_voterless_stall) {
+            tracing::warn!(
+                "actor {} has no voters and no room for more votes, so their senders wait. If it \
+                 is removed or joins later, it must call skip_to_step. To discard such votes \
+                 instead, stop the launch and resume it with timeouts.unused_votes set",
+                app.format_address(actor)
+            );
+        }
+        self.has_voterless_stall = voterless_actor.is_some();
         let turn_count = nodes.clone().map(|node| node.metrics.counters.turn_count).sum();
         let is_running =
             nodes.clone().flat_map(|node| &node.metrics.slow_turns).any(|turn| turn.is_running);

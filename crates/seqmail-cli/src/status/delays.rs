@@ -64,6 +64,11 @@ pub(super) fn describe_delay(delay: &Delay, machine: Option<&str>, app: &App) ->
             let client = app.format_address(client);
             format!("no acknowledgement from client {client} for {time}, with its senders waiting")
         }
+        DelayCause::Voterless { actor } => format!(
+            "no room for {time} at {}, which has no voters and keeps its votes until it calls \
+             set_voters or skip_to_step",
+            locate(actor)
+        ),
         DelayCause::Room { actor } => {
             format!("no room for the sends of {} for {time}", locate(actor))
         }

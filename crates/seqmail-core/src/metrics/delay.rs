@@ -39,6 +39,8 @@ pub enum DelayCause {
     Client { client: ActorId },
     /// Periods of a declared step rate have had no step. The latest step took `turn_duration`.
     Rate { actor: ActorId, turn_duration: Duration },
+    /// A step actor without voters restricts its senders, and its queues cannot grow any further.
+    Voterless { actor: ActorId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,8 +80,18 @@ impl Delay {
 
 impl DelayCause {
     /// A stall with an earlier cause leads to stalls with later ones.
-    pub const NAMES: [&str; 9] =
-        ["commit", "turn", "client", "outbox", "vote", "room", "mailbox", "timer", "rate"];
+    pub const NAMES: [&str; 10] = [
+        "commit",
+        "turn",
+        "client",
+        "voterless",
+        "outbox",
+        "vote",
+        "room",
+        "mailbox",
+        "timer",
+        "rate",
+    ];
 
     /// Returns the index in `NAMES`.
     pub fn get_index(self) -> usize {
@@ -87,12 +99,13 @@ impl DelayCause {
             Self::Commit { .. } => 0,
             Self::Turn { .. } => 1,
             Self::Client { .. } => 2,
-            Self::Outbox { .. } => 3,
-            Self::Vote { .. } => 4,
-            Self::Room { .. } => 5,
-            Self::Mailbox { .. } => 6,
-            Self::Timer { .. } => 7,
-            Self::Rate { .. } => 8,
+            Self::Voterless { .. } => 3,
+            Self::Outbox { .. } => 4,
+            Self::Vote { .. } => 5,
+            Self::Room { .. } => 6,
+            Self::Mailbox { .. } => 7,
+            Self::Timer { .. } => 8,
+            Self::Rate { .. } => 9,
         }
     }
 
@@ -102,6 +115,7 @@ impl DelayCause {
             Self::Commit { .. } => None,
             Self::Turn { actor }
             | Self::Client { client: actor }
+            | Self::Voterless { actor }
             | Self::Room { actor }
             | Self::Outbox { recipient: actor }
             | Self::Vote { voter: actor, .. }

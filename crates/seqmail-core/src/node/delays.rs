@@ -83,6 +83,12 @@ impl Node {
         self.outbox.iter_held_recipients()
     }
 
+    /// Whether a step actor without voters may have parked more than the limits allow.
+    pub fn has_grown_voterless_queue(&self) -> bool {
+        let mut hosts = self.shards.iter().filter_map(|local| local.host.as_ref());
+        hosts.any(|host| host.has_grown_voterless_queue())
+    }
+
     /// Returns the stall of this node's shards, if a pause of its process for `duration` is one.
     pub fn assess_pause(&self, duration: Duration) -> Option<Delay> {
         let local = self.shards.iter().find(|local| local.host.is_some())?;

@@ -110,7 +110,7 @@ impl Node {
                 host.reclaim_idle_pairs(now, &self.config, admission, log);
                 host.wake_overdue_actors(now, &self.config);
                 host.park_stalled_mailboxes(now, &self.config, log);
-                host.discard_unused_votes(now, &self.config, log);
+                host.update_voterless_queues(now, &self.config, log);
             }
         }
         self.outbox.compact_chunks(now, &self.config.timeouts);

@@ -44,6 +44,10 @@ impl ShardHost {
                 (self.cells[*slot as usize].schedule.id, context.now.monotonic - *since);
             visit(DelayCause::Client { client }, idle_time, idle_time);
         }
+        if let Some((actor, since)) = self.find_full_voterless_actor() {
+            let idle_time = context.now.monotonic - since;
+            visit(DelayCause::Voterless { actor }, idle_time, idle_time);
+        }
     }
 
     fn visit_actor_delays(

@@ -12,11 +12,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use self::allowances::Allowances;
+pub(super) use self::allowances::get_growth_limit;
 use self::wait_cycles::ProbeSchedule;
 use super::ShardHost;
 use super::drain_rate::DrainRate;
 use super::inbox::Origin;
 use super::requests::MAX_UNACKNOWLEDGED_BYTES;
+use super::unused_votes::VoterlessQueues;
 use crate::config::{Limits, NodeConfig};
 use crate::format::DecodeError;
 use crate::format::peer::{Hold, LaneMessage, PeerMessage};
@@ -80,6 +82,19 @@ impl FlowControl {
             || holds.any(|(hold, _)| hold.sender.is_none_or(|held| held == sender))
     }
 
+    /// Whether the actor pauses or holds any sender.
+    pub fn is_restricting_actor(&self, slot: Slot) -> bool {
+        self.paused.contains_key(&slot) || self.is_held(slot)
+    }
+
+    pub fn get_voterless_queues(&self) -> &VoterlessQueues {
+        &self.allowances.voterless_queues
+    }
+
+    pub fn get_voterless_queues_mut(&mut self) -> &mut VoterlessQueues {
+        &mut self.allowances.voterless_queues
+    }
+
     /// Iterates over the actors that pause or hold a sender. One that does both appears twice.
     pub fn iter_restricting_slots(&self) -> impl Iterator<Item = Slot> {
         self.paused.keys().chain(self.holders.keys()).copied()
@@ -125,6 +140,16 @@ impl ShardHost {
             true => (limits.client_backlog_bytes / 2).clamp(1, MAX_UNACKNOWLEDGED_BYTES),
             false => 1,
         }
+    }
+
+    /// Returns an upper bound on what the actors keep stored. Each counts a shared multicast in full.
+    pub(super) fn sum_parked_bytes(
+        &self,
+        slots: impl Iterator<Item = Slot>,
+        log: &ShardLog,
+    ) -> usize {
+        let byte_counts = slots.map(|slot| self.cells[slot as usize].mailbox.parked_bytes);
+        byte_counts.sum::<usize>().min(log.image.get_inbox_bytes())
     }
 
     /// Whether the actor has single pairs held, and not all its senders.

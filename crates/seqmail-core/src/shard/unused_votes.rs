@@ -1,36 +1,74 @@
-//! Keeps an actor without voters from stopping its senders for good.
+//! The votes of an actor without voters, which has no steps that would take or discard them.
 //!
-//! Such an actor has no steps, so its votes never become stale. It may have left the model, or may
-//! still name voters and need those votes. It therefore first slows its senders like any other actor,
-//! and gives up its oldest votes only after `Timeouts::unused_votes`. A step that needs one of them
-//! is an error, since each pair keeps its newest vote.
+//! It may have left the model, or may resume and need every one, and nothing tells which. So its
+//! queues grow, up to a bound for its shard, and then its senders wait as for any slow actor. Only a
+//! finite `Timeouts::unused_votes` makes it give up its oldest votes instead. A step that needs one of
+//! those is an error, since each pair keeps its newest vote.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::ShardHost;
+use super::flow::get_growth_limit;
 use super::scheduler::TurnState;
-use crate::config::{Limits, NodeConfig};
+use crate::config::{Limits, NodeConfig, PAIR_ALLOWANCE};
 use crate::format::message::Message;
+use crate::id::ActorId;
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::time::Instant;
-use crate::turn::Vote;
+use crate::turn::{Application, Vote};
 
-/// The actors without voters that pause or hold a sender, and since when.
+/// The actors without voters that pause or hold a sender or have a grown queue, and since when.
 pub(super) type VoterlessActors = BTreeMap<Slot, Instant>;
+
+/// A queue grows by this fraction at a time, which is also how far it can exceed the bound.
+const GROWTH_DIVISOR: u32 = 4;
+/// How long the senders of an actor that has yet to set its voters wait before its queues grow. The
+/// message that sets them may depend on those senders, and no probe can find out.
+const SETUP_DELAY: Duration = Duration::from_secs(10);
+
+/// The grown queues of a shard's actors without voters.
+#[derive(Default)]
+pub(super) struct VoterlessQueues {
+    /// By recipient and sender.
+    allowances: BTreeMap<ActorId, BTreeMap<ActorId, u32>>,
+    /// When they reached their bound.
+    full_since: Option<Instant>,
+}
+
+impl VoterlessQueues {
+    pub fn has_actor(&self, actor: ActorId) -> bool {
+        self.allowances.contains_key(&actor)
+    }
+
+    pub fn find_allowance(&self, recipient: ActorId, sender: ActorId) -> Option<u32> {
+        self.allowances.get(&recipient)?.get(&sender).copied()
+    }
+}
 
 impl ShardHost {
     /// Call once for each tick of the node, after parking.
-    pub fn discard_unused_votes(&mut self, now: Instant, config: &NodeConfig, log: &mut ShardLog) {
+    pub fn update_voterless_queues(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        log: &mut ShardLog,
+    ) {
         let is_voterless = |slot: &Slot| {
-            let actor = &log.image.actors[*slot as usize];
-            // An actor that has skipped to a step needs every vote from that step on.
-            let is_unwired = actor.voters.is_empty() && actor.estimate_next_step() == 0;
-            self.cells[*slot as usize].step.is_some() && (is_unwired || is_pruned(actor))
+            self.cells[*slot as usize].step.is_some()
+                && log.image.actors[*slot as usize].voters.is_empty()
         };
-        let slots = self.flow.iter_restricting_slots().filter(is_voterless);
-        self.voterless_actors =
-            slots.map(|slot| (slot, *self.voterless_actors.get(&slot).unwrap_or(&now))).collect();
+        let mut slots: Vec<_> = self.flow.iter_restricting_slots().filter(is_voterless).collect();
+        let grown = &mut self.flow.get_voterless_queues_mut().allowances;
+        grown.retain(|actor, _| self.slots.get(actor).is_some_and(is_voterless));
+        slots.extend(grown.keys().map(|actor| self.slots[actor]));
+        let add_start = |slot| (slot, *self.voterless_actors.get(&slot).unwrap_or(&now));
+        self.voterless_actors = slots.into_iter().map(add_start).collect();
+        let has_room = self.measure_voterless_queues(now, &config.limits, log);
         for (slot, since) in self.voterless_actors.clone() {
+            if !self.flow.is_restricting_actor(slot) {
+                continue;
+            }
             let (cell, actor) = (&self.cells[slot as usize], &log.image.actors[slot as usize]);
             // A turn may be about to set the voters.
             let is_idle = cell.schedule.state == TurnState::Idle
@@ -39,7 +77,62 @@ impl ShardHost {
             let is_overdue = actor.get_vote_history().summary.is_discarding
                 || now - since >= config.timeouts.unused_votes;
             while is_idle && is_overdue && self.discard_older_votes(slot, &config.limits, log) {}
+            if has_room {
+                self.grow_voterless_queues(slot, now - since, config, log);
+            }
         }
+    }
+
+    /// Whether an actor without voters may have parked more than the limits allow.
+    pub fn has_grown_voterless_queue(&self) -> bool {
+        !self.flow.get_voterless_queues().allowances.is_empty()
+    }
+
+    /// Returns the fullest actor whose senders wait because of the bound, and when that was reached.
+    pub(super) fn find_full_voterless_actor(&self) -> Option<(ActorId, Instant)> {
+        let full_since = self.flow.get_voterless_queues().full_since?;
+        let slots =
+            self.voterless_actors.keys().filter(|slot| self.flow.is_restricting_actor(**slot));
+        let cells = slots.map(|slot| &self.cells[*slot as usize]);
+        Some((cells.max_by_key(|cell| cell.mailbox.parked_bytes)?.schedule.id, full_since))
+    }
+
+    /// Returns whether the queues may grow.
+    fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits, log: &ShardLog) -> bool {
+        let parked_bytes = self.sum_parked_bytes(self.voterless_actors.keys().copied(), log);
+        let is_full = parked_bytes >= get_growth_limit(limits, false);
+        let full_since = &mut self.flow.get_voterless_queues_mut().full_since;
+        *full_since = is_full.then(|| full_since.unwrap_or(now));
+        !is_full
+    }
+
+    /// Raises the allowances of the actor's paused or held voters, which began to wait `wait_time` ago.
+    fn grow_voterless_queues(
+        &mut self,
+        slot: Slot,
+        wait_time: Duration,
+        config: &NodeConfig,
+        log: &ShardLog,
+    ) {
+        let actor = &log.image.actors[slot as usize];
+        for pair_index in 0..actor.inbound.get_length() {
+            let sender = actor.inbound.get_peer(pair_index);
+            let is_due = match may_be_unused(actor, sender, &self.application) {
+                true => config.timeouts.unused_votes == Duration::MAX,
+                false => wait_time >= SETUP_DELAY,
+            };
+            if is_due
+                && self.application.is_vote(sender.group, actor.id.group)
+                && self.flow.is_restricted(slot, sender)
+            {
+                let count = actor.inbound.get_pending_count(pair_index);
+                let allowance = count + count / GROWTH_DIVISOR + PAIR_ALLOWANCE;
+                let queues = self.flow.get_voterless_queues_mut();
+                queues.allowances.entry(actor.id).or_default().insert(sender, allowance);
+                self.flow.record_handled_pairs(slot, [pair_index as u32].into_iter());
+            }
+        }
+        self.resume_senders(slot, &config.limits, log);
     }
 
     /// Discards the older half of each pair that is paused or held. Returns whether there was any.
@@ -47,8 +140,7 @@ impl ShardHost {
         let (cell, actor) = (&mut self.cells[slot as usize], &log.image.actors[slot as usize]);
         let count_excess = |pair_index| {
             let sender = actor.inbound.get_peer(pair_index);
-            // A program controls every other vote for an actor that has not set voters yet.
-            let may_discard = is_pruned(actor) || self.application.is_reduction(sender.group);
+            let may_discard = may_be_unused(actor, sender, &self.application);
             let is_excess = may_discard && self.flow.is_restricted(slot, sender);
             if is_excess { actor.inbound.get_pending_count(pair_index) / 2 } else { 0 }
         };
@@ -75,6 +167,13 @@ impl ShardHost {
         self.record_receipts(slot, limits, log);
         true
     }
+}
+
+/// Whether an actor without voters may never take the votes of `sender`. One that has skipped to a step
+/// needs every vote from that step on, and a program controls all but a reduction's votes for one that
+/// has not started.
+fn may_be_unused(actor: &ActorImage, sender: ActorId, application: &Application) -> bool {
+    is_pruned(actor) || (actor.estimate_next_step() == 0 && application.is_reduction(sender.group))
 }
 
 fn is_pruned(actor: &ActorImage) -> bool {

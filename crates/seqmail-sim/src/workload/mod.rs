@@ -29,6 +29,7 @@ use crate::checker::{Violation, ensure, violation};
 use crate::config::WorkloadConfig;
 use crate::payload::{MIN_PAYLOAD_BYTES, MessageId};
 use crate::random::{Draw, Rng, millis};
+use crate::step_model::ModelRun;
 
 pub(crate) const HASH_GROUP: GroupId = 1;
 pub(crate) const GRAPH_GROUP: GroupId = 2;
@@ -54,7 +55,8 @@ pub enum Reaction {
     SendLater { recipient: ActorId, delay: Duration },
     /// Replaces the state's data, and replies so that the turn is recorded at once.
     Store(Vec<u8>),
-    /// Starts a vertex of the step graph, unless it has started. Another actor starts its reduction.
+    /// Starts a vertex of the step graph, unless it has started. Another actor starts its reduction,
+    /// or the step model.
     StartVertex,
     /// An input of the recipient's step `step`.
     Vote { step: usize, value: u64 },
@@ -79,6 +81,7 @@ pub(crate) struct Workload {
     /// The most that each actor has sent in one retry after a wait for room.
     pub max_retry_bytes: BTreeMap<ActorId, usize>,
     pub turn: TurnEnvironment,
+    pub model_run: Option<ModelRun>,
     reactions: BTreeMap<MessageId, Reaction>,
     tickers: BTreeMap<ActorId, pacing::Ticker>,
     /// The value of each vertex after each step.
@@ -148,6 +151,7 @@ impl SharedWorkload {
             failing_actors: BTreeSet::new(),
             max_retry_bytes: BTreeMap::new(),
             turn: TurnEnvironment::default(),
+            model_run: None,
             reactions: BTreeMap::new(),
             tickers: BTreeMap::new(),
         })))
@@ -170,11 +174,7 @@ impl SharedWorkload {
                 STEP_GROUP => (vec![STEP_GROUP, SOURCE_GROUP, REDUCER_GROUP], vec![REDUCER_GROUP]),
                 _ => (vec![], vec![]),
             };
-            let batch_handler =
-                self.lock().config.max_batch_length.map(|max_length| BatchHandler {
-                    max_length,
-                    handle: Box::new(|calls| calls.iter_mut().try_for_each(Call::run)),
-                });
+            let batch_handler = self.build_batch_handler();
             (
                 group,
                 Group {
@@ -196,6 +196,13 @@ impl SharedWorkload {
         let mut groups = BTreeMap::from(groups.map(build_group));
         groups.insert(REDUCER_GROUP, reduction::build_group());
         Application { version: "simulator".into(), groups }
+    }
+
+    pub fn build_batch_handler(&self) -> Option<BatchHandler> {
+        self.lock().config.max_batch_length.map(|max_length| BatchHandler {
+            max_length,
+            handle: Box::new(|calls| calls.iter_mut().try_for_each(Call::run)),
+        })
     }
 
     /// Runs `check` inside a turn. A violation fails the turn and is left for the simulator.

@@ -12,6 +12,7 @@ use super::reduction::combine_values;
 use super::{Handler, Reaction};
 use crate::checker::{Violation, ensure, violation};
 use crate::random::{Draw, Rng, millis};
+use crate::step_model::DRIVER;
 
 pub(crate) const STEP_GROUP: GroupId = 3;
 pub(crate) const SOURCE_GROUP: GroupId = 4;
@@ -186,7 +187,10 @@ impl Handler<'_> {
     }
 
     pub(super) fn handle_vote_timer(&mut self) {
-        if !is_vertex(self.context.get_actor()) {
+        if self.workload.model_run.is_some() {
+            self.context.send(DRIVER, &[]).expect("the turn is paced");
+            return self.workload.history.record_ignored_votes(self.turn, vec![DRIVER], 0);
+        } else if !is_vertex(self.context.get_actor()) {
             return self.start_reduction();
         }
         self.set_voters(0);

@@ -24,11 +24,12 @@ impl World {
         self.commands.push(Command { recipient, reaction, last_attempt: None });
     }
 
-    /// Starts every vertex of `WorkloadConfig::step_graph`, and its reduction.
+    /// Starts every vertex of `WorkloadConfig::step_graph`, and its reduction or the step model.
     pub fn start_steps(&mut self) {
         let graph = &self.get_config().workload.step_graph;
-        let starter =
-            graph.get_reducers().map(|_| ActorId { group: crate::workload::HASH_GROUP, key: 0 });
+        let has_model = self.environment.workload.lock().model_run.is_some();
+        let starter = (has_model || graph.get_reducers().is_some())
+            .then_some(ActorId { group: crate::workload::HASH_GROUP, key: 0 });
         for actor in graph.iter_actors().chain(starter).collect::<Vec<_>>() {
             self.submit_command(actor, Reaction::StartVertex);
         }

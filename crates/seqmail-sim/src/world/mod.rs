@@ -9,6 +9,7 @@ mod convergence;
 mod fault;
 pub(crate) mod observation;
 mod operator;
+mod step_models;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -66,6 +67,8 @@ pub struct World {
     resume_operations: BTreeMap<ActorId, OperationId>,
     /// Those that any node has held. Their messages stay in the outboxes after a hold has ended.
     held_recipients: BTreeSet<ActorId>,
+    /// On any node. The votes stay parked after their recipient has set its voters.
+    has_grown_voterless_queue: bool,
     next_inspection_time: Instant,
     fault_count: usize,
 }
@@ -137,6 +140,7 @@ impl World {
             table_watch: None,
             resume_operations: BTreeMap::new(),
             held_recipients: BTreeSet::new(),
+            has_grown_voterless_queue: false,
             next_inspection_time: Instant(0),
             fault_count: 0,
         }
@@ -410,6 +414,7 @@ impl World {
                     self.nodes[index].poll(environment)?;
                     if let Some(node) = self.nodes[index].get_node() {
                         self.held_recipients.extend(node.iter_held_recipients());
+                        self.has_grown_voterless_queue |= node.has_grown_voterless_queue();
                     }
                     return Ok(());
                 }
@@ -428,7 +433,12 @@ impl World {
         self.next_inspection_time = self.get_time() + INSPECTION_INTERVAL;
         for index in 0..self.nodes.len() {
             let Some(status) = self.get_status(index) else { continue };
-            self.get_bounds().check_node(&status, self.nodes[index].disk.get_allocated_bytes())?;
+            if self.environment.workload.lock().model_run.is_some() {
+                step_models::check_suspensions(&status)?;
+            } else {
+                let disk_bytes = self.nodes[index].disk.get_allocated_bytes();
+                self.get_bounds().check_node(&status, disk_bytes)?;
+            }
             for fault in status.shards.into_iter().flat_map(|shard| shard.faults) {
                 let ActorFault::Suspended { actor, .. } = fault else {
                     return Err(violation!(ExactlyOnce, "node {index} reports {fault:?}"));
@@ -453,6 +463,7 @@ impl World {
                 .map(|group| workload.history.list_senders(group))
                 .concat(),
             max_retry_bytes: workload.max_retry_bytes.clone(),
+            has_grown_voterless_queue: self.has_grown_voterless_queue,
             held_pairs: workload.history.list_pairs(&self.held_recipients),
         }
     }

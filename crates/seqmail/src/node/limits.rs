@@ -99,7 +99,9 @@ pub(super) fn check_timeout(
 ) -> Result<(), NodeError> {
     let reason = match value {
         _ if value < min_value => "expected at least 1ms",
-        Duration::MAX if name == "timeouts.overload" => return Ok(()),
+        Duration::MAX if matches!(name, "timeouts.overload" | "timeouts.unused_votes") => {
+            return Ok(());
+        }
         // Multiples of it are added to the time.
         _ if value > Duration::from_secs(30 * 86_400) => "expected at most 30 days",
         _ => return Ok(()),

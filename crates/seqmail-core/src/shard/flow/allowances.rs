@@ -12,6 +12,7 @@ use crate::id::{ActorId, GroupId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::shard::mailbox::Envelope;
 use crate::shard::scheduler::TurnState;
+use crate::shard::unused_votes::VoterlessQueues;
 use crate::shard::{Cell, ShardHost};
 
 /// The least bound of `get_growth_limit`, so that progress does not depend on the inbox's size.
@@ -31,6 +32,8 @@ pub(super) struct Allowances {
     pub parked_bytes: usize,
     /// `parked_bytes` has reached its bound, so the initial allowances apply.
     is_full: bool,
+    /// They have a bound of their own.
+    pub voterless_queues: VoterlessQueues,
 }
 
 #[derive(Default)]
@@ -43,7 +46,7 @@ struct GroupAllowance {
 
 /// Returns the `Allowances::parked_bytes` from which no queue grows for a deadlock that `is_certain`,
 /// or for one that is only possible.
-pub(super) fn get_growth_limit(limits: &Limits, is_certain: bool) -> usize {
+pub(in crate::shard) fn get_growth_limit(limits: &Limits, is_certain: bool) -> usize {
     match is_certain {
         true => limits.shard_inbox_bytes.max(MAX_TURN_SEND_BYTES).saturating_mul(2),
         false => (limits.shard_inbox_bytes / 2).max(MIN_GROWTH_BYTES),
@@ -54,6 +57,8 @@ impl Allowances {
     pub fn get_allowance(&self, cell: &Cell, sender: ActorId) -> u32 {
         let recipient = cell.schedule.id;
         let initial = cell.step.as_ref().map_or(PAIR_ALLOWANCE, |step| step.get_pair_allowance());
+        let initial =
+            initial.max(self.voterless_queues.find_allowance(recipient, sender).unwrap_or(0));
         if self.is_full {
             return initial;
         }
@@ -144,7 +149,10 @@ impl ShardHost {
     pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits) {
         let allowances = &mut self.flow.allowances;
         let cells = self.flow.drain_rates.keys().map(|slot| &self.cells[*slot as usize]);
-        let raised = cells.filter(|cell| allowances.is_raised(cell.schedule.id));
+        let raised = cells.filter(|cell| {
+            allowances.is_raised(cell.schedule.id)
+                && !allowances.voterless_queues.has_actor(cell.schedule.id)
+        });
         allowances.parked_bytes = raised.map(|cell| cell.mailbox.parked_bytes).sum();
         allowances.is_full = allowances.parked_bytes >= get_growth_limit(limits, true);
     }
