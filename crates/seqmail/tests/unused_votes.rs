@@ -240,8 +240,9 @@ fn actor_that_resumes_after_a_long_pause_without_voters_takes_every_vote() {
 }
 
 #[test]
-fn recipient_that_is_created_late_takes_every_result() {
+fn recipient_that_starts_late_takes_every_result() {
     let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    client.send(READER, &(Some(0), Some(READER.into()))).unwrap();
     client.start_reduction(&ReductionPlan::new::<Broadcast>([0], [0], 0).unwrap()).unwrap();
     client.send(SOURCE, &true).unwrap();
     wait_for_source(&client, STEP_COUNT);

@@ -142,16 +142,6 @@ impl ShardHost {
         }
     }
 
-    /// Returns an upper bound on what the actors keep stored. Each counts a shared multicast in full.
-    pub(super) fn sum_parked_bytes(
-        &self,
-        slots: impl Iterator<Item = Slot>,
-        log: &ShardLog,
-    ) -> usize {
-        let byte_counts = slots.map(|slot| self.cells[slot as usize].mailbox.parked_bytes);
-        byte_counts.sum::<usize>().min(log.image.get_inbox_bytes())
-    }
-
     /// Whether the actor has single pairs held, and not all its senders.
     pub(super) fn holds_pairs(&self, slot: Slot) -> bool {
         let cell = &self.cells[slot as usize];

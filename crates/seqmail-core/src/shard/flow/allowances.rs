@@ -25,26 +25,37 @@ const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
 /// them again.
 #[derive(Default)]
 pub(super) struct Allowances {
-    /// The step actors of a group move together, so each of their pairs would need the same growth.
+    /// The step actors of a group move together, so each of their pairs probably needs the same growth.
     groups: BTreeMap<(GroupId, GroupId), GroupAllowance>,
-    pairs: BTreeMap<(ActorId, ActorId), u32>,
-    /// Of the actors with a raised allowance, at the last tick.
-    pub parked_bytes: usize,
-    /// `parked_bytes` has reached its bound, so the initial allowances apply.
+    /// A step waits for all its recipients, so a step actor's pairs are raised for their whole group.
+    step_senders: BTreeMap<(GroupId, ActorId), CycleAllowance>,
+    pairs: BTreeMap<(ActorId, ActorId), CycleAllowance>,
+    /// What the queues of `step_senders` and `pairs` had parked at the last tick.
+    pub cycle_bytes: usize,
+    /// `cycle_bytes` has reached its bound, so the initial allowances apply.
     is_full: bool,
+    /// The queues of `groups` have a bound of the same size, so that a wrong guess stops no cycle.
+    are_groups_full: bool,
     /// They have a bound of their own.
     pub voterless_queues: VoterlessQueues,
+}
+
+/// For a sender that a probe has named.
+struct CycleAllowance {
+    message_count: u32,
+    /// The mean cost of its messages at that time.
+    message_bytes: usize,
 }
 
 #[derive(Default)]
 struct GroupAllowance {
     message_count: u32,
     /// It applies to a recipient that has parked less. Otherwise a voter with far larger votes than
-    /// those of the cycle could use up the bound for cycles.
+    /// those of the cycle could use up the bound for groups.
     max_parked_bytes: usize,
 }
 
-/// Returns the `Allowances::parked_bytes` from which no queue grows for a deadlock that `is_certain`,
+/// Returns the `Allowances::cycle_bytes` from which no queue grows for a deadlock that `is_certain`,
 /// or for one that is only possible.
 pub(in crate::shard) fn get_growth_limit(limits: &Limits, is_certain: bool) -> usize {
     match is_certain {
@@ -63,10 +74,14 @@ impl Allowances {
             return initial;
         }
         let of_group = (self.groups.get(&(recipient.group, sender.group)))
-            .filter(|allowance| cell.mailbox.parked_bytes < allowance.max_parked_bytes)
+            .filter(|it| !self.are_groups_full && cell.mailbox.parked_bytes < it.max_parked_bytes)
             .map(|allowance| allowance.message_count);
-        let of_pair = self.pairs.get(&(recipient, sender)).copied();
-        of_group.into_iter().chain(of_pair).fold(initial, u32::max)
+        let of_cycle = self.find_cycle_allowance(recipient, sender).map(|it| it.message_count);
+        of_group.into_iter().chain(of_cycle).fold(initial, u32::max)
+    }
+
+    fn find_cycle_allowance(&self, recipient: ActorId, sender: ActorId) -> Option<&CycleAllowance> {
+        self.step_senders.get(&(recipient.group, sender)).or(self.pairs.get(&(recipient, sender)))
     }
 
     /// Whether any pair that ends at `recipient` may have a raised allowance.
@@ -146,26 +161,39 @@ fn is_voter(cell: &Cell, sender: ActorId) -> bool {
 
 impl ShardHost {
     /// Call once for each tick of the node.
-    pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits) {
-        let allowances = &mut self.flow.allowances;
-        let cells = self.flow.drain_rates.keys().map(|slot| &self.cells[*slot as usize]);
-        let raised = cells.filter(|cell| {
-            allowances.is_raised(cell.schedule.id)
-                && !allowances.voterless_queues.has_actor(cell.schedule.id)
+    pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits, log: &ShardLog) {
+        let allowances = &self.flow.allowances;
+        let slots = self.flow.drain_rates.keys().copied().filter(|slot| {
+            let actor = self.cells[*slot as usize].schedule.id;
+            allowances.is_raised(actor) && !allowances.voterless_queues.has_actor(actor)
         });
-        allowances.parked_bytes = raised.map(|cell| cell.mailbox.parked_bytes).sum();
-        allowances.is_full = allowances.parked_bytes >= get_growth_limit(limits, true);
+        let estimate_cycle_bytes = |slot: Slot| -> usize {
+            let ActorImage { id, inbound, .. } = &log.image.actors[slot as usize];
+            let estimate_pair_bytes = |index| {
+                let allowance = allowances.find_cycle_allowance(*id, inbound.get_peer(index))?;
+                Some(allowance.message_bytes * inbound.get_pending_count(index) as usize)
+            };
+            (0..inbound.get_length()).filter_map(estimate_pair_bytes).sum()
+        };
+        let get_parked_bytes = |slot: Slot| self.cells[slot as usize].mailbox.parked_bytes;
+        let parked_bytes: usize = slots.clone().map(get_parked_bytes).sum();
+        // Each recipient counts a shared multicast in full.
+        let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
+        let max_bytes = get_growth_limit(limits, true);
+        // The estimate reads every pair, and matters only beyond the lower bound.
+        let cycle_bytes = match parked_bytes < get_growth_limit(limits, false) {
+            true => parked_bytes,
+            false => slots.map(estimate_cycle_bytes).sum(),
+        };
+        let allowances = &mut self.flow.allowances;
+        allowances.cycle_bytes =
+            cycle_bytes.clamp(stored_bytes.saturating_sub(max_bytes), stored_bytes);
+        allowances.is_full = allowances.cycle_bytes >= max_bytes;
+        allowances.are_groups_full = parked_bytes >= max_bytes;
     }
 
-    /// Returns what the actor would park if each of its senders had `allowance` messages like those
-    /// of `sender` waiting.
-    fn estimate_parked_bytes(
-        &self,
-        slot: Slot,
-        sender: ActorId,
-        allowance: u32,
-        log: &ShardLog,
-    ) -> usize {
+    /// Returns the mean cost of the messages from `sender` in the actor's mailbox.
+    fn measure_message_bytes(&self, slot: Slot, sender: ActorId, log: &ShardLog) -> usize {
         let inbound = &log.image.actors[slot as usize].inbound;
         let (mut message_count, mut byte_count) = (0, 0);
         for envelope in &self.cells[slot as usize].mailbox.envelopes {
@@ -175,8 +203,7 @@ impl ShardHost {
                 message_count += 1;
             }
         }
-        (byte_count / message_count.max(1) * inbound.get_length())
-            .saturating_mul(allowance as usize)
+        byte_count / message_count.max(1)
     }
 
     /// Also lifts the pauses and holds that `allowance` makes unnecessary.
@@ -188,15 +215,20 @@ impl ShardHost {
         limits: &Limits,
         log: &ShardLog,
     ) {
-        self.flow.allowances.pairs.insert((recipient, sender), allowance);
+        let message_bytes = self.measure_message_bytes(slot, sender, log);
+        let cycle_allowance = CycleAllowance { message_count: allowance, message_bytes };
         let sender_group = self.application.groups.get(&sender.group);
         if sender_group.is_some_and(|group| !group.voter_groups.is_empty()) {
-            let parked_bytes = self.estimate_parked_bytes(slot, sender, allowance, log);
+            self.flow.allowances.step_senders.insert((recipient.group, sender), cycle_allowance);
+            let pair_count = log.image.actors[slot as usize].inbound.get_length();
+            let parked_bytes = (message_bytes * pair_count).saturating_mul(allowance as usize);
             let group =
                 self.flow.allowances.groups.entry((recipient.group, sender.group)).or_default();
             group.message_count = group.message_count.max(allowance);
             group.max_parked_bytes =
                 group.max_parked_bytes.max(parked_bytes).max(MIN_GROUP_PARKED_BYTES);
+        } else {
+            self.flow.allowances.pairs.insert((recipient, sender), cycle_allowance);
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =

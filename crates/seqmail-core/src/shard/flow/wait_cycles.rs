@@ -221,7 +221,7 @@ impl ShardHost {
             return;
         }
         let max_bytes = get_growth_limit(limits, is_certain);
-        if self.flow.allowances.parked_bytes < max_bytes {
+        if self.flow.allowances.cycle_bytes < max_bytes {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.raise_allowance(slot, queue, length.saturating_mul(2), limits, log);
         } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {

@@ -41,7 +41,7 @@ impl ShardHost {
         log: &mut ShardLog,
     ) {
         self.update_idle_clients(now);
-        self.measure_raised_queues(&config.limits);
+        self.measure_raised_queues(&config.limits, log);
         self.park_overdue_mailboxes(now, SHORT_PARK_DELAY, config, log);
     }
 
