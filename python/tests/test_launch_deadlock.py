@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 from pathlib import Path
 
 import pytest
@@ -31,8 +32,28 @@ class Filter:
             context.send(Address(Filter, context.key), None)
 
 
+@app.actor(group=2)
+class SlowSink:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, frame: bytes | None) -> None:
+        if frame is None:
+            time.sleep(25)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    raise RuntimeError("all input was accepted")
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
+    if Path("slow").exists():
+        run.send(Address(Filter, 0), None)
+        for frame in [None] + [bytes(100_000)] * 500:
+            run.send(Address(SlowSink, 0), frame)
+        return
     if Path("receive").exists():
         run.send(Address(Filter, 0), None)
         run.receive()
@@ -40,7 +61,7 @@ def supply_input(run: Run) -> None:
         run.send(Address(Filter, 0), bytes(100_000))
 
 
-def assert_launch_names_full_client(directory: Path, timeout: float) -> None:
+def run_failing_launch(directory: Path, timeout: float) -> str:
     (directory / "config.toml").write_text(CONFIG)
     command = [sys.executable, __file__, "launch", "--run-dir=run", "--config=config.toml"]
     with subprocess.Popen(command, cwd=directory, stderr=subprocess.PIPE, text=True) as launch:
@@ -50,12 +71,22 @@ def assert_launch_names_full_client(directory: Path, timeout: float) -> None:
             launch.terminate()
             _, log = launch.communicate(timeout=300)
     assert launch.returncode == 1, log
+    return log
+
+
+def assert_launch_names_full_client(directory: Path, timeout: float) -> None:
+    log = run_failing_launch(directory, timeout)
     assert 'the client "launch" is full' in log
     assert "The same command resumes the run" in log
 
 
 def test_send_that_waits_for_the_hooks_client_fails_the_launch(tmp_path: Path) -> None:
     assert_launch_names_full_client(tmp_path, timeout=300)
+
+
+def test_send_that_waits_for_a_long_turn_is_no_deadlock(tmp_path: Path) -> None:
+    (tmp_path / "slow").touch()
+    assert "all input was accepted" in run_failing_launch(tmp_path, timeout=300)
 
 
 @pytest.mark.xfail(strict=True, reason="only a hook that waits in a send is monitored")

@@ -173,6 +173,100 @@ def run_jobs_in_a_pool(run: Run) -> None:
         list(pool.map(run_jobs, range(2)))
 
 
+def wait_in_a_new_task(run: Run) -> None:
+    """The thread goes on with another task than the one whose wait has followed its message."""
+    polled_keys = []
+
+    def is_due(key: int) -> bool:
+        polled_keys.append(key)
+        return True
+
+    def run_task(key: int) -> None:
+        run.wait_until(lambda: is_due(key))
+        if key < 2:
+            run.send(Address(Cell, key), 0)
+
+    list(ThreadPoolExecutor(1).map(run_task, [0, 2, 1] if is_resumed() else [0, 1]))
+    assert polled_keys == ([2] if is_resumed() else [0, 1])
+
+
+def wait_with_deadlines_in_two_threads(run: Run) -> None:
+    barrier = threading.Barrier(3)
+
+    def has_started(episode: int) -> bool:
+        if episode == 3 and not was_resumed:
+            barrier.wait()
+            threading.Event().wait()
+        return episode == 3 or not was_resumed
+
+    def run_episodes(key: int, deadline: float) -> None:
+        for episode in range(4):
+            run.wait_until(lambda: has_started(episode))  # noqa: B023
+            run.send(Address(Cell, key), episode)
+
+    was_resumed = is_resumed()
+    results = ThreadPoolExecutor(2).map(run_episodes, range(2), [time.time() + 3600] * 2)
+    if was_resumed:
+        list(results)
+    else:
+        barrier.wait()
+
+
+def wait_beside_a_slow_worker(run: Run) -> None:
+    def send_late() -> None:
+        time.sleep(14)
+        run.send(Address(Cell, 1), 0)
+
+    future = ThreadPoolExecutor(1).submit(send_late)
+    for episode in range(1 + is_resumed()):
+        run.send(Address(Cell, 0), episode)
+        run.wait_until(lambda: True)
+    future.result()
+
+
+def report_progress_after_a_pool(run: Run) -> None:
+    def set_up_cell(key: int) -> None:
+        run.send(Address(Cell, key), 0)
+        run.wait_until(lambda: True)
+
+    list(ThreadPoolExecutor(1).map(set_up_cell, [1, 0] if is_resumed() else [0, 1]))
+    run.send(Address(Cell, 0), 1)
+    if is_resumed():
+        print(count_values(run, 0))
+    run.send(Address(Cell, 0), 2)
+
+
+def report_progress_between_waits(run: Run) -> None:
+    for index in range(3):
+        run.wait_until(lambda: True)
+        if (index == 2) == is_resumed():
+            print(run.record(time.time))
+    run.send(Address(Cell, 0), 0)
+
+
+def record_beside_a_varying_value(run: Run, variant: str) -> None:
+    """The second driver runs the tasks in reverse, and one value of each task differs."""
+    values = {}
+
+    class Task:
+        def __init__(self, key: int) -> None:
+            self.key, self.deadline = key, time.time() + 3600
+
+    def record_task(task: Task, gain: float) -> None:
+        values[task.key] = run.record(secrets.token_hex)
+
+    def record_job(job: dict[str, int], worker_index: int) -> None:
+        values[job["key"]] = run.record(lambda: secrets.token_hex(8 + job["key"]))
+
+    for index, key in enumerate([2, 1, 0] if is_resumed() else [0, 1, 2]):
+        with ThreadPoolExecutor(1) as pool:
+            if variant == "attribute":
+                pool.submit(record_task, Task(key), 0.5).result()
+            else:
+                pool.submit(record_job, {"key": key}, index).result()
+    run.send(Address(Cell, 0), sorted(values.items()))
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     name, *arguments = json.loads(Path("hook.json").read_text())
@@ -223,10 +317,36 @@ def test_only_an_ended_wait_is_skipped(tmp_path: Path, waiter: str, has_own_mess
     interrupt_hook(tmp_path, wait_beside_a_sender, waiter, has_own_message).launch_run("run", 0)
 
 
-def test_ended_wait_of_a_task_with_varying_arguments_is_skipped(tmp_path: Path) -> None:
-    workspace = interrupt_hook(tmp_path, wait_with_a_deadline)
+@pytest.mark.parametrize("hook", [wait_with_a_deadline, wait_with_deadlines_in_two_threads])
+def test_ended_wait_of_a_task_with_varying_arguments_is_skipped(
+    tmp_path: Path, hook: Callable[..., None]
+) -> None:
+    workspace = interrupt_hook(tmp_path, hook)
     workspace.write_config('launch.client_timeout = "10s"')
     workspace.launch_run("run", 0)
+
+
+def test_wait_of_a_new_pool_task_is_not_skipped(tmp_path: Path) -> None:
+    interrupt_hook(tmp_path, wait_in_a_new_task).launch_run("run", 0)
+
+
+def test_replay_waits_for_a_slow_worker(tmp_path: Path) -> None:
+    workspace = interrupt_hook(tmp_path, wait_beside_a_slow_worker)
+    workspace.write_config('launch.client_timeout = "10s"')
+    workspace.launch_run("run", 0)
+    assert workspace.count_accepted("run") == 3
+
+
+@pytest.mark.parametrize("hook", [report_progress_after_a_pool, report_progress_between_waits])
+def test_timed_report_does_not_block_a_resumption(
+    tmp_path: Path, hook: Callable[..., None]
+) -> None:
+    interrupt_hook(tmp_path, hook).launch_run("run", 0)
+
+
+@pytest.mark.parametrize("variant", ["attribute", "worker index"])
+def test_varying_value_does_not_swap_records(tmp_path: Path, variant: str) -> None:
+    interrupt_hook(tmp_path, record_beside_a_varying_value, variant).launch_run("run", 0)
 
 
 @pytest.mark.parametrize("reader", ["main", "worker"])

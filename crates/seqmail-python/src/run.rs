@@ -264,8 +264,8 @@ fn describe_call(function: Option<&Py<PyAny>>, is_worker: bool) -> seqmail_cli::
             .call1((function, is_worker))?
             .extract()
     };
-    let (site, function, thread, task) = Python::attach(describe).unwrap_or_default();
-    seqmail_cli::CallDescription { site, function, thread, task }
+    let (site, function, thread, task, features) = Python::attach(describe).unwrap_or_default();
+    seqmail_cli::CallDescription { site, function, thread, task, features }
 }
 
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {

@@ -109,6 +109,10 @@ impl InputWait {
         self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
         let nodes = status.nodes.iter().flat_map(|node| &node.status);
         let delays = nodes.flat_map(|node| &node.metrics.delays);
+        // The input may wait for this turn, and not for the client.
+        if delays.clone().any(|delay| matches!(delay.cause, DelayCause::Turn { .. })) {
+            return None;
+        }
         let name = [Run::CLIENT_NAME, Run::INPUT_NAME].into_iter().find(|name| {
             let cause = DelayCause::Client { client: ActorId::for_client(name) };
             delays.clone().any(|delay| delay.cause == cause && delay.duration >= timeout)

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::symlink;
+use std::os::unix::fs::{PermissionsExt, symlink};
 use std::path::{Component, Path, PathBuf};
 use std::sync::{Mutex, PoisonError};
 
@@ -233,7 +233,7 @@ fn copy_tree(
 /// Like `copy_tree`, but a link that leaves `root` is replaced by a copy of its content, so that no
 /// write in `target` changes the source. `ancestors` are the canonical directories in progress.
 fn import_tree(root: &Path, target: &Path, ancestors: &[PathBuf]) -> io::Result<()> {
-    copy_tree(root, target, copy_file, &|link, target| {
+    copy_tree(root, target, import_file, &|link, target| {
         let (path, parent) = (fs::read_link(link)?, link.parent().expect("it is in root"));
         let depth = parent.components().count() - root.components().count();
         let parent_count = path.components().filter(|part| *part == Component::ParentDir).count();
@@ -246,7 +246,7 @@ fn import_tree(root: &Path, target: &Path, ancestors: &[PathBuf]) -> io::Result<
             Some(path) if path.is_dir() => {
                 fs::create_dir(target).and_then(|()| import_tree(&path, target, &ancestors))
             }
-            Some(path) if path.is_file() => copy_file(&path, target),
+            Some(path) if path.is_file() => import_file(&path, target),
             Some(device) => symlink(device, target),
             None => {
                 tracing::warn!("--from omits the dangling or cyclic link {}", link.display());
@@ -274,7 +274,30 @@ fn copy_file(source: &Path, target: &Path) -> io::Result<()> {
     file.sync_all()
 }
 
+/// The source run may be write-protected, and the hooks must be able to replace their files.
+fn import_file(source: &Path, target: &Path) -> io::Result<()> {
+    copy_file(source, target)?;
+    let mode = target.metadata()?.permissions().mode();
+    fs::set_permissions(target, fs::Permissions::from_mode(mode | 0o200))
+}
+
 fn link_file(source: &Path, target: &Path) -> io::Result<()> {
     fs::hard_link(source, target)?;
     File::open(target)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn imported_file_is_writable() {
+        let [source, target] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+        let path = source.path().join("summary.txt");
+        fs::write(&path, "done").unwrap();
+        fs::set_permissions(&path, fs::Permissions::from_mode(0o440)).unwrap();
+        import_tree(source.path(), target.path(), &[]).unwrap();
+        let metadata = target.path().join("summary.txt").metadata().unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, 0o640);
+    }
 }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, HashMap};
 use std::mem;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Result, bail};
 use crc_fast::crc32_iscsi;
 use seqmail::ActorId;
 
-use super::file::{CallKey, Entry, HookVersion, Position, Prefix, WaitCounts, read_entries};
+use super::file::{
+    CallKey, Entry, Features, HookVersion, Position, Prefix, WaitCounts, read_entries,
+};
 use super::{SUFFIX, build_path};
 use crate::launch::shared_file::list_numbers;
 
@@ -29,6 +32,8 @@ pub struct EarlierFiles {
     /// Whether any file has version 2 or later.
     pub has_predecessor_entry: bool,
     pub has_version_2_messages: bool,
+    pub has_worker_messages: bool,
+    pub max_send_interval: Duration,
     digest_interval: u64,
 }
 
@@ -56,7 +61,7 @@ pub struct EarlierInput {
 
 #[derive(Default)]
 pub struct EarlierCalls {
-    pub calls: Vec<EarlierCall>,
+    pub calls: Vec<(EarlierCall, Option<Box<Features>>)>,
     /// The `set_digest` of each wait.
     pub waits: Vec<u64>,
 }
@@ -91,6 +96,7 @@ struct FileScan {
     predecessor: Option<(u32, u64)>,
     hook: Option<HookVersion>,
     is_worker: bool,
+    features: Option<Box<Features>>,
     /// The calls before `Entry::ReplayEnd`, or `None` after it.
     provisional_calls: Option<BTreeMap<u64, EarlierCalls>>,
     /// These count once an accepted message follows them.
@@ -176,7 +182,7 @@ impl EarlierFiles {
                 let call_key =
                     CallKey { argument_digest: key.argument_digest, ..CallKey::default() };
                 let calls = &mut self.calls.entry(key.message_count).or_default().calls;
-                calls.push(build_call(call_key, source, false, value));
+                calls.push((build_call(call_key, source, false, value), None));
             }
             Entry::ReplayEnd { message_count } => {
                 self.calls.split_off(&message_count);
@@ -192,7 +198,7 @@ impl EarlierFiles {
                 let code = scan.hook.unwrap_or_default().code;
                 let source =
                     CallSource::Current { set_digest: position.set_digest, code, start_index };
-                let call = build_call(key, source, is_failure, value);
+                let call = (build_call(key, source, is_failure, value), scan.features.take());
                 self.get_calls(scan, position).calls.push(call);
             }
             Entry::Wait(position, counts) => {
@@ -205,7 +211,14 @@ impl EarlierFiles {
                 total.has_several_threads |= counts.has_several_threads;
                 scan.ended_wait_counts.push((key, counts.ended_count));
             }
-            Entry::Sender { is_worker } => scan.is_worker = is_worker,
+            Entry::Sender { is_worker } => {
+                scan.is_worker = is_worker;
+                self.has_worker_messages = true;
+            }
+            Entry::Features(features) => scan.features = Some(Box::new(features)),
+            Entry::MaxSendInterval(interval) => {
+                self.max_send_interval = self.max_send_interval.max(interval);
+            }
         }
     }
 
@@ -249,7 +262,8 @@ impl EarlierFiles {
             }
         }
         for (recipient, count) in scan.awaited_counts.drain(..) {
-            self.recipients.entry(recipient).or_default().awaited_count = count;
+            let input = self.recipients.entry(recipient).or_default();
+            input.awaited_count = input.awaited_count.max(count);
         }
     }
 }

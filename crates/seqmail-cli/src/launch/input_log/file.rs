@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read, Seek, SeekFrom};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use crc_fast::crc32_iscsi;
@@ -49,7 +50,16 @@ pub enum Entry<'a> {
     Sender {
         is_worker: bool,
     },
+    /// Those of the next `Call`.
+    Features(Features),
+    /// The longest time so far that a thread has taken for its next message.
+    MaxSendInterval(Duration),
 }
+
+/// The sorted digests of the values that describe a worker's call, in lists of falling priority.
+pub type Features = [Vec<u64>; FEATURE_LIST_COUNT];
+
+pub const FEATURE_LIST_COUNT: usize = 4;
 
 /// The digests of what decides a hook's calls.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

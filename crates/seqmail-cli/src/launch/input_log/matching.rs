@@ -3,20 +3,26 @@
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use super::earlier::{CallSource, EarlierCall, EarlierCalls};
-use super::file::CallKey;
+use super::file::{CallKey, FEATURE_LIST_COUNT, Features};
 
 /// A poll that waits for another value must reach the cluster in the end.
 const MAX_REUSE_COUNT: u32 = 16;
 
 #[derive(Default)]
 pub struct CallMatcher {
+    /// The earlier driver had sent other messages before its calls and waits at this message count.
+    pub has_other_order: bool,
+    /// The calls whose values cannot be used for that reason.
+    pub displaced_keys: Vec<CallKey>,
     code: u64,
+    /// Those of all candidates. Any other differs in each driver, as a deadline does.
+    known_features: HashSet<u64>,
     /// By their argument digest, in the order of their starts.
     candidates: HashMap<u64, VecDeque<Candidate>>,
     /// The number of candidates for each argument digest and task digest.
     task_counts: HashMap<(u64, u64), usize>,
     /// For each inexact match, the checksum of its values, or `None` if they differ.
-    inexact_matches: HashMap<(CallKey, Rank), Option<u32>>,
+    inexact_matches: HashMap<(CallKey, Features, Rank), Option<u32>>,
     unmatched_keys: HashSet<CallKey>,
     /// For each argument digest, the last call of version 2 that was matched, and its reuses.
     last_matches: HashMap<u64, (EarlierCall, u32)>,
@@ -24,14 +30,16 @@ pub struct CallMatcher {
 
 struct Candidate {
     call: EarlierCall,
+    features: Option<Box<Features>>,
     /// Returned to a similar call. An exact match can still take it.
     is_borrowed: bool,
     /// The same for a call of another thread, which must not affect the matches of its own.
     is_borrowed_by_other_thread: bool,
 }
 
-/// Whether the candidate is another task's, and its similarity. The lowest rank is the best.
-type Rank = (bool, Similarity);
+/// How many of the call's features the candidate lacks, whether its task has another description,
+/// and its similarity. The lowest rank is the best.
+type Rank = ([usize; FEATURE_LIST_COUNT], bool, Similarity);
 
 /// Best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -50,55 +58,66 @@ enum Similarity {
 }
 
 impl CallMatcher {
-    /// Also returns whether the earlier driver had sent other messages before its calls.
-    pub fn new(earlier: EarlierCalls, set_digest: u64, code: u64) -> (Self, bool) {
+    pub fn new(earlier: EarlierCalls, set_digest: u64, code: u64) -> Self {
+        let mut matcher = Self { code, ..Self::default() };
         let mut set_digests = earlier.waits;
         // A later file overrides an earlier one, and a failed call has left a gap.
         let (mut version_2_calls, mut calls) = (BTreeMap::new(), BTreeMap::new());
-        for call in earlier.calls {
+        for (call, features) in earlier.calls {
             match call.source {
                 CallSource::Version2 { repeat_count } => {
-                    version_2_calls.insert((call.key.argument_digest, repeat_count), call);
+                    version_2_calls
+                        .insert((call.key.argument_digest, repeat_count), (call, features));
                 }
                 CallSource::Current { set_digest: digest, start_index, .. } => {
                     set_digests.push(digest);
-                    let order = (call.file_number, start_index);
-                    calls.extend((digest == set_digest).then_some((order, call)));
+                    if digest == set_digest {
+                        calls.insert((call.file_number, start_index), (call, features));
+                    } else {
+                        matcher.displaced_keys.push(call.key);
+                    }
                 }
             }
         }
-        let mut matcher = Self { code, ..Self::default() };
-        for call in version_2_calls.into_values().chain(calls.into_values()) {
+        for (call, features) in version_2_calls.into_values().chain(calls.into_values()) {
             *matcher.task_counts.entry(get_task(call.key)).or_default() += 1;
             let candidates = matcher.candidates.entry(call.key.argument_digest).or_default();
-            candidates.push_back(Candidate::new(call));
+            matcher.known_features.extend(features.iter().flat_map(|lists| lists.concat()));
+            candidates.push_back(Candidate { features, ..Candidate::new(call) });
         }
-        (matcher, !set_digests.is_empty() && !set_digests.contains(&set_digest))
+        matcher.has_other_order = !set_digests.is_empty() && !set_digests.contains(&set_digest);
+        matcher.displaced_keys.retain(|_| matcher.has_other_order);
+        matcher
     }
 
     /// `is_observer` says that the thread has sent nothing, so the number of its reads may vary.
     pub fn take_match(
         &mut self,
         key: CallKey,
+        mut features: Features,
         is_read: bool,
         is_observer: bool,
     ) -> Option<EarlierCall> {
         let candidates = self.candidates.get_mut(&key.argument_digest)?;
         let has_task = self.task_counts.get(&get_task(key)).is_some_and(|count| *count > 0);
+        for list in &mut features {
+            list.retain(|feature| self.known_features.contains(feature));
+        }
         let mut best: Option<(Rank, usize)> = None;
         for (index, candidate) in candidates.iter().enumerate() {
-            let Some(rank) = candidate.compute_rank(key, self.code) else { continue };
+            let Some(rank) = candidate.compute_rank(key, &features, self.code) else { continue };
             best = best.filter(|(other, _)| *other <= rank).or(Some((rank, index)));
-            let (is_other_task, similarity) = rank;
+            let (missing_counts, is_other_task, similarity) = rank;
             let is_final = matches!(
                 similarity,
                 Similarity::Exact | Similarity::SameWaitCount | Similarity::SameOrder
             );
-            if is_final && !(is_other_task && has_task) {
+            if is_final && missing_counts == [0; FEATURE_LIST_COUNT] && !(is_other_task && has_task)
+            {
                 break;
             }
         }
-        let Some((rank @ (_, similarity), index)) = best else {
+        let Some((rank @ (_, is_other_task, similarity), index)) = best else {
             self.unmatched_keys.extend((!is_observer).then_some(key));
             // In version 2, a progress report may have taken the value of this read.
             let (call, reuse_count) = self.last_matches.get_mut(&key.argument_digest)?;
@@ -123,9 +142,11 @@ impl CallMatcher {
         if similarity == Similarity::SameOrder {
             self.last_matches.insert(key.argument_digest, (call, 0));
         }
-        if similarity == Similarity::SameOrder || (similarity != Similarity::Exact && !is_observer)
-        {
-            let checksum = self.inexact_matches.entry((key, rank));
+        // Unchanged code repeats a call less often only by the clock, so no input depends on it.
+        let is_timed =
+            is_observer || (similarity == Similarity::SameSite && (is_read || !is_other_task));
+        if similarity == Similarity::SameOrder || (similarity != Similarity::Exact && !is_timed) {
+            let checksum = self.inexact_matches.entry((key, features, rank));
             checksum.or_insert(Some(call.checksum)).take_if(|value| *value != call.checksum);
         }
         Some(call)
@@ -135,9 +156,9 @@ impl CallMatcher {
     /// call has run although a value fits it as well as the call that got it.
     pub fn is_ambiguous(&self) -> bool {
         let list_candidates = |key: CallKey| self.candidates[&key.argument_digest].iter();
-        self.inexact_matches.iter().any(|(&(key, rank), checksum)| {
+        self.inexact_matches.iter().any(|(&(key, ref features, rank), checksum)| {
             list_candidates(key).any(|candidate| {
-                candidate.compute_rank(key, self.code) == Some(rank)
+                candidate.compute_rank(key, features, self.code) == Some(rank)
                     && Some(candidate.call.checksum) != *checksum
             })
         }) || self.unmatched_keys.iter().any(|&key| {
@@ -150,11 +171,19 @@ impl CallMatcher {
 
 impl Candidate {
     fn new(call: EarlierCall) -> Self {
-        Self { call, is_borrowed: false, is_borrowed_by_other_thread: false }
+        Self { call, features: None, is_borrowed: false, is_borrowed_by_other_thread: false }
     }
 
-    fn compute_rank(&self, key: CallKey, own_code: u64) -> Option<Rank> {
-        Some((self.call.key.task_digest != key.task_digest, self.compare_key(key, own_code)?))
+    fn compute_rank(&self, key: CallKey, features: &Features, own_code: u64) -> Option<Rank> {
+        let missing_counts = std::array::from_fn(|index| {
+            let recorded = self.features.as_ref().map_or(&[][..], |lists| &lists[index]);
+            features[index].iter().filter(|digest| recorded.binary_search(digest).is_err()).count()
+        });
+        Some((
+            missing_counts,
+            self.call.key.task_digest != key.task_digest,
+            self.compare_key(key, own_code)?,
+        ))
     }
 
     fn compare_key(&self, key: CallKey, own_code: u64) -> Option<Similarity> {

@@ -18,6 +18,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::thread::{self, ThreadId};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use crc_fast::{CrcAlgorithm, Digest, checksum};
@@ -25,9 +26,12 @@ use seqmail::ActorId;
 
 use self::earlier::EarlierFiles;
 pub use self::file::HookVersion;
-use self::file::{CallKey, Entry, HEADER, Position, Prefix, read_entries, read_value};
+use self::file::{
+    CallKey, Entry, FEATURE_LIST_COUNT, Features, HEADER, Position, Prefix, read_entries,
+    read_value,
+};
 use self::replay::Replay;
-use self::waits::{WaitCounter, WaitStatus};
+use self::waits::{Stall, WaitCounter, WaitId, WaitStatus};
 use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory, list_numbers};
 
@@ -53,6 +57,10 @@ pub struct InputLog {
     main_thread: ThreadId,
     is_last_sender_worker: bool,
     wait_counter: WaitCounter,
+    start_time: Instant,
+    /// Of each thread's last message.
+    send_times: HashMap<ThreadId, Instant>,
+    max_send_interval: Duration,
     live_call_count: u64,
     /// Since the last message: each thread's waits, and the size of the calls' values.
     wait_counts: HashMap<ThreadId, u64>,
@@ -93,6 +101,7 @@ pub enum CallKind {
 pub struct LiveCall {
     position: Position,
     key: CallKey,
+    features: Features,
     start_index: u64,
 }
 
@@ -100,8 +109,8 @@ pub struct LiveCall {
 pub struct LiveWait {
     /// Its own key, and in a worker thread that of its function.
     keys: Vec<u64>,
-    /// Its task is unknown, and an ended wait with its function is left over.
-    may_have_ended: bool,
+    /// If its status is `Unknown`.
+    id: Option<WaitId>,
 }
 
 /// Tells a read, a record or a wait of the input hook from its others, equally in every driver.
@@ -115,6 +124,9 @@ pub struct CallDescription {
     pub thread: String,
     /// What a worker thread is working on, such as its arguments. Empty in the hook's own.
     pub task: String,
+    /// The values that tell a worker's call from those of other tasks, in lists of falling priority.
+    /// Unlike with `task`, some may differ in each driver.
+    pub features: [Vec<String>; FEATURE_LIST_COUNT],
 }
 
 /// The encoded value, or the encoded error.
@@ -184,6 +196,9 @@ impl InputLog {
             main_thread: thread::current().id(),
             is_last_sender_worker: false,
             wait_counter: WaitCounter::default(),
+            start_time: Instant::now(),
+            send_times: HashMap::new(),
+            max_send_interval: Duration::ZERO,
             live_call_count: 0,
             wait_counts: HashMap::new(),
             value_bytes: 0,
@@ -247,10 +262,17 @@ impl InputLog {
             thread_digest: compute_digest(description.thread.as_bytes()),
             task_digest: compute_digest(description.task.as_bytes()),
         };
-        let Some(call) = self.check_replay(|replay| replay.find_call(key, kind))?.flatten() else {
+        let features = description.features.each_ref().map(|list| {
+            let mut digests: Vec<_> =
+                list.iter().map(|text| compute_digest(text.as_bytes())).collect();
+            digests.sort_unstable();
+            digests
+        });
+        let call = self.check_replay(|replay| replay.find_call(key, features.clone(), kind))?;
+        let Some(call) = call.flatten() else {
             let start_index = self.live_call_count;
             self.live_call_count += 1;
-            return Ok(Err(LiveCall { position: self.position, key, start_index }));
+            return Ok(Err(LiveCall { position: self.position, key, features, start_index }));
         };
         let path = build_path(&self.directory, call.file_number);
         let value = retry_storage_errors(|| read_value(&path, call.offset));
@@ -261,12 +283,15 @@ impl InputLog {
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(
         &mut self,
-        LiveCall { position, key, start_index }: LiveCall,
+        LiveCall { position, key, features, start_index }: LiveCall,
         result: Result<&[u8], &[u8]>,
     ) {
         let (Ok(value) | Err(value)) = result;
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
+            if features != Features::default() {
+                Entry::Features(features).append_to(&mut self.unsynced);
+            }
             let is_failure = result.is_err();
             Entry::Call { position, key, start_index, is_failure, value }
                 .append_to(&mut self.unsynced);
@@ -304,16 +329,36 @@ impl InputLog {
                 Entry::WaitCounts(key, counts).append_to(&mut self.unsynced);
             }
         }
-        Some(LiveWait { keys, may_have_ended: status == WaitStatus::Unknown })
+        let id = if let WaitStatus::Unknown(id) = status { Some(id) } else { None };
+        Some(LiveWait { keys, id })
     }
 
-    /// Call it once no thread repeats accepted input any more. Returns whether that input follows
-    /// `wait`, whose task must then differ in each driver, as by a deadline among its arguments.
-    pub fn skip_stalled_wait(&mut self, wait: &LiveWait) -> bool {
-        let replay = self.replay.as_mut().filter(|_| wait.may_have_ended);
-        replay.is_some_and(|replay| {
-            replay.take_ended_wait(wait.keys[1], self.wait_counter.get_counts(wait.keys[1]))
-        })
+    /// Call it after each poll of the condition, and it returns whether `wait` has ended.
+    /// `idle_time` is for how long no thread has repeated accepted input.
+    pub fn poll_wait(
+        &mut self,
+        wait: &LiveWait,
+        is_met: bool,
+        idle_time: Duration,
+        timeout: Duration,
+    ) -> bool {
+        let has_ended = is_met
+            || self.replay.as_mut().zip(wait.id).is_some_and(|(replay, id)| {
+                let stall = replay.assess_stall(idle_time, timeout);
+                replay.skip_unknown_wait(id, self.wait_counter.get_counts(id.0), stall)
+            });
+        if has_ended {
+            self.remove_wait(wait);
+            self.record_wait(wait);
+        }
+        has_ended
+    }
+
+    /// Call it if the condition has failed.
+    pub fn remove_wait(&mut self, wait: &LiveWait) {
+        if let Some((replay, id)) = self.replay.as_mut().zip(wait.id) {
+            replay.remove_unknown_wait(id);
+        }
     }
 
     pub fn count_wait(&mut self) {
@@ -324,9 +369,8 @@ impl InputLog {
         thread::current().id() != self.main_thread
     }
 
-    /// Call it once the condition of a `wait_until` holds.
-    pub fn record_wait(&mut self, wait: LiveWait) {
-        for key in wait.keys {
+    fn record_wait(&mut self, wait: &LiveWait) {
+        for &key in &wait.keys {
             self.wait_counter.end_wait(key).append_to(&mut self.unsynced);
         }
         if let Some(counts) = self.unawaited_counts.remove(&thread::current().id()) {
@@ -355,9 +399,24 @@ impl InputLog {
         self.replay.as_ref().map(|_| self.position.message_count)
     }
 
-    /// Fails the replay, which the call `name` keeps from going on.
-    pub fn fail_replay(&mut self, name: &str) -> Result<()> {
-        self.check_replay(|replay| Err::<(), _>(replay.build_order_error(name))).map(drop)
+    /// Fails a replay that has had no progress for `idle_time` during the call `name`, if that is
+    /// `timeout` more than another thread's work can explain.
+    pub fn check_progress(
+        &mut self,
+        name: &str,
+        idle_time: Duration,
+        timeout: Duration,
+    ) -> Result<()> {
+        self.check_replay(|replay| {
+            ensure!(
+                replay.assess_stall(idle_time, timeout) != Stall::Permanent,
+                "{}. If a thread needs over {} s for that message, raise launch.client_timeout",
+                replay.build_order_error(name),
+                idle_time.as_secs()
+            );
+            Ok(())
+        })
+        .map(drop)
     }
 
     pub fn check_error(&self) -> Result<()> {
@@ -404,6 +463,7 @@ impl InputLog {
                 .wrapping_add(hash_message(recipient, prefix.count)),
         };
         self.position = position;
+        self.record_send_interval();
         self.wait_counts.clear();
         if !self.is_worker_thread() {
             self.wait_counter.count_main_thread_message();
@@ -416,6 +476,16 @@ impl InputLog {
                 .append_to(&mut self.unsynced);
         }
         Ok(prefix)
+    }
+
+    fn record_send_interval(&mut self) {
+        let now = Instant::now();
+        let previous_time = self.send_times.insert(thread::current().id(), now);
+        let interval = now - previous_time.unwrap_or(self.start_time);
+        if interval.as_secs() > self.max_send_interval.as_secs() {
+            self.max_send_interval = interval;
+            Entry::MaxSendInterval(interval).append_to(&mut self.unsynced);
+        }
     }
 
     fn extend_prefix(&mut self, recipient: ActorId, payload: &[u8]) -> Result<Prefix> {

@@ -3,17 +3,18 @@
 //! Nothing new is sent meanwhile, so an error here leaves the run as it was. The order across
 //! recipients is free, except around a call that observes the cluster or returns a recorded value.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::mem;
 use std::thread::{self, ThreadId};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::ActorId;
 
 use super::earlier::{EarlierCall, EarlierFiles};
-use super::file::{CallKey, HookVersion, Position, Prefix, WaitCounts};
+use super::file::{CallKey, Features, HookVersion, Position, Prefix, WaitCounts};
 use super::matching::CallMatcher;
-use super::waits::{WaitMatcher, WaitStatus};
+use super::waits::{Stall, WaitId, WaitMatcher, WaitStatus};
 use super::{CallKind, Hook};
 
 pub struct Replay {
@@ -37,12 +38,21 @@ pub struct Replay {
     inserted_message: Option<(ActorId, u64)>,
     /// An earlier driver has made a call after other messages than this one had sent by then.
     has_other_order: bool,
-    /// A call had no recorded value, and ran.
-    has_live_call: bool,
+    /// The functions of such calls.
+    displaced_functions: HashSet<FunctionKey>,
+    /// The functions of the calls that had no recorded value, and ran.
+    live_functions: HashSet<FunctionKey>,
+    /// The threads that have skipped a wait of status `Unknown`, and repeated no message since.
+    unconfirmed_threads: HashSet<ThreadId>,
 }
+
+/// The digests of a call's function and thread.
+type FunctionKey = (u64, u64);
 
 #[derive(Default)]
 struct ThreadState {
+    /// Those to which it has repeated some, and not all, of the accepted messages.
+    recipients: HashSet<ActorId>,
     has_deferred_message: bool,
     has_inserted_message: bool,
     /// Whether an earlier wait has ended after all the messages that it has repeated since its last
@@ -74,7 +84,9 @@ impl Replay {
             threads: HashMap::new(),
             inserted_message: None,
             has_other_order: false,
-            has_live_call: false,
+            displaced_functions: HashSet::new(),
+            live_functions: HashSet::new(),
+            unconfirmed_threads: HashSet::new(),
         };
         replay.load_calls();
         (!replay.is_complete()).then_some(replay)
@@ -106,13 +118,24 @@ impl Replay {
             self.remaining_payload_digest_count -= u64::from(count <= input.payload_digest_count);
             self.main_thread_recipient_count -= usize::from(count == input.main_thread_count);
             self.remaining_version_1_count -= u64::from(count <= input.version_1_count);
-            match input.accepted_count - count {
-                0 => self.remaining_counts.remove(&recipient),
-                remaining_count => self.remaining_counts.insert(recipient, remaining_count),
-            };
+            self.unconfirmed_threads.remove(&thread::current().id());
+            if count == input.accepted_count {
+                self.remaining_counts.remove(&recipient);
+                thread.recipients.remove(&recipient);
+            } else {
+                self.remaining_counts.insert(recipient, input.accepted_count - count);
+                thread.recipients.insert(recipient);
+            }
         } else {
             thread.has_deferred_message = true;
             if input.is_none_or(|input| count > input.overtaken_count) {
+                ensure!(
+                    !self.unconfirmed_threads.contains(&thread::current().id()),
+                    "the new message {count} to actor {recipient} follows a run.wait_until that \
+                     cannot be told from those of other threads, and its condition has not held \
+                     within launch.client_timeout. Nothing new has been sent: raise that timeout, \
+                     or restore the number of threads"
+                );
                 thread.has_inserted_message = true;
                 self.inserted_message.get_or_insert((recipient, count));
             }
@@ -131,7 +154,12 @@ impl Replay {
     }
 
     /// Returns `None` if the call has no recorded value, and may run.
-    pub fn find_call(&mut self, key: CallKey, kind: CallKind) -> Result<Option<EarlierCall>> {
+    pub fn find_call(
+        &mut self,
+        key: CallKey,
+        features: Features,
+        kind: CallKind,
+    ) -> Result<Option<EarlierCall>> {
         let thread = thread::current().id();
         // Such as a thread that reports progress.
         let is_observer = kind == CallKind::Read
@@ -140,7 +168,7 @@ impl Replay {
         if !is_observer && self.inserted_message.is_some() {
             return Err(self.build_order_error(kind.get_name()));
         }
-        let call = self.matcher.take_match(key, kind == CallKind::Read, is_observer);
+        let call = self.matcher.take_match(key, features, kind == CallKind::Read, is_observer);
         if call.is_some() || is_observer || kind == CallKind::Version1Request {
             return Ok(call);
         }
@@ -160,7 +188,7 @@ impl Replay {
             kind.get_name(),
             self.position.message_count
         );
-        self.has_live_call = true;
+        self.live_functions.insert((key.function_digest, key.thread_digest));
         self.check_order().map(|()| None)
     }
 
@@ -172,7 +200,11 @@ impl Replay {
             || self.threads.get(&id).is_some_and(|thread| {
                 thread.has_inserted_message || (needs_own_messages && thread.has_deferred_message)
             });
-        if is_blocked && self.threads.keys().all(|id| *id == self.main_thread) {
+        // Files of versions 1 and 2 do not say which thread has sent a message.
+        let owes_input = id == self.main_thread
+            && self.main_thread_recipient_count > 0
+            && self.remaining_payload_digest_count == 0;
+        if is_blocked && owes_input && self.threads.keys().all(|id| *id == self.main_thread) {
             return Err(self.build_order_error(name));
         }
         Ok(!is_blocked)
@@ -188,12 +220,32 @@ impl Replay {
         {
             (is_awaited != Some(false)).into()
         } else {
-            self.wait_matcher.match_wait(counts, is_awaited)
+            let has_remaining_input = self.threads.get(&id).is_some_and(|thread| {
+                thread.recipients.iter().any(|id| self.remaining_counts.contains_key(id))
+            });
+            self.wait_matcher.match_wait(counts, is_awaited, has_remaining_input)
         }
     }
 
-    pub fn take_ended_wait(&mut self, function_key: u64, counts: WaitCounts) -> bool {
-        self.wait_matcher.take_ended_wait(function_key, counts)
+    pub fn skip_unknown_wait(&mut self, id: WaitId, counts: WaitCounts, stall: Stall) -> bool {
+        let is_skipped = self.wait_matcher.skip_unknown_wait(id, counts, stall);
+        self.unconfirmed_threads.extend(is_skipped.then(|| thread::current().id()));
+        is_skipped
+    }
+
+    pub fn remove_unknown_wait(&mut self, id: WaitId) {
+        self.wait_matcher.remove_unknown_wait(id);
+    }
+
+    pub fn assess_stall(&self, idle_time: Duration, timeout: Duration) -> Stall {
+        let factor = if self.earlier.has_worker_messages { 2 } else { 0 };
+        match idle_time.checked_sub(timeout) {
+            None => Stall::None,
+            Some(excess) if excess < self.earlier.max_send_interval.saturating_mul(factor) => {
+                Stall::Suspected
+            }
+            Some(_) => Stall::Permanent,
+        }
     }
 
     /// Whether the next message to `recipient` was accepted before fingerprints were stored.
@@ -234,7 +286,9 @@ impl Replay {
     }
 
     fn check_order(&self) -> Result<()> {
-        if self.has_live_call && (self.has_other_order || self.inserted_message.is_some()) {
+        let is_misplaced =
+            |key| self.inserted_message.is_some() || self.displaced_functions.contains(key);
+        if self.live_functions.iter().any(is_misplaced) {
             bail!(
                 "within its first {} messages, the input hook has made a read or called run.record \
                  after other messages than an earlier driver, so it has no recorded value. \
@@ -254,10 +308,10 @@ impl Replay {
     fn load_calls(&mut self) {
         let Position { message_count, set_digest } = self.position;
         let calls = self.earlier.calls.remove(&message_count).unwrap_or_default();
-        let (matcher, has_other_order) =
-            CallMatcher::new(calls, set_digest, self.hook.version.code);
-        self.matcher = matcher;
-        self.has_other_order |= has_other_order;
+        self.matcher = CallMatcher::new(calls, set_digest, self.hook.version.code);
+        self.has_other_order |= self.matcher.has_other_order;
+        let keys = self.matcher.displaced_keys.iter();
+        self.displaced_functions.extend(keys.map(|key| (key.function_digest, key.thread_digest)));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Identifies each thread's waits, so that the next driver skips only those that have ended.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::thread::{self, ThreadId};
 
 use super::file::{Entry, WaitCounts};
@@ -45,9 +45,22 @@ impl WaitCounter {
 pub enum WaitStatus {
     Ended,
     Open,
-    /// It may be a new task's, or have ended under another description.
-    Unknown,
+    /// It may be a new task's, or one that has ended. Its condition is polled, which is right in
+    /// both cases, and it is skipped only if the replay cannot go on otherwise.
+    Unknown(WaitId),
 }
+
+/// What the time without a repeated message says about the replay.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stall {
+    None,
+    /// Above the timeout, but a thread of an earlier driver has been about as slow.
+    Suspected,
+    Permanent,
+}
+
+/// The key of a wait's function, and its number among this driver's waits with that key.
+pub type WaitId = (u64, u64);
 
 impl From<bool> for WaitStatus {
     fn from(has_ended: bool) -> Self {
@@ -58,8 +71,9 @@ impl From<bool> for WaitStatus {
 #[derive(Default)]
 pub struct WaitMatcher {
     earlier: HashMap<u64, WaitCounts>,
-    /// The keys of the functions whose tasks have other descriptions in each driver.
-    unstable_keys: HashSet<u64>,
+    unknown_waits: BTreeSet<WaitId>,
+    /// The keys of the functions whose conditions have stalled the replay before.
+    stalled_keys: HashSet<u64>,
 }
 
 impl WaitMatcher {
@@ -73,48 +87,61 @@ impl WaitMatcher {
 
     /// `counts` has each key of the wait, with this driver's counts that include it. `is_awaited`
     /// says whether a wait has ended after the messages that the thread has repeated since its
-    /// previous wait, if there are any. In a pool, that may have been another task's wait.
+    /// previous wait, if there are any. In a pool, that may have been another task's wait, unless
+    /// the thread's recipients have further accepted input (`has_remaining_input`).
     pub fn match_wait(
         &mut self,
         counts: &[(u64, WaitCounts)],
         is_awaited: Option<bool>,
+        has_remaining_input: bool,
     ) -> WaitStatus {
-        let (key, own) = counts[0];
-        match (self.earlier.get(&key), is_awaited, counts.get(1)) {
-            (Some(earlier), Some(true), _) => (earlier.ended_count > 0).into(),
-            (Some(earlier), Some(false), _) if earlier.started_count > 1 => WaitStatus::Open,
-            (Some(earlier), ..) => earlier.has_ended(own.started_count).into(),
-            (None, Some(true), _) => WaitStatus::Ended,
-            (None, None, Some(&(key, own))) if self.has_ended_wait(key, own) => {
-                match self.unstable_keys.contains(&key) {
-                    true => WaitStatus::Ended,
-                    false => WaitStatus::Unknown,
-                }
+        let (task_key, own) = counts[0];
+        let task = self.earlier.get(&task_key);
+        let &(key, own) = match (task, is_awaited, counts.get(1)) {
+            (Some(task), ..) if task.ended_count == 0 => return WaitStatus::Open,
+            (Some(task), Some(false), _) if task.started_count > 1 => return WaitStatus::Open,
+            (Some(task), ..) if !task.has_several_threads => {
+                return (is_awaited == Some(true) || own.started_count <= task.ended_count).into();
             }
-            (None, ..) => WaitStatus::Open,
+            (None, Some(false), _) => return WaitStatus::Open,
+            (.., None) => return (is_awaited == Some(true)).into(),
+            (.., Some(function)) => function,
+        };
+        let may_have_ended = task.is_some()
+            || is_awaited == Some(true)
+            || self.earlier.get(&key).is_some_and(|function| function.ended_count > 0);
+        if !may_have_ended {
+            WaitStatus::Open
+        } else if has_remaining_input && (is_awaited == Some(true) || self.has_ended_wait(key, own))
+        {
+            WaitStatus::Ended
+        } else {
+            self.unknown_waits.insert((key, own.started_count));
+            WaitStatus::Unknown((key, own.started_count))
         }
     }
 
-    /// Assigns a left-over wait to one of status `Unknown`. Returns false if there is none.
-    pub fn take_ended_wait(&mut self, function_key: u64, own: WaitCounts) -> bool {
-        let is_taken = self.has_ended_wait(function_key, own);
-        if is_taken {
-            self.unstable_keys.insert(function_key);
-        }
-        is_taken
+    /// Returns whether to skip a wait whose condition does not hold. Only the oldest of its
+    /// function is skipped, since a pool starts its tasks in the same order in each driver.
+    pub fn skip_unknown_wait(&mut self, id: WaitId, own: WaitCounts, stall: Stall) -> bool {
+        let (key, _) = id;
+        let is_due = match stall {
+            Stall::None => self.stalled_keys.contains(&key) && self.has_ended_wait(key, own),
+            Stall::Suspected => self.has_ended_wait(key, own),
+            // `own` may include open waits that have ended since.
+            Stall::Permanent => true,
+        };
+        let is_skipped = is_due && self.unknown_waits.range((key, 0)..).next() == Some(&id);
+        self.stalled_keys.extend(is_skipped.then_some(key));
+        is_skipped
     }
 
+    pub fn remove_unknown_wait(&mut self, id: WaitId) {
+        self.unknown_waits.remove(&id);
+    }
+
+    /// Whether an ended wait may be left over. An edit of the code can change `function_key`.
     fn has_ended_wait(&self, function_key: u64, own: WaitCounts) -> bool {
-        let number = own.ended_count + 1;
-        self.earlier.get(&function_key).is_some_and(|earlier| earlier.has_ended(number))
-    }
-}
-
-impl WaitCounts {
-    /// Whether wait `number`, counted from 1, has ended.
-    fn has_ended(&self, number: u64) -> bool {
-        // The counts do not say which of several threads was still waiting.
-        let is_ambiguous = self.has_several_threads && self.started_count > self.ended_count;
-        number <= self.ended_count && !is_ambiguous
+        self.earlier.get(&function_key).is_none_or(|earlier| own.ended_count < earlier.ended_count)
     }
 }

@@ -295,17 +295,19 @@ impl Run {
         }
         let timeout = self.config.get_launch_settings().client_timeout.0;
         let (mut progress, mut progress_time) = (None, Instant::now());
-        let mut is_skipped = |log: &mut InputLog| {
+        let mut poll_wait = |log: &mut InputLog, is_met| {
             if log.get_replay_progress() != progress {
                 (progress, progress_time) = (log.get_replay_progress(), Instant::now());
             }
-            progress_time.elapsed() > timeout && log.skip_stalled_wait(&wait)
+            log.poll_wait(&wait, is_met, progress_time.elapsed(), timeout)
         };
         poll_until(|| {
-            Ok(run_skippable(&mut condition)? || recorder.update_log(&mut is_skipped) == Some(true))
-        })?;
-        recorder.update_log(|log| log.record_wait(wait));
-        Ok(())
+            // After another thread's error, the input that the condition needs will never be sent.
+            recorder.update_log(|log| log.check_error()).transpose()?;
+            let is_met = run_skippable(&mut condition)?;
+            Ok(recorder.update_log(|log| poll_wait(log, is_met)).unwrap_or(is_met))
+        })
+        .inspect_err(|_| _ = recorder.update_log(|log| log.remove_wait(&wait)))
     }
 
     /// Waits until all input is accepted. No more can be sent.
@@ -420,7 +422,7 @@ impl Run {
                 *stall = ReplayStall { progress, idle_time: Duration::ZERO };
             }
             stall.idle_time += RECEIVE_INTERVAL;
-            if stall.idle_time > timeout { log.fail_replay(name) } else { Ok(()) }
+            log.check_progress(name, stall.idle_time, timeout)
         };
         self.shared.recorder.update_log(check).unwrap_or(Ok(()))
     }

@@ -121,7 +121,8 @@ pub fn describe_rust_call<F>(_function: &F) -> impl FnOnce(bool) -> CallDescript
         // Unlike `location`, it survives an edit of other code.
         let task = if is_worker { std::any::type_name::<F>() } else { "" }.to_owned();
         let site = location.to_string();
-        CallDescription { function: site.clone(), site, thread: task.clone(), task }
+        let (function, thread) = (site.clone(), task.clone());
+        CallDescription { function, site, thread, task, ..Default::default() }
     }
 }
 
