@@ -37,6 +37,11 @@ def convert_array(
         return _convert_sequence(value, dtype, shape, field)
     if _has_masked_element(value):
         raise ConversionError(ValueError, field, "that has a masked element")
+    if isinstance(value, str):
+        # NumPy would take the content of an enum's member from its `__str__`.
+        value = str.__str__(value)
+    elif isinstance(value, bytes):
+        value = bytes(memoryview(value))
     source = np.asarray(_convert_object(value, dtype) if field else value)
     if source.dtype.kind == "T":
         return convert_array(source.tolist(), dtype, shape, field)

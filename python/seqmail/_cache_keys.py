@@ -1,6 +1,7 @@
 """Describes the arguments of a cached function as a constant that every process shares."""
 
 import dataclasses
+import datetime
 import enum
 import hashlib
 import math
@@ -10,8 +11,8 @@ from typing import Any
 import numpy as np
 
 from seqmail._global_scan import scan
+from seqmail._global_values import is_instance_of_library
 from seqmail._object_graph import ATOM_TYPES, DEFINITION_TYPES
-from seqmail._subclasses import inherits_methods
 
 # The module that `launch` would run as `__main__`, if this process has imported it instead
 script_names: set[str] = set()
@@ -40,7 +41,8 @@ class ArgumentDescriber:
 
     def describe_value(self, value: Any) -> Any:
         if type(value) in ATOM_TYPES:
-            return value
+            # -0.0 shares its entry with 0.0.
+            return value + 0.0 if type(value) is float else value
         if id(value) not in self._descriptions:
             if id(value) in self._objects:
                 raise UnstableArgumentError
@@ -64,9 +66,13 @@ class ArgumentDescriber:
             return self.describe_value(value.value) if value == value.value else str(value)
         if isinstance(value, DEFINITION_TYPES) and "<" not in getattr(value, "__qualname__", "<"):
             return get_stable_name(value.__module__), value.__qualname__
+        if is_instance_of_library(value, "decimal", "Decimal") and value.is_finite():
+            return "Decimal", *value.as_integer_ratio()
+        if isinstance(value, datetime.datetime) and value.tzinfo:
+            return repr(value.astimezone(datetime.UTC))
         if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
             return repr(value)
-        if dataclasses.is_dataclass(value) and not inherits_methods(value_type, object, "__hash__"):
+        if _is_compared_by_frozen_fields(value_type):
             return self._describe_dataclass(value)
         if path := scan.find_path(value):
             return path
@@ -78,7 +84,7 @@ class ArgumentDescriber:
         """A digest keeps the description of shared subtrees short."""
         fields = dataclasses.fields(value)
         items = [getattr(value, field.name) for field in fields if field.compare]
-        self.has_mutable_part |= len(items) < len(fields) or not value.__dataclass_params__.frozen
+        self.has_mutable_part |= len(items) < len(fields)
         description = type(value).__qualname__, *map(self.describe_value, items)
         return hashlib.sha256(repr(description).encode()).digest()
 
@@ -87,6 +93,13 @@ def get_stable_name(module_name: str) -> str:
     """The script has another name in some processes."""
     is_main = module_name in script_names or sys.modules.get(module_name) is sys.modules["__main__"]
     return "__main__" if is_main else module_name
+
+
+def _is_compared_by_frozen_fields(value_type: Any) -> bool:
+    """The `__eq__` that `dataclasses` generates has no source file."""
+    code = getattr(value_type.__eq__, "__code__", None)
+    is_frozen = getattr(getattr(value_type, "__dataclass_params__", None), "frozen", False)
+    return bool(is_frozen and code and code.co_filename.startswith("<"))
 
 
 def _is_standard_value(value_type: type) -> bool:

@@ -2,11 +2,12 @@
 
 import contextvars
 import functools
+import gc
 import itertools
 import sys
 import weakref
 from collections.abc import Callable
-from types import BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType
+from types import BuiltinMethodType, CellType, FrameType, FunctionType, MappingProxyType, MethodType
 from typing import Any
 
 import numpy as np
@@ -28,7 +29,14 @@ from seqmail._global_values import (
 )
 from seqmail._global_watch import ResultWatch, is_watched_object
 from seqmail._native import StreamScope, get_streams
-from seqmail._object_graph import ATOM_TYPES, UNORDERED_LABEL, iterate_children, walk_objects
+from seqmail._object_graph import (
+    ATOM_TYPES,
+    DEFINITION_TYPES,
+    UNORDERED_LABEL,
+    iterate_children,
+    iterate_elements,
+    walk_objects,
+)
 from seqmail._references import replace_field
 from seqmail._streams import Streams, read_generator_state
 from seqmail._user_code import is_user_data, is_user_module
@@ -37,14 +45,19 @@ from seqmail._user_code import is_user_data, is_user_module
 _MAX_EAGER_OBJECT_COUNT = 20
 # So many objects of a result are searched for instances with a cached property.
 _MAX_KEYED_OBJECT_COUNT = 1000
+_MAX_SEARCHED_ARGUMENT_COUNT = 10_000
+# These lead to the globals of modules, or to the arguments of other calls.
+_UNSEARCHED_TYPES = *DEFINITION_TYPES, CACHED_FUNCTION_TYPE, FrameType
 # Their references are not attributes or items.
 _WRAPPER_TYPES = (
     *(BuiltinMethodType, CellType, FunctionType, MappingProxyType, MethodType),
     functools.partial,
 )
 
-# The objects that this turn has searched, and the generators in each, by its `id`
-_found_generators = contextvars.ContextVar[dict[int, tuple[Any, list[Any]]]]("seqmail.generators")
+# By `id`, the objects that this turn has searched in vain, and each other argument's generators
+_turn_search = contextvars.ContextVar[tuple[dict[int, Any], dict[int, tuple[Any, list[Any]]]]](
+    "seqmail.generators"
+)
 _miss_depth = _max_miss_depth = 0
 _property_names: set[str] = set()
 # The call that has created an instance, and its path in the result, by the instance's `id`
@@ -98,16 +111,23 @@ def select_caches(found: list[Global]) -> list[Global]:
 
 def wrap_caches(caches: list[Global], seed: int) -> None:
     """Each cache keeps its identity and its entries."""
+    names: set[tuple[str, str]] = set()
     for path, cache in caches:
         if type(cache) is functools.cached_property:
             _property_names.add(str(cache.attrname))
             cache.func = _wrap_property(cache.func, path, seed)
         else:
-            replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed))
+            # Lambdas, closures, the methods of instances and caches of one function share a name.
+            name = path[0], getattr(cache, "__qualname__", "<instance>")
+            is_unique = not (
+                "<" in name[1] or type(cache.__wrapped__) is MethodType or name in names
+            )
+            names.add(name)
+            replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed, is_unique))
 
 
 def _wrap_property(function: Any, path: Path, seed: int) -> Any:
-    stream_name = getattr(function, "__name__", path[-1])
+    stream_name = path[-1].removeprefix(".")
 
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
@@ -126,14 +146,13 @@ def _wrap_property(function: Any, path: Path, seed: int) -> Any:
     return compute_value
 
 
-def _wrap_function(cached_function: Any, path: Path, seed: int) -> Any:
+def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name: bool) -> Any:
     function, module_name = cached_function.__wrapped__, cached_function.__module__
     # A callable instance has no name.
     local_name = getattr(cached_function, "__qualname__", "".join(path[1:]).removeprefix("."))
     name = f"{module_name}.{local_name}"
     stream_name = f"{get_stable_name(module_name)}.{local_name}"
-    # Lambdas, and the closures of one factory, share a name.
-    if "<" in name or not hasattr(cached_function, "__qualname__"):
+    if not has_unique_name:
         stream_name += get_stable_name(path[0]) + "".join(path[1:])
     # A driver has no watches.
     watch = ResultWatch(name, cached_function) if scan.on_found else None
@@ -213,22 +232,39 @@ def _enter_miss() -> None:
 
 def _find_generators(arguments: list[Any]) -> list[Any]:
     """An argument may be the whole actor, so a turn searches each one only once."""
-    if (found := _found_generators.get(None)) is None:
-        _found_generators.set(found := {})
-    generators = []
+    # The limit keeps a long turn from holding all of its temporary arguments.
+    if (search := _turn_search.get(None)) is None or len(search[1]) > _MAX_SEARCHED_ARGUMENT_COUNT:
+        _turn_search.set(search := ({}, {}))
+    (searched, found), generators = search, []
     for argument in arguments:
         if type(argument) in ATOM_TYPES:
             continue
         if id(argument) not in found:
-            walk = walk_objects(
-                argument, "", lambda value: id(value) not in found or bool(found[id(value)][1])
-            )
-            values = [value for _, value in walk]
-            if held := list(filter(is_generator, values)):
-                found[id(argument)] = argument, held
-            else:
-                found.update((id(value), (value, held)) for value in values)
+            found[id(argument)] = argument, _search_generators(argument, searched)
         generators += found[id(argument)][1]
+    return generators
+
+
+def _search_generators(root: Any, searched: dict[int, Any]) -> list[Any]:
+    """Adds its objects to `searched` if it finds none. No Python code runs for each object."""
+    visited: dict[int, Any] = {}
+    level, generators = [root], []
+    while level:
+        samples = dict(zip(map(type, level), level, strict=True))
+        if found_types := {cls for cls, value in samples.items() if is_generator(value)}:
+            generators += [value for value in level if type(value) in found_types]
+        types = {cls for cls in samples if not issubclass(cls, _UNSEARCHED_TYPES)}
+        types -= ATOM_TYPES | found_types
+        level = list(itertools.compress(level, map(types.__contains__, map(type, level))))
+        objects = dict(zip(map(id, level), level, strict=True))
+        for value_id in (objects.keys() & visited.keys()) | (objects.keys() & searched.keys()):
+            del objects[value_id]
+        visited |= objects
+        level = gc.get_referents(*objects.values())
+        if np.ndarray in types:
+            level += (item for value in objects.values() for _, item in iterate_elements(value))
+    if not generators:
+        searched |= visited
     return generators
 
 

@@ -28,8 +28,8 @@ from seqmail._streams import read_generator_state
 from seqmail._subclasses import find_attribute_names
 from seqmail._user_code import is_user_data
 
-# A PyTorch scheduler sets it only to warn about the order of calls.
-_IGNORED_NAMES = ("_opt_called",)
+# A PyTorch scheduler and a scikit-learn vectorizer set these only to decide on a warning.
+_IGNORED_NAMES = "_opt_called", "_stop_words_id"
 _CYCLE_ITEM_COUNT = 1000
 
 # A path, and the value there without and with a reload

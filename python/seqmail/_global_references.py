@@ -56,6 +56,9 @@ class _GlobalPickler(pickle.Pickler):
         if type(value) is np.vectorize:
             # A call fills this cache with a ufunc, which cannot be pickled.
             return *value.__reduce_ex__(5)[:2], vars(value) | {"_ufunc": {}}
+        # A compiled function pickles a UUID of its process.
+        if str(type(value).__module__).startswith("numba.") and (path := scan.find_path(value)):
+            return restore_function, (path,)
         is_function = type(value) is FunctionType
         return reduce_function(value) if is_function else reduce_global_generator(value)
 

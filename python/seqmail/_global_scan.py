@@ -75,8 +75,8 @@ class GlobalScan:
 
     def find_path(self, value: Any) -> Path | None:
         """Returns `None` unless `value` is a global that has the same path in every process."""
-        # A node adds each module when its import has ended.
-        if self.on_found is None and len(sys.modules) != self._module_count:
+        # A node or a driver adds each module when its import has ended.
+        if not (self.on_found or self.on_modules_added) and len(sys.modules) != self._module_count:
             self.add_new_modules()
         found = self._globals.get(id(value))
         if found is None or id(value) in self._cache_ids or UNORDERED_LABEL in found.path:

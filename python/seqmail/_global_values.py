@@ -149,6 +149,13 @@ def is_generator(value: Any) -> bool:
     )
 
 
+def find_sampler_generator(value: Any) -> Any:
+    """A sampler of `scipy.stats.sampling` has one that it neither exposes nor pickles."""
+    if not is_instance_of_library(value, "scipy.stats._unuran.unuran_wrapper", "Method"):
+        return None
+    return next(filter(is_generator, gc.get_referents(value)), None)
+
+
 def is_library_value(value: Any) -> bool:
     """An object with its own hash, such as a path or a date, is immutable by convention."""
     value_type: Any = type(value)
@@ -308,6 +315,8 @@ def _hash_table(table: Any) -> Any:
 
 
 def _hash_column(column: Any) -> Any:
+    if isinstance(column.dtype, np.dtype) and column.dtype.kind in "biuf":
+        return hash_array(column.to_numpy())
     try:
         return hash_array(sys.modules["pandas"].util.hash_pandas_object(column, index=False))
     except TypeError:
@@ -403,6 +412,8 @@ def _has_own_watch(value: Any) -> bool:
 
 def _iterate_generators(value: Any, depth: int) -> Iterator[Child]:
     """Finds the NumPy generators of a library's object, such as a SciPy distribution."""
+    if generator := find_sampler_generator(value):
+        yield ".random_state", generator
     for name, item in list((get_namespace(value) or {}).items()):
         if is_generator(item) and not isinstance(item, random.Random):
             yield f".{name}", item

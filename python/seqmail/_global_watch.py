@@ -210,6 +210,9 @@ class ResultWatch:
                 self._permanent_count += 1
                 scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
             else:
+                # One turn may evict more results than fit in memory.
+                if len(self._results) > 2 * self._function.cache_info().currsize:
+                    _report_changes(self.find_changes())
                 self._results[id(result)] = result, excluded_ids
                 self._scan.add_globals([Global(self._path, result)], excluded_ids=excluded_ids)
                 _result_watches.add(self)

@@ -19,6 +19,7 @@ from seqmail._turn_settings import (
     accept_settings_of_import,
     capture_script_settings,
 )
+from seqmail._user_code import is_user_spec
 
 
 def prepare_handler_process(seed: int) -> None:
@@ -41,13 +42,30 @@ def prepare_handler_process(seed: int) -> None:
 
 def prepare_hook_process(seed: int) -> None:
     """Gives cached functions the random numbers that they have in the nodes."""
-    found: list[Any] = []
-    scan.on_modules_added = found.extend
-    scan.add_new_modules()
-    scan.on_modules_added = None
-    if caches := select_caches(found):
-        _install_streams()
+
+    def wrap_new_caches(found: list[Any]) -> None:
+        if (caches := select_caches(found)) and not replaced_generators:
+            _install_streams()
         wrap_caches(caches, seed)
+
+    def load_module(spec: Any) -> Any:
+        if spec.name == "torch" and replaced_generators:
+            _add_torch_streams(spec.loader)
+        if not is_user_spec(spec):
+            return load_unlocked(spec)
+        running_imports.append(spec.name)
+        try:
+            return load_unlocked(spec)
+        finally:
+            running_imports.remove(spec.name)
+            if not running_imports:
+                scan.add_new_modules()
+
+    running_imports: list[str] = []
+    scan.on_modules_added = wrap_new_caches
+    scan.add_new_modules()
+    bootstrap: Any = importlib._bootstrap
+    load_unlocked, bootstrap._load_unlocked = bootstrap._load_unlocked, load_module
 
 
 def _install_streams() -> None:

@@ -213,7 +213,9 @@ def is_empty(value: Any) -> bool:
 
 
 def _has_native_state(value_type: Any) -> bool:
-    """A value with its own hash, such as a dtype, is immutable by convention."""
+    """A value with its own hash, such as a dtype, is immutable by convention. So is a k-d tree."""
+    if issubclass(value_type, getattr(sys.modules.get("scipy.spatial"), "cKDTree", ())):
+        return False
     return value_type.__hash__ in (None, object.__hash__) and any(
         isinstance(vars(base).get("__new__"), BuiltinFunctionType)
         for base in value_type.__mro__[:-1]

@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from seqmail._errors import StateError
-from seqmail._global_values import is_generator, is_instance_of_library
+from seqmail._global_values import find_sampler_generator, is_generator, is_instance_of_library
 from seqmail._instances import choose_instance_reducer
 from seqmail._loading import current_load
 from seqmail._native import create_view
@@ -91,6 +91,8 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return reduce_global_generator
     if is_generator(value):
         return _reduce_generator
+    if find_sampler_generator(value) and not has_user_pickling(type(value)):
+        return _reduce_sampler
     if is_instance_of_library(value, "torch", "Tensor"):
         return functools.partial(_reduce_tensor, sys.modules["torch"])
     if is_instance_of_library(value, "torch.optim", "Optimizer"):
@@ -111,6 +113,11 @@ def _reduce_generator(generator: Any) -> Any:
     if reduced is NotImplemented and not has_user_pickling(type(generator)):
         return reduce_with_added_attributes(generator)
     return reduced
+
+
+def _reduce_sampler(sampler: Any) -> Any:
+    create, arguments = sampler.__reduce__()
+    return functools.partial(create, random_state=find_sampler_generator(sampler)), arguments
 
 
 def _reduce_stream(stream: io.BytesIO) -> Any:

@@ -71,8 +71,14 @@ def restore_actor(
 
     def load_actor(load: Load) -> object:
         actor: object = object.__new__(actor_class)
-        # The roots have the ids -3, -2 and -1.
-        roots = [generator and generator.bit_generator, generator, actor]
+        # The roots have the ids -4 to -1.
+        stream = None if streams is None else streams.get("numpy")
+        roots = [
+            stream and stream._bit_generator,
+            generator and generator.bit_generator,
+            generator,
+            actor,
+        ]
         objects = _restore_arrays(records, segments, dtypes, bases) + roots
         token = current_load.set(load)
         try:

@@ -132,6 +132,9 @@ def is_stream_proxy(value: Any) -> bool:
 def read_generator_state(generator: Any) -> Any:
     """Returns a value that changes with each draw."""
     if isinstance(generator, random.Random):
+        # NetworkX's subclass draws from a NumPy generator.
+        if isinstance(inner := getattr(generator, "_rng", None), np.random.Generator):
+            return read_generator_state(inner)
         return hash(generator.getstate())
     if isinstance(generator, np.random.RandomState):
         return pickle.dumps(generator.get_state(legacy=False))

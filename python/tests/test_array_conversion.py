@@ -3,6 +3,7 @@
 import collections
 import datetime
 import decimal
+import enum
 from typing import Any
 
 import numpy as np
@@ -10,6 +11,7 @@ import pandas as pd
 import pytest
 
 from seqmail import Array
+from seqmail._array_conversion import convert_array
 
 RECORD = Array([("count", "i4"), ("label", "S4"), ("cells", "u1", 3)])
 POINT = np.dtype([("x", "f4"), ("y", "f4")])
@@ -89,3 +91,14 @@ def test_value_that_fits_is_converted(array_format: Array, value: Any, expected:
     assert (type(array), array.dtype, array.shape) == (np.ndarray, expected.dtype, expected.shape)
     assert array.flags.c_contiguous
     assert array.tobytes() == expected.tobytes()
+
+
+class Direction(str, enum.Enum):  # noqa: UP042
+    EAST = "east"
+
+
+@pytest.mark.parametrize("dtype", ["S8", "U8"])
+def test_string_enum_keeps_its_value(dtype: str) -> None:
+    record = convert_array((Direction.EAST,), np.dtype([("value", dtype)]), ())
+    assert record["value"].astype(str) == "east"
+    assert convert_array([Direction.EAST], np.dtype("U8"), (1,)).tolist() == ["east"]

@@ -66,7 +66,7 @@ def create_codebook() -> Any:
     return functools.cache(lambda key: np.random.rand())
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(frozen=True)
 class Tree:
     key: int
     children: tuple["Tree", ...] = ()
@@ -81,6 +81,14 @@ def double_tree(tree: Tree) -> Tree:
     return Tree(tree.key + 1, (tree, tree))
 
 
+@dataclasses.dataclass
+class Neuron:
+    potential: float = 0.0
+
+    def __hash__(self) -> int:
+        return 0
+
+
 class Sampler:
     def __call__(self, key: int) -> float:
         return np.random.rand()
@@ -91,6 +99,8 @@ def get_encoders(key: int) -> list[Encoder]:
     return [Encoder(), Encoder()]
 
 
+SAMPLERS = [functools.cache(Sampler().__call__) for _ in range(2)]
+get_second_code = functools.cache(get_code.__wrapped__)
 get_sample = functools.cache(Sampler())
 get_dispatched_code = functools.singledispatch(lambda key: 0.0)
 get_dispatched_code.register(int, create_codebook())
@@ -152,6 +162,7 @@ def test_random_results_are_the_same_on_every_node() -> None:
     expressions = [
         *("CODEBOOKS[0](1)", "CODEBOOKS[1](1)", "get_code(Config)"),
         *(f"get_encoders({key})[{index}].weight" for key in range(20) for index in (0, 1)),
+        *("SAMPLERS[0](1)", "SAMPLERS[1](1)", "get_second_code(1)", "get_code(0.0)"),
         *("get_sample(1)", "get_dispatched_code(1)", "get_code(np.longdouble(0.5))"),
         "get_code(functools.reduce(lambda tree, _: double_tree(tree), range(60), Tree(0)))",
         *("permutation(20)", "get_code(1)", "get_code(Config())", "get_code(ENCODER)"),
@@ -159,8 +170,8 @@ def test_random_results_are_the_same_on_every_node() -> None:
     ]
     with LocalCluster(app, 2) as cluster:
         first, second = Node(cluster, 0), Node(cluster, 1)
-        # It shares its entry with the last expression.
-        second.evaluate_expression(Module, "get_code((np.int64(2), 3))")
+        # They share their entries with two of the expressions.
+        second.evaluate_expression(Module, "get_code((np.int64(2), 3)), get_code(-0.0)")
         expected = first.evaluate_expression(Module, ", ".join(expressions))
         assert second.evaluate_expression(Module, ", ".join(expressions[::-1])) == expected[::-1]
         assert len(set(map(repr, expected))) == len(expected)
@@ -233,8 +244,8 @@ def test_argument_may_have_a_cycle_and_change(unused_nodes: Iterator[Node]) -> N
     node = next(unused_nodes)
     for expression in (
         "setattr(self, 'tree', Tree(1))",
-        "double_tree(self.tree).key, setattr(self.tree, 'value', 1)",
-        "setattr(self.tree, 'children', (self.tree,))",
+        "double_tree(self.tree).key, object.__setattr__(self.tree, 'value', 1)",
+        "object.__setattr__(self.tree, 'children', (self.tree,))",
     ):
         node.evaluate_expression(Module, expression)
     assert node.evaluate_expression(Module, "get_prior(self.tree).sum()") == 3
@@ -275,6 +286,25 @@ def test_evicted_results_are_freed(unused_nodes: Iterator[Node]) -> None:
     assert node.evaluate_expression(Module, expression)[1] <= 20
 
 
+def test_evicted_results_are_freed_within_a_turn(unused_nodes: Iterator[Node]) -> None:
+    references = "[weakref.ref(get_kernel(key)) for key in range(200)]"
+    expression = f"sum(get() is not None for get in {references})"
+    assert next(unused_nodes).evaluate_expression(Module, expression) <= 30
+
+
+def test_mutable_dataclass_is_not_a_constant(unused_nodes: Iterator[Node]) -> None:
+    error = next(unused_nodes).wait_for_error(Module, "get_code(Neuron())")
+    assert "get_code draws random numbers" in error
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored runs have both numbers")
+def test_equal_integer_and_float_get_the_same_numbers(unused_nodes: Iterator[Node]) -> None:
+    first, second = (
+        next(unused_nodes).evaluate_expression(Module, f"get_code(({key},))") for key in (1, 1.0)
+    )
+    assert first == second
+
+
 MODEL = """
 import functools, random, sys
 import seqmail
@@ -310,8 +340,15 @@ elif __name__ == "__main__":
 """
 
 
-def test_hook_and_local_cluster_get_the_numbers_of_a_launch(tmp_path: Path) -> None:
-    (tmp_path / "model.py").write_text(MODEL)
+CODEBOOK = "import functools, random; get_code = functools.cache(lambda key: random.random())"
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+def test_hook_and_local_cluster_get_the_numbers_of_a_launch(tmp_path: Path, is_lazy: bool) -> None:
+    caches = MODEL[MODEL.index("get_offset =") : MODEL.index("@app.actor")]
+    lazy_import = "get_code = lambda key: __import__('codebook').get_code(key)\n"
+    (tmp_path / "model.py").write_text(MODEL.replace(caches, lazy_import) if is_lazy else MODEL)
+    (tmp_path / "codebook.py").write_text(CODEBOOK)
     codes = []
     for arguments in [], ["launch", "--run-dir", "run"]:
         command = [sys.executable, "model.py", *arguments]

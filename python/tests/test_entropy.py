@@ -9,6 +9,7 @@ from typing import Any
 import numpy as np
 import pytest
 from scipy.sparse.linalg import eigsh  # noqa: F401
+from scipy.stats.sampling import DiscreteAliasUrn
 
 import seqmail
 from node_support import Evaluator, Node
@@ -17,6 +18,7 @@ from seqmail._streams import Streams
 from seqmail.testing import LocalCluster
 
 app = seqmail.App("entropy")
+SAMPLER = DiscreteAliasUrn(np.ones(1000), random_state=1)
 
 
 @app.actor(1)
@@ -78,3 +80,23 @@ def test_unseeded_random_instance_continues_after_a_restart(node: Node) -> None:
         first = client.request(address, expression)
         cluster.restart_all()
         assert [first, client.request(address, expression)] == expected
+
+
+def test_scipy_sampler_continues_after_a_restart() -> None:
+    samplers = "[DiscreteAliasUrn(np.ones(1000), random_state=seed) for seed in (None, 1)]"
+    expression = "[sampler.rvs(3).tolist() for sampler in self.samplers], np.random.rand()"
+    results = []
+    for should_restart in False, True:
+        with LocalCluster(app, 2) as cluster:
+            client, address = cluster.connect(), seqmail.Address(Module, 0)
+            client.request(address, f"setattr(self, 'samplers', {samplers}), {expression}")
+            if should_restart:
+                cluster.restart_all()
+            results.append(client.request(address, expression))
+            assert (
+                "SAMPLER"
+                in Node(cluster, 0)
+                .wait_for_error(Module, "SAMPLER.rvs()")
+                .partition("StateError")[2]
+            )
+    assert results[0] == results[1]

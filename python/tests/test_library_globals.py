@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import decimal
 import functools
+import uuid
 from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
@@ -12,6 +13,7 @@ import numpy as np
 import pandas as pd
 import pytest
 from scipy import interpolate, optimize, signal, sparse, spatial, stats
+from sklearn.feature_extraction.text import TfidfVectorizer
 
 import seqmail
 from node_support import Evaluator, Node, iterate_unused_nodes
@@ -39,7 +41,7 @@ class ModeContext:
 
 # It stands for `numba.vectorize`, which lists the signatures that it has compiled.
 COMPILED_FUNCTION = type("DUFunc", (), {"__module__": "numba.np.ufunc.dufunc"})()
-COMPILED_FUNCTION.signatures = []
+COMPILED_FUNCTION.signatures, COMPILED_FUNCTION.uuid = [], uuid.uuid4().hex
 
 
 def create_series() -> Any:
@@ -68,6 +70,8 @@ HOLDERS = {
     "(x0=[0.5, 0.5])": Holder(
         functools.partial(optimize.minimize, optimize.rosen, bounds=optimize.Bounds(0, 1))
     ),
+    ".transform(['red'])": Holder(TfidfVectorizer(stop_words=["the"]).fit(["the red mug"])),
+    ".signatures": Holder(COMPILED_FUNCTION),
     ".shift(1)": Holder(pd.date_range("2020-01-01", periods=9, freq="B")),
 }
 UNSORTED = sparse.csr_array(([20.0, 10.0], [2, 1], [0, 2]))

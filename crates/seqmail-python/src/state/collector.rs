@@ -36,8 +36,9 @@ pub struct Contents {
 #[pyclass(module = "seqmail._native")]
 #[derive(Default)]
 pub struct Collector {
-    /// The actor, its generator and its bit generator. Their persistent ids are -1, -2 and -3.
-    pub roots: [usize; 3],
+    /// The actor, its generator, and the bit generators of that and of its `numpy.random` stream.
+    /// Their persistent ids are -1 to -4.
+    pub roots: [usize; 4],
     pickle: Vec<u8>,
     /// The arrays and `bytes` objects. Holding them keeps temporary ones and their addresses alive.
     objects: Vec<Py<PyAny>>,

@@ -130,7 +130,7 @@ impl ActorState {
             .map(|value| value.as_ref().map(|value| value.bind(py)));
         let mut content = self.snapshot.take_generators();
         let contents = Pickler::with_thread_local(py, |pickler| {
-            pickler.capture(object, generator, &state, &mut self.snapshot)
+            pickler.capture(object, [generator, streams], &state, &mut self.snapshot)
         })?;
         if generator.is_some() || streams.is_some() {
             let layout = &mut self.generator_layout;

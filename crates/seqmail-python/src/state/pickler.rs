@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use pyo3::intern;
 use pyo3::prelude::*;
+use pyo3::types::PyDict;
 
 use super::collector::{Collector, Contents};
 use super::snapshot::Snapshot;
@@ -40,15 +41,21 @@ impl Pickler {
     pub fn capture<'py>(
         &self,
         actor: &Bound<'py, PyAny>,
-        generator: Option<&Bound<'py, PyAny>>,
+        [generator, streams]: [Option<&Bound<'py, PyAny>>; 2],
         state: &Bound<'py, PyAny>,
         snapshot: &mut Snapshot,
     ) -> PyResult<(usize, Contents)> {
         let py = actor.py();
-        let mut roots = [actor.as_ptr().addr(), 0, 0];
+        let mut roots = [actor.as_ptr().addr(), 0, 0, 0];
         if let Some(generator) = generator {
             let bit_generator = generator.getattr(intern!(py, "bit_generator"))?;
-            roots[1..].copy_from_slice(&[generator.as_ptr().addr(), bit_generator.as_ptr().addr()]);
+            roots[1..3]
+                .copy_from_slice(&[generator.as_ptr().addr(), bit_generator.as_ptr().addr()]);
+        }
+        if let Some(streams) = streams
+            && let Some(stream) = streams.cast::<PyDict>()?.get_item(intern!(py, "numpy"))?
+        {
+            roots[3] = stream.getattr(intern!(py, "_bit_generator"))?.as_ptr().addr();
         }
         self.collector.borrow_mut(py).roots = roots;
         if let Err(error) = self.dump.call1(py, (state,)) {
