@@ -9,6 +9,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from seqmail._global_values import is_instance_of_library
+
 # For each kind of dtype, the further kinds that a record's field accepts if the value is exact.
 _FIELD_SOURCE_KINDS = {"b": "iuf", "i": "f", "u": "f", "S": "U", "M": "iu"}
 
@@ -134,6 +136,9 @@ def _convert_object(value: Any, dtype: np.dtype[Any]) -> Any:
         return numerator / denominator
     if dtype.kind in "fc" and isinstance(value, numbers.Rational):
         return value if isinstance(value, np.generic) else float(value)
+    # A tensor has no `__array__` with a `grad_fn`, or with a dtype that NumPy lacks.
+    if is_instance_of_library(value, "torch", "Tensor") and value.ndim == 0:
+        return value.item()
     return value
 
 

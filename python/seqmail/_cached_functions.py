@@ -5,6 +5,7 @@ import functools
 import gc
 import itertools
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from types import BuiltinMethodType, CellType, FrameType, FunctionType, MappingProxyType, MethodType
@@ -59,6 +60,7 @@ _turn_search = contextvars.ContextVar[tuple[dict[int, Any], dict[int, tuple[Any,
     "seqmail.generators"
 )
 _miss_depth = _max_miss_depth = 0
+_locks_lock = threading.Lock()
 _property_names: set[str] = set()
 # The call that has created an instance, and its path in the result, by the instance's `id`
 _instance_keys: dict[int, tuple[Any, str]] = {}
@@ -115,7 +117,7 @@ def wrap_caches(caches: list[Global], seed: int) -> None:
     for path, cache in caches:
         if type(cache) is functools.cached_property:
             _property_names.add(str(cache.attrname))
-            cache.func = _wrap_property(cache.func, path, seed)
+            cache.func = _wrap_property(cache.func, str(cache.attrname), path, seed)
         else:
             # Lambdas, closures, the methods of instances and caches of one function share a name.
             name = path[0], getattr(cache, "__qualname__", "<instance>")
@@ -126,8 +128,8 @@ def wrap_caches(caches: list[Global], seed: int) -> None:
             replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed, is_unique))
 
 
-def _wrap_property(function: Any, path: Path, seed: int) -> Any:
-    stream_name = path[-1].removeprefix(".")
+def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
+    locks = weakref.WeakValueDictionary[int, Any]()
 
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
@@ -135,13 +137,20 @@ def _wrap_property(function: Any, path: Path, seed: int) -> Any:
         # The value of any other instance is saved with it.
         if not (key or is_watched_object(instance)):
             return function(instance)
-        streams = _MissStreams(seed, stream_name, key or instance, None)
-        with StreamScope(streams):
-            result = function(instance)
-        if not streams.is_reproducible(result, lambda: function(instance)):
-            raise _build_draw_error("".join(path))
-        _add_instance_keys(result, streams)
-        return result
+        # Overlapping turns would each assign their own result, which is a change of a global.
+        with _locks_lock:
+            lock = locks.setdefault(id(instance), threading.RLock())
+        with lock:
+            if name in vars(instance):
+                return vars(instance)[name]
+            streams = _MissStreams(seed, name, key or instance, None)
+            with StreamScope(streams):
+                result = function(instance)
+            if not streams.is_reproducible(result, lambda: function(instance)):
+                raise _build_draw_error("".join(path))
+            _add_instance_keys(result, streams)
+            vars(instance)[name] = result
+            return result
 
     return compute_value
 

@@ -101,7 +101,13 @@ class GlobalScan:
     def add_new_modules(self) -> None:
         with self.lock:
             modules = sys.modules.copy()
-            names = sorted(filter(is_user_module, modules.keys() - self._module_names))
+            names = [
+                name for name in modules if name not in self._module_names and is_user_module(name)
+            ]
+            # Later imports vary among processes. They are listed as they ended, so an object gets
+            # its path in the module that has created it.
+            if not self._module_names:
+                names.sort()
             self._resolve_cache_names()
             roots = [
                 Global((name,), modules[name])

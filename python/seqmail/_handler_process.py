@@ -1,6 +1,7 @@
 """Prepares a process to run handlers, once the script has made its definitions."""
 
 import functools
+import gc
 import importlib
 import os
 import sys
@@ -45,6 +46,7 @@ def prepare_hook_process(seed: int) -> None:
 
     def wrap_new_caches(found: list[Any]) -> None:
         if (caches := select_caches(found)) and not replaced_generators:
+            gc.unfreeze()
             _install_streams()
         wrap_caches(caches, seed)
 

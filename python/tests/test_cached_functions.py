@@ -8,6 +8,7 @@ import importlib
 import math  # noqa: F401
 import subprocess
 import sys
+import time
 import weakref
 from collections.abc import Iterator
 from pathlib import Path
@@ -32,6 +33,11 @@ class Config:
 
 
 class Encoder:
+    @functools.cached_property
+    def images(self) -> Any:
+        time.sleep(0.5)
+        return np.ones(3)
+
     @functools.cached_property
     def weight(self) -> float:
         return np.random.rand()
@@ -303,6 +309,34 @@ def test_equal_integer_and_float_get_the_same_numbers(unused_nodes: Iterator[Nod
         next(unused_nodes).evaluate_expression(Module, f"get_code(({key},))") for key in (1, 1.0)
     )
     assert first == second
+
+
+def test_overlapping_turns_share_one_value_of_a_property(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    client = node.cluster.connect("images")
+    addresses = [seqmail.Address(Module, node.find_key(Module, key)) for key in (0, 1000, 2000)]
+    requests = [client.start_request(address, "id(ENCODER.images)") for address in addresses]
+    assert len({request.wait() for request in requests}) == 1
+
+
+def test_numbers_do_not_depend_on_the_order_of_imports(
+    unused_nodes: Iterator[Node], tmp_path: Path
+) -> None:
+    (tmp_path / "world.py").write_text(f"import {__name__} as model; WORLD = model.Encoder()")
+    (tmp_path / "agent.py").write_text("from world import WORLD")
+    expression = f"sys.path.append({str(tmp_path)!r}) or __import__({{!r}}).WORLD.weight"
+    first, second = (
+        next(unused_nodes).evaluate_expression(Module, expression.format(name))
+        for name in ("agent", "world")
+    )
+    assert first == second
+
+
+def test_cached_recursion_has_the_depth_of_plain_python(unused_nodes: Iterator[Node]) -> None:
+    # Later versions limit the calls through C, whatever the stack's size.
+    depth = 15_000 if sys.version_info < (3, 12) else 400
+    expression = f"sys.setrecursionlimit(10**6) or sum_draws({depth})"
+    assert next(unused_nodes).evaluate_expression(Module, expression) > depth / 4
 
 
 MODEL = """

@@ -4,10 +4,12 @@ import json
 from collections.abc import Callable
 from typing import Any
 
+import numpy as np
 import pytest
 import torch
 
 from seqmail import StateError
+from seqmail._array_conversion import convert_array
 from seqmail._render import render_value
 from test_state import record, round_trip
 
@@ -113,3 +115,8 @@ def test_optimizer_keeps_its_hooks_and_attributes() -> None:
     weights, scheduler = round_trip((weights, scheduler))
     scheduler.optimizer.step()
     assert (weights.tolist(), scheduler.optimizer.warm_up_count) == ([0, 0], 7)
+
+
+def test_record_takes_scalar_tensors() -> None:
+    values = torch.ones(3, requires_grad=True).sum(), torch.tensor(0.5, dtype=torch.bfloat16)
+    assert convert_array(values, np.dtype("f4, f4"), ()).tolist() == (3, 0.5)

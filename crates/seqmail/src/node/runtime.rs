@@ -29,8 +29,9 @@ use super::worker::run_worker;
 use crate::App;
 use crate::context::{to_microseconds, to_wall_time};
 
-/// The usual size of a main thread's stack, which handler code may have been written for.
-const STACK_BYTES: usize = 8 << 20;
+/// Handler code may be written for a main thread's 8 MiB, and Python's checks of a cached function
+/// more than double the stack of its recursion. Unused pages take no memory.
+const STACK_BYTES: usize = 32 << 20;
 
 /// A delay of zero disarms a `timerfd`.
 const MIN_TIMER_DELAY: Duration = Duration::from_nanos(1);
