@@ -18,10 +18,20 @@ from seqmail._global_values import (
     is_library_value,
 )
 from seqmail._main_module import get_import_name
-from seqmail._object_graph import ATOM_TYPES, CONTAINER_TYPES, UNORDERED_LABEL, Child, get_namespace
+from seqmail._native import add_global_containers
+from seqmail._object_graph import (
+    ATOM_TYPES,
+    CONTAINER_TYPES,
+    UNORDERED_LABEL,
+    Child,
+    get_namespace,
+    iterate_items,
+)
 from seqmail._user_code import is_user_module
 
 MAX_OBJECT_COUNT = 100_000
+# A load resolves the path of each nested container in the time that its parent's items take.
+_MAX_NESTED_CONTAINER_COUNT = 256
 # The interpreter and compilers such as PyTorch's keep their own records under these names.
 _RESERVED_NAME = re.compile(r"__.*__|.*_\d{9,}_.*")
 # So does `enum`, in its classes and members.
@@ -73,11 +83,14 @@ class GlobalScan:
         self._module_names: set[str] = set()
         self._module_count = 0
 
-    def find_path(self, value: Any) -> Path | None:
-        """Returns `None` unless `value` is a global that has the same path in every process."""
-        # A node or a driver adds each module when its import has ended.
+    def refresh_modules(self) -> None:
+        """A node or a driver adds each module when its import has ended instead."""
         if not (self.on_found or self.on_modules_added) and len(sys.modules) != self._module_count:
             self.add_new_modules()
+
+    def find_path(self, value: Any) -> Path | None:
+        """Returns `None` unless `value` is a global that has the same path in every process."""
+        self.refresh_modules()
         found = self._globals.get(id(value))
         if found is None or id(value) in self._cache_ids or UNORDERED_LABEL in found.path:
             return None
@@ -118,8 +131,10 @@ class GlobalScan:
             old_count = len(self._globals)
             self.add_globals(roots, are_modules=True)
             self._module_names, self._module_count = set(modules), len(modules)
+            added = list(self._globals.values())[old_count:]
+            add_global_containers(_list_named_containers(added))
             if self.on_modules_added:
-                self.on_modules_added(list(self._globals.values())[old_count:])
+                self.on_modules_added(added)
 
     def add_globals(
         self,
@@ -243,6 +258,23 @@ def resolve_path(path: Path) -> Any:
         value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
+
+
+def _list_named_containers(found: list[Global]) -> list[int]:
+    """Returns the ids of the containers in variables and class attributes, and in small ones."""
+    class_paths = {path for path, value in found if issubclass(type(value), type)}
+    known_ids, ids = {id(value) for _, value in found}, []
+    for path, root in found:
+        values = [root] if len(path) == 2 or path[:-1] in class_paths else []
+        for value in values:
+            is_container = type(value) in (dict, list, set) or (
+                type(value) in (tuple, frozenset) and value
+            )
+            if is_container and id(value) in known_ids:
+                ids.append(id(value))
+                if len(values) + len(value) <= _MAX_NESTED_CONTAINER_COUNT:
+                    values += (item for _, item in iterate_items(value))
+    return ids
 
 
 def _iterate_children(

@@ -51,6 +51,7 @@ from seqmail._object_graph import (
 )
 from seqmail._streams import is_stream_proxy, read_generator_state
 from seqmail._subclasses import find_attribute_names
+from seqmail._thread_objects import THREAD_OBJECT_TYPES, ThreadObject
 from seqmail._user_code import is_user_class, is_user_module
 
 CACHED_FUNCTION_TYPE = type(functools.cache(abs))
@@ -390,8 +391,12 @@ def _describe_library_object(value: Any, is_compared: bool) -> Description:
         is_opaque = is_opaque and not names.isdisjoint(get_attributes(value))
     elif str(value_type.__module__).partition(".")[0] in _UNCOMPARED_PACKAGES:
         is_opaque = False
-    read_content = None
-    if is_opaque and is_compared:
+    read_content: Callable[[], Any] | None = None
+    if is_compared and value_type in THREAD_OBJECT_TYPES:
+        read_content = ThreadObject(value).read_content
+    elif is_compared and value_type.__module__ in ("_hashlib", "_blake2") and value.digest_size:
+        read_content = value.digest
+    elif is_opaque and is_compared:
         library_object = LibraryObject(value, _has_own_watch, names)
         if library_object.start_comparing():
             read_content, is_opaque = library_object.read_digest, False

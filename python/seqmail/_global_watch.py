@@ -60,7 +60,7 @@ class _ContainerWatch:
         old, new = self._content, self._copy_content()
         self._content, path = new, self._owner.path
         if not isinstance(new, dict):
-            return None if _are_equivalent(old, new) else path
+            return None if are_equivalent(old, new) else path
         changed_path = None
         is_namespace = self.container is not self._owner.value
         if not is_namespace and len(old) == len(new) and list(old) != list(new):
@@ -126,7 +126,7 @@ class _ContentWatch:
         if self._list_parts:
             old_parts, self._parts = self._parts, self._list_parts()
             # The detector may read the memory of the old parts only while they are the same.
-            is_same = _are_equivalent(old_parts, self._parts)
+            is_same = are_equivalent(old_parts, self._parts)
             if is_same and self._detector and not self._detector.has_changed():
                 return None
             parts = (view_memory(part) if type(part) is range else part for part in self._parts)
@@ -337,7 +337,7 @@ def _is_default(value: Any, default: Any) -> bool:
     return _is_equivalent(default, value) or (is_container and not (value or default))
 
 
-def _are_equivalent(old: list[Any], new: list[Any]) -> bool:
+def are_equivalent(old: list[Any], new: list[Any]) -> bool:
     return len(old) == len(new) and all(map(_is_equivalent, old, new))
 
 

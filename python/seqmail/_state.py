@@ -1,7 +1,7 @@
 """Pickles an actor and restores it. `crates/seqmail-python/src/state` is the other half.
 
-The pickle refers by persistent id to the actor itself, to its generator, to each set and
-sentinel, and to each array, whose memory is stored apart in segments.
+The pickle refers by persistent id to the actor itself, to its generator, to each set, sentinel
+and global container, and to each array, whose memory is stored apart in segments.
 """
 
 import contextlib
@@ -153,6 +153,8 @@ class _StateUnpickler:
             return np.frombuffer(persistent_id[1:], chr(persistent_id[0]))[0]
         if isinstance(persistent_id, set | frozenset):
             return persistent_id
+        if isinstance(persistent_id, list):
+            return persistent_id[0]
         if isinstance(persistent_id[1], int):
             return Address(*persistent_id)
         if persistent_id not in self._sentinels:

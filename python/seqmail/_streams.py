@@ -24,6 +24,7 @@ from seqmail._entropy import install_entropy_hooks
 from seqmail._native import StreamMethod, clear_streams, get_streams
 from seqmail._numpy_stream import NumpyStream
 from seqmail._references import Replacement, list_bound_methods, replace_field, replace_references
+from seqmail._twister import has_short_key
 
 # Each library's module and variable for its global generator
 _GLOBAL_NAMES = {
@@ -216,7 +217,7 @@ def _create_generator(library: str, sources: bytes) -> Any:
 def _is_seeded(library: str, generator: Any) -> bool:
     """The state of an unseeded generator differs in each process, so no stream depends on it."""
     if library == "random":
-        return _is_random_seeded
+        return _is_random_seeded or has_short_key(_state_at_import)
     if library == "numpy":
         bit_generator = generator._bit_generator
         return bit_generator.seed_seq is None or type(bit_generator) is not np.random.MT19937
@@ -229,7 +230,7 @@ def _is_seeded(library: str, generator: Any) -> bool:
 
 @functools.wraps(random.seed)
 def _seed_random(a: Any = None, version: int = 2) -> None:
-    """`random` keeps no trace of having been seeded."""
+    """The state shows a seed only until the script has drawn many numbers."""
     global _is_random_seeded
     _is_random_seeded = True
     get_global_generator("random").seed(a, version)
@@ -241,6 +242,6 @@ def _reset_after_fork() -> None:
     get_global_generator("random").seed()
 
 
-_is_random_seeded = False
+_is_random_seeded, _state_at_import = False, random.getstate()
 random.seed = _seed_random
 os.register_at_fork(after_in_child=_reset_after_fork)

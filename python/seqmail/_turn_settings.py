@@ -15,6 +15,14 @@ import numpy as np
 from seqmail._global_scan import resolve_path, scan
 from seqmail._native import get_streams, set_turn_context
 from seqmail._object_graph import is_constant
+from seqmail._process_settings import (
+    MODULE_NAMES,
+    SETTINGS_NAME,
+    apply_process_settings,
+    collect_process_settings,
+    has_process_changes,
+    install_setter_hooks,
+)
 from seqmail._user_code import is_user_spec
 
 Values = dict[Any, Any]
@@ -97,16 +105,20 @@ _context = contextvars.Context()
 
 
 def capture_script_settings() -> None:
+    for module_name in sys.modules.keys() & MODULE_NAMES:
+        install_setter_hooks(module_name)
     _add_libraries(set(sys.modules), contextvars.copy_context())
     _publish_context(dict(contextvars.copy_context()))
 
 
 def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
     """Only one actor runs a module's code, so what that sets counts as the script's."""
-    if not is_user_spec(spec) and spec.name not in _LIBRARIES:
+    if not is_user_spec(spec) and spec.name not in (*_LIBRARIES, *MODULE_NAMES):
         return import_module()
     old_values, old_context = _read_all_values(), contextvars.copy_context()
     module = import_module()
+    if spec.name in MODULE_NAMES:
+        install_setter_hooks(spec.name)
     for name, values in list(_script_values.items()):
         values |= _list_changes(old_values.get(name, values), _read_values(name))
     _add_libraries({spec.name}, contextvars.Context())
@@ -117,7 +129,8 @@ def accept_settings_of_import(spec: Any, import_module: Callable[[], Any]) -> An
 def apply_settings() -> None:
     streams = get_streams(should_create=False)
     settings = {} if streams is None else streams.settings
-    for name in _explicit_names | settings.keys():
+    apply_process_settings(settings.get(SETTINGS_NAME, {}))
+    for name in _explicit_names | (settings.keys() - {SETTINGS_NAME}):
         if name == _VARIABLES_NAME:
             for path, value in settings[name].items():
                 # Later code may have removed the variable.
@@ -142,6 +155,11 @@ def collect_settings() -> None:
     changes[_VARIABLES_NAME] = {
         path: value for variable, value in variables.items() if (path := scan.find_path(variable))
     }
+    streams = get_streams(should_create=False)
+    own_values = {} if streams is None else streams.settings.get(SETTINGS_NAME, {})
+    changes[SETTINGS_NAME] = collect_process_settings(own_values)
+    if own_values and has_process_changes():
+        set_turn_context(_context, True)
     settings = {
         name: constants
         for name, values in changes.items()
@@ -168,7 +186,7 @@ def _publish_context(variables: Values) -> None:
     for name, values in list(_script_values.items()):
         if not _LIBRARIES[name].uses_context or values != context.copy().run(_read_values, name):
             _explicit_names.add(name)
-    set_turn_context(_context := context, bool(_explicit_names))
+    set_turn_context(_context := context, bool(_explicit_names) or has_process_changes())
 
 
 def _read_values(name: str) -> Values:

@@ -14,6 +14,7 @@ from seqmail import _native
 from seqmail._app import App
 from seqmail._deferred_calls import check_result
 from seqmail._errors import ClientError, SeqmailError
+from seqmail._global_scan import scan
 from seqmail._native import Address, Client
 from seqmail._node_process import build_command
 
@@ -182,6 +183,7 @@ class StateRecorder(Generic[Value]):
 
     def save(self) -> int:
         """Saves `self.actor`, and returns how many bytes a commit would record for it."""
+        scan.refresh_modules()
         return self._recorder.save()
 
     def reload(self) -> Value:

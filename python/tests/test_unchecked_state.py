@@ -1,38 +1,89 @@
-"""Known issues: state outside the actor that is neither saved nor reported."""
+"""State of the process that no snapshot of the globals covers is saved or reported."""
 
-import os  # noqa: F401
+import atexit
+import hashlib
+import os
 import queue
+import random
+import sqlite3
 import subprocess
 import sys
+import threading
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
 
+import pandas as pd  # noqa: F401
 import pytest
 import scipy.sparse
 
 import seqmail
-from node_support import Evaluator
+from node_support import Evaluator, Node
+from seqmail._global_containers import restore_container
+from seqmail._twister import has_short_key
 from seqmail.testing import LocalCluster, StateRecorder
 
 app = seqmail.App("unchecked-state")
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError)
+KNOWN_ISSUE = pytest.mark.xfail(strict=True, raises=AssertionError)
 
-QUEUE, RATES = queue.Queue[int](), [0.5]
+QUEUE, RATES = queue.Queue[Any](), [0.5]
+QUEUE.put("first")
+QUEUE.put("second")
+EVENT, DIGEST = threading.Event(), hashlib.sha256()
+DATABASE = sqlite3.connect(":memory:", check_same_thread=False)
+atexit.register(DATABASE.close)
+CONFIG: dict[str, Any] = {
+    "layers": [3, 4],
+    "offset": (0, 1),
+    "labels": {"mug", "cup"},
+    "rates": RATES,
+}
+CYCLE: list[Any] = []
+CYCLE.append(CYCLE)
 UNSORTED = scipy.sparse.csr_array(([1.0, 2.0], [1, 0], [0, 2]))
+_IS_CONFIGURED: list[bool] = []
+seqmail.declare_cache("_IS_CONFIGURED")
+
+
+def configure_process() -> None:
+    if not _IS_CONFIGURED:
+        os.environ["ONCE"] = "1"
+        _IS_CONFIGURED.append(True)
+
+
+def wait_for_deletion(path: str) -> None:
+    Path(path).touch()
+    while Path(path).exists():
+        time.sleep(0.01)
 
 
 @app.actor(1)
 class Module(Evaluator):
     def __init__(self, key: int) -> None:
         self.rates = RATES
+        self.values: list[Any] = [CYCLE, CONFIG, *CONFIG.values()]
+
+
+@pytest.fixture
+def node() -> Iterator[Node]:
+    with LocalCluster(app, 2) as cluster:
+        yield Node(cluster, 0)
 
 
 @pytest.mark.parametrize(
     ("change", "read"),
     [
         ("QUEUE.put(1)", "QUEUE.qsize()"),
-        ("os.environ.update(RATE='2')", "os.getenv('RATE')"),
-        ("UNSORTED.max()", "UNSORTED.data.tolist()"),
+        ("EVENT.set()", "EVENT.is_set()"),
+        ("DIGEST.update(b'1')", "DIGEST.digest()"),
+        pytest.param(
+            "DATABASE.execute('pragma user_version = 1').close()",
+            "DATABASE.execute('pragma user_version').fetchall()",
+            marks=KNOWN_ISSUE,
+        ),
     ],
-    ids=["object with a lock", "process-wide setting", "order of sparse entries"],
+    ids=["object with a lock", "event", "hash", "connection"],
 )
 def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, read: str) -> None:
     with LocalCluster(app, 2) as cluster:
@@ -47,10 +98,65 @@ def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, 
             assert client.request(address, read) == expected
 
 
+def test_setting_of_the_process_follows_its_actor(node: Node) -> None:
+    change = "os.environ.update(RATE='2'), pd.set_option('display.precision', 3)"
+    read = "os.getenv('RATE'), pd.options.display.precision"
+    node.evaluate_expression(Module, change)
+    address = seqmail.Address(Module, node.find_key(Module))
+    assert node.evaluate_expression(Module, read, 1000) == (None, 6)
+    assert node.evaluate_expression(Module, read) == ("2", 3)
+    node.evaluate_expression(Module, "configure_process()")
+    assert node.evaluate_expression(Module, "os.getenv('ONCE')", 1000) == "1"
+    node.cluster.restart_all()
+    assert node.cluster.connect().request(address, read) == ("2", 3)
+
+
+def test_sparse_matrix_stays_sorted_for_the_actor_that_has_sorted_it(node: Node) -> None:
+    client, address = node.cluster.connect(), seqmail.Address(Module, 0)
+    client.request(address, "UNSORTED.max()")
+    node.cluster.restart_all()
+    assert client.request(address, "UNSORTED.data.tolist()") == [2, 1]
+
+
+@KNOWN_ISSUE
+def test_sparse_matrix_keeps_its_order_for_other_actors(node: Node) -> None:
+    node.evaluate_expression(Module, "UNSORTED.max()")
+    assert node.evaluate_expression(Module, "UNSORTED.data.tolist()", 1000) == [1, 2]
+
+
+@KNOWN_ISSUE
+def test_setting_of_a_waiting_turn_is_hidden_from_others(node: Node, tmp_path: Path) -> None:
+    client, path = node.cluster.connect("waiting"), tmp_path / "marker"
+    expression = f"os.environ.update(RATE='2'), wait_for_deletion({str(path)!r})"
+    client.start_request(seqmail.Address(Module, node.find_key(Module)), expression)
+    node.cluster.wait_until(path.exists)
+    value = node.evaluate_expression(Module, "os.getenv('RATE')", 1000)
+    path.unlink()
+    assert value is None
+
+
+def test_queue_may_be_a_pool_a_log_or_the_input_of_a_thread(node: Node) -> None:
+    for expression in (
+        "QUEUE.put(QUEUE.get())",
+        "QUEUE.put(__import__('logging').makeLogRecord({}))",
+        "threading.Thread(target=list, args=[iter(QUEUE.get, None)], daemon=True).start()",
+        "QUEUE.put(1)",
+    ):
+        assert node.evaluate_expression(Module, expression) is None
+
+
 def test_global_list_stays_the_same_object() -> None:
     recorder = StateRecorder(app, Module(0))
     recorder.save()
     assert recorder.reload().rates is RATES
+    cycle, *values = recorder.actor.values
+    assert list(map(id, values)) == list(map(id, [CONFIG, *CONFIG.values()]))
+    assert cycle[0] is cycle
+
+
+@pytest.mark.parametrize("name", [".RATES", ".REMOVED"])
+def test_edited_global_list_yields_to_the_saved_one(name: str) -> None:
+    assert restore_container((__name__, name), 1, [0.25]) == [[0.25]]
 
 
 def test_seed_of_random_before_the_import_selects_the_streams() -> None:
@@ -60,6 +166,15 @@ def test_seed_of_random_before_the_import_selects_the_streams() -> None:
         "print(_streams.Streams(0, ())['random'].random())"
     )
     outputs = [
-        subprocess.check_output([sys.executable, "-c", script.format(seed)]) for seed in (1, 2)
+        subprocess.check_output([sys.executable, "-c", script.format(seed)])
+        for seed in (1, 2, None, None)
     ]
-    assert outputs[0] != outputs[1]
+    assert len(set(outputs)) == 3 and outputs[2] == outputs[3]
+
+
+@pytest.mark.parametrize("seed", [0, 2**70, "text", None])
+@pytest.mark.parametrize("draw_count", [0, 1, 312, 313, 300_000])
+def test_state_of_random_shows_a_seed(seed: Any, draw_count: int) -> None:
+    generator = random.Random(seed)
+    generator.getrandbits(64 * draw_count)
+    assert has_short_key(generator.getstate()) == (seed is not None)

@@ -59,8 +59,8 @@ mod _native {
     use crate::settings::set_turn_context;
     #[pymodule_export]
     use crate::state::{
-        StateRecorder, apply_set_layout, clear_tuple_hashes, decode_state, encode_set_layout,
-        encode_state, get_array_extent,
+        StateRecorder, add_global_containers, apply_set_layout, clear_tuple_hashes, decode_state,
+        encode_set_layout, encode_state, get_array_extent,
     };
     #[pymodule_export]
     use crate::streams::{

@@ -77,3 +77,15 @@ def test_modes_and_large_seeds_follow_the_script_and_the_actor(
     monkeypatch.setenv("TORCH_SETTINGS_SEED", str(2**40 + 1))
     with LocalCluster(app, 2) as cluster:
         assert cluster.connect().request(addresses[0], "torch.rand(1).item()") != number
+
+
+def test_settings_of_the_process_follow_their_actor() -> None:
+    change = "torch.set_default_dtype(torch.float64), torch.use_deterministic_algorithms(True)"
+    read = "torch.ones(1).dtype, torch.are_deterministic_algorithms_enabled()"
+    with LocalCluster(app, 2) as cluster:
+        node = Node(cluster, 0)
+        address = seqmail.Address(Module, node.find_key(Module))
+        node.evaluate_expression(Module, change)
+        assert node.evaluate_expression(Module, read, 1000) == (torch.float32, False)
+        cluster.restart_all()
+        assert cluster.connect().request(address, read) == (torch.float64, True)

@@ -14,6 +14,7 @@ use smallvec::SmallVec;
 use super::bases::{convert_bases, describe_bases};
 use super::segments::{SegmentPlan, match_segments};
 use super::snapshot::{ALIGNMENT_BYTES, Dtype, Layout, Record, Snapshot};
+use super::type_filter::is_global_container;
 use super::write_tracker::WriteTracker;
 use crate::address::Address;
 use crate::array::{self, Array};
@@ -56,13 +57,22 @@ pub struct Collector {
 #[pymethods]
 impl Collector {
     /// Returns an index for an array or a root, bytes for a NumPy scalar, a pair for an address,
-    /// the id of `_sets.py` or `_sentinels.py`, and `None` for an object that `pickle` is to handle.
+    /// the id of `_sets.py`, `_sentinels.py` or `_global_containers.py`, and `None` for an object
+    /// that `pickle` is to handle.
     fn identify<'py>(&mut self, object: &Bound<'py, PyAny>) -> PyResult<Option<Bound<'py, PyAny>>> {
         let (py, pointer) = (object.py(), object.as_ptr().addr());
         if let Some(index) = self.roots.iter().position(|root| *root == pointer) {
             return Ok(Some((-1 - index as isize).into_pyobject(py)?.into_any()));
         }
         if !array::has_buffer(object) {
+            if is_global_container(pointer) {
+                if object.is_instance_of::<PySet>() || object.is_instance_of::<PyFrozenSet>() {
+                    self.add_set(object)?;
+                }
+                let create =
+                    import_cached!(py, "seqmail._global_containers", "ContainerReference")?;
+                return self.share_id(object, |_| create.call1((object,)));
+            }
             if object.is_exact_instance_of::<PySet>()
                 || object.is_exact_instance_of::<PyFrozenSet>()
             {

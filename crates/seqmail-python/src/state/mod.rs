@@ -24,6 +24,7 @@ use seqmail_core::format::patch::apply_patches;
 
 pub use self::bases::get_array_extent;
 pub use self::set_layout::{apply_set_layout, clear_tuple_hashes, encode_set_layout};
+pub use self::type_filter::add_global_containers;
 
 use self::collector::Contents;
 use self::generators::GeneratorLayout;

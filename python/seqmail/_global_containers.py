@@ -1,0 +1,46 @@
+"""Saves a built-in container that a global holds with its content, and with that global's path.
+
+Saved states name `restore_container`, so it keeps its name and signature.
+"""
+
+import contextlib
+import itertools
+from typing import Any
+
+from seqmail._global_scan import Path, resolve_path, scan
+from seqmail._global_watch import are_equivalent
+from seqmail._sets import SetReference
+
+
+class ContainerReference:
+    """The persistent id of a container, for which `pickle` calls no reducer."""
+
+    __slots__ = ("_arguments",)
+
+    def __init__(self, container: Any) -> None:
+        content: Any
+        if isinstance(container, set | frozenset):
+            content = SetReference(container)
+        else:
+            content = (*container,) if type(container) is tuple else container.copy()
+        self._arguments = scan.find_path(container), len(container), content
+
+    def __reduce__(self) -> Any:
+        return restore_container, self._arguments
+
+
+def restore_container(path: Path | None, length: int, saved: Any) -> list[Any]:
+    """Returns a list of the global if it has the same items, and else of `saved`.
+
+    In a cycle, `saved` may not have all of its `length` items yet.
+    """
+    with contextlib.suppress(ImportError, LookupError):
+        found: Any = path and resolve_path(path)
+        is_comparable = type(found) is type(saved) and len(saved) == length
+        if is_comparable and are_equivalent(_list_items(found), _list_items(saved)):
+            return [found]
+    return [saved]
+
+
+def _list_items(container: Any) -> list[Any]:
+    return list(itertools.chain(container, container.values() if type(container) is dict else ()))
