@@ -133,7 +133,7 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
 
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
-        key = scan.find_path(instance) or _instance_keys.get(id(instance))
+        key = (instance_path := scan.find_path(instance)) or _instance_keys.get(id(instance))
         # The value of any other instance is saved with it.
         if not (key or is_watched_object(instance)):
             return function(instance)
@@ -149,6 +149,10 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
             if not streams.is_reproducible(result, lambda: function(instance)):
                 raise _build_draw_error("".join(path))
             _add_instance_keys(result, streams)
+            # A save may precede the next comparison of the globals, and needs the result's path.
+            if instance_path and type(result) not in ATOM_TYPES:
+                with scan.lock:
+                    scan.add_globals([Global((*instance_path, f".{name}"), result)])
             vars(instance)[name] = result
             return result
 

@@ -87,7 +87,7 @@ def _pickle_global(path: Path) -> bytes | None:
 def _is_unchanged(path: Path, pickled: bytes | None) -> bool:
     try:
         resolve_path(path)
-    except (ImportError, LookupError):
+    except Exception:
         return False
     return pickled is None or _have_equal_values(pickled, _pickle_global(path))
 

@@ -251,11 +251,15 @@ scan: GlobalScan = GlobalScan(MAX_OBJECT_COUNT)
 
 @functools.cache
 def resolve_path(path: Path) -> Any:
-    """Raises `ImportError` or `KeyError` if there is no such global."""
+    """Raises `ImportError` or `KeyError` if there is no such global, or a property's exception."""
     module = importlib.import_module(path[0])
     value, description = module, Description(namespace=get_namespace(module))
     for label in path[1:]:
-        value = dict(_iterate_children(description, lambda *_: True))[label]
+        # This process may not have computed it yet.
+        if type(getattr(type(value), label[1:], None)) is functools.cached_property:
+            value = getattr(value, label[1:])
+        else:
+            value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
 

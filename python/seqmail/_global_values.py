@@ -327,6 +327,7 @@ def _hash_column(column: Any) -> Any:
 
 
 def _iterate_cells(table: Any) -> Iterator[Child]:
+    yield ".attrs", table.attrs
     for block in table._mgr.blocks:
         cells = (cell for _, cell in iterate_elements(block.values) if not is_library_value(cell))
         yield from ((UNORDERED_LABEL, cell) for cell in cells)

@@ -184,6 +184,8 @@ def is_cache_attribute(owner_type: type, name: str, is_unset: bool) -> bool:
         return True
     descriptor = inspect.getattr_static(owner_type, name, None)
     is_lazy = hasattr(type(descriptor), "__get__") and name not in list_slot_names(owner_type)
+    # `numpy.poly1d` keeps its data behind a property with a setter.
+    is_lazy = is_lazy and not (type(descriptor) is property and descriptor.fset and not is_unset)
     return is_lazy or "cache" in name.lower() or (is_unset and name.startswith("_"))
 
 

@@ -34,6 +34,14 @@ class Config:
 
 class Encoder:
     @functools.cached_property
+    def activation(self) -> Any:
+        return lambda value: 2 * value
+
+    @functools.cached_property
+    def decoder(self) -> "Encoder":
+        return Encoder()
+
+    @functools.cached_property
     def images(self) -> Any:
         time.sleep(0.5)
         return np.ones(3)
@@ -337,6 +345,15 @@ def test_cached_recursion_has_the_depth_of_plain_python(unused_nodes: Iterator[N
     depth = 15_000 if sys.version_info < (3, 12) else 400
     expression = f"sys.setrecursionlimit(10**6) or sum_draws({depth})"
     assert next(unused_nodes).evaluate_expression(Module, expression) > depth / 4
+
+
+def test_lazy_parts_of_a_global_keep_their_identity() -> None:
+    parts = "[ENCODER.activation, ENCODER.decoder]"
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), seqmail.Address(Module, 0)
+        client.request(address, f"setattr(self, 'parts', {parts})")
+        cluster.restart_all()
+        assert client.request(address, f"self.parts == {parts}")
 
 
 MODEL = """

@@ -75,6 +75,7 @@ HOLDERS = {
     ".shift(1)": Holder(pd.date_range("2020-01-01", periods=9, freq="B")),
 }
 UNSORTED = sparse.csr_array(([20.0, 10.0], [2, 1], [0, 2]))
+CURVE, TABLE = np.poly1d([1, 2]), pd.DataFrame(POINTS)
 BOUNDS, HESSIAN = optimize.Bounds(0, 1), optimize.SR1()
 CONSTRAINT = optimize.NonlinearConstraint(np.linalg.norm, 0, 1)
 
@@ -126,6 +127,12 @@ def test_only_a_handler_changes_an_optimizer_argument(
         assert node.evaluate_expression(Module, f"optimize.minimize({arguments}).fun") > 0
     error = node.wait_for_error(Module, f"setattr({name}, 'ub', np.array([2]))")
     assert f"{name} was changed" in error
+
+
+@pytest.mark.parametrize("change", ["CURVE.coef.fill(3)", "TABLE.attrs.update(rate=2)"])
+def test_change_behind_a_property_is_named(unused_nodes: Iterator[Node], change: str) -> None:
+    name = change.partition(".")[0]
+    assert f"the global {__name__}.{name}" in next(unused_nodes).wait_for_error(Module, change)
 
 
 def test_numba_may_compile_in_a_handler(unused_nodes: Iterator[Node]) -> None:

@@ -111,8 +111,8 @@ def test_model_that_survives_reloads_passes(tmp_path: Path, arguments: list[str]
             "step 0: context.emit (call 1)",
         ),
         (
-            "os.environ['RATE'] = '2'",
-            "self.weights[2] = int(os.environ.get('RATE', 1))",
+            "sys.setrecursionlimit(20_000)",
+            "self.weights[2] = 1 + (sys.getrecursionlimit() >= 20_000)",
             "step 0: self.weights[2] is 2.0 without a reload, and 1.0 with",
         ),
     ],
