@@ -1,6 +1,7 @@
 # Votes for an actor that did not exist yet stopped the step that would create it
 
-**Found by** the simulator's step models, in 10 of about 3,400 seeds.
+**Found by** the simulator's step models, in 10 of about 3,400 seeds. A model that tested pacing showed it on real processes, with a
+reader that its source started in step 600.
 
 **Symptom.** Step 0 of one cell was to create a joiner. Another cell ran ahead, filled the joiner's backlog and waited for room there. The
 first cell had voted 30 steps ahead, and waited for room at a cell that waited for the second. The model stood still for good.

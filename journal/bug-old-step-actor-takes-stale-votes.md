@@ -9,9 +9,15 @@ suspended them.
 
 **Fix.** One whose pairs' counts all agree continues at that step, and its queued votes are numbered by their rank.
 
-If the counts differ, the actor was rewired under version 1, and nothing stored says which step a vote was meant for. Suspending
-it would stop correct runs in which both ends of each edge agreed. It keeps the rule of version 1 until it calls `skip_to_step`.
+If the counts differ, the actor was rewired under version 1. It keeps that version's rule until it calls `skip_to_step`, so an unchanged
+program gets the results of release `1e97fc6`, and its node logs a warning. No better rule exists:
+
+| Option | Why it fails |
+|-|-|
+| Recover the step from the counts | Counts of 2 and 1 result from two steps with both voters in one, and from three steps with one voter each. |
+| Fail a step that names a voter which the previous step left out | It stops every run whose edges are added at both ends. |
+| Fail it only if that voter has voted meanwhile, with step numbers relative to the upgrade | The manual of `1e97fc6` says that such votes "wait until it is" named. A model that alternates between two layers relies on that, and makes the same calls as one that means to ignore those votes. |
 
 **Cost.** None beyond `bug-upgraded-class-unnumbered.md`.
 
-**Test.** The three tests with `version_1` in their names in `crates/seqmail/tests/vote_numbering.rs`.
+**Test.** The tests with `version_1` in their names in `crates/seqmail/tests/vote_numbering.rs`.

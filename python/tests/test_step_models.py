@@ -22,7 +22,10 @@ import seqmail
 from seqmail import Address, Batch, Context, Run, Timer
 
 REPOSITORY = Path(__file__).parents[2]
-TINY_LIMITS = "limits.actor_backlog_bytes = 2048\nlimits.shard_inbox_bytes = 8192\n"
+TINY_LIMITS = """limits.actor_backlog_bytes = 2048
+limits.shard_inbox_bytes = 4096
+limits.lane_queue_bytes = 4096
+"""
 # The index of a script, a value and padding.
 Command = tuple[int, int, bytes]
 

@@ -136,6 +136,8 @@ enum RelayMessage {
     /// Becomes a vote for the given cell and step.
     Frame(u64, u64, Vec<u8>),
     Feedback,
+    /// From now on, the relay always has a due timer.
+    Spin,
 }
 
 impl Actor for Relay {
@@ -150,7 +152,13 @@ impl Actor for Relay {
         match *message {
             RelayMessage::Frame(key, step, _) => send_vote(context, key, step),
             RelayMessage::Feedback => {}
+            RelayMessage::Spin => context.set_timer(0, Duration::ZERO),
         }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, _: Timer) {
+        context.set_timer(0, Duration::ZERO);
+        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -349,8 +357,11 @@ fn ring_that_votes_many_steps_ahead_finishes_through_a_failover() {
 
 /// Cell 0 runs by itself, and votes for cell 2 both directly and through cell 1, which needs many
 /// votes before it sends any.
-fn run_diamond(relay: Option<u64>) {
+fn run_diamond(relay: Option<u64>, is_relay_busy: bool) {
     let (_cluster, client) = start_cluster();
+    if let Some(key) = relay.filter(|_| is_relay_busy) {
+        client.send(Address::<Relay>::new(key), &RelayMessage::Spin).unwrap();
+    }
     let source_edges = vec![Edge::new(0, 1), Edge::new(1, 0), Edge::new(2, 10)];
     let burst_edge = Edge { burst_length: 40, relay, ..Edge::new(2, 0) };
     let cells = configure_cells(&client, vec![source_edges, vec![burst_edge], vec![]]);
@@ -361,12 +372,17 @@ fn run_diamond(relay: Option<u64>) {
 
 #[test]
 fn paths_of_unequal_latency_finish() {
-    run_diamond(None);
+    run_diamond(None, false);
 }
 
 #[test]
 fn path_through_a_relay_that_has_had_no_message_finishes() {
-    run_diamond(Some(0));
+    run_diamond(Some(0), false);
+}
+
+#[test]
+fn path_through_a_busy_relay_finishes() {
+    run_diamond(Some(0), true);
 }
 
 #[test]

@@ -306,6 +306,23 @@ fn restore_rewired_actor() -> (TestCluster, Client) {
     restore_cluster(&checkpoint)
 }
 
+/// Under version 1, the votes of an actor that is not named wait until it is. Here the even steps take
+/// those of voter 1, and the odd ones those of voter 2.
+#[test]
+fn actor_of_version_1_that_alternates_between_voters_takes_all_their_votes() {
+    let (_cluster, client) = restore_rewired_actor();
+    let plan = build_plan(1..8, |step| vec![SetVoters(vec![2 - step % 2])]);
+    run_turn(&client, 0, vec![SetVoters(vec![1]), plan]);
+    for key in 1..=2 {
+        run_turn(&client, key, [1, 3, 5].map(|offset| Inferred(vec![0], key + offset)).into());
+    }
+    let module = wait_until("the steps have run", || {
+        assert_eq!(read_faults(&client).next(), None);
+        client.read(Address::<Module>::new(0)).unwrap().filter(|module| module.steps.len() == 8)
+    });
+    assert_eq!(module.steps[2..], Vec::from_iter((2..8).map(|step| (None, vec![step]))));
+}
+
 /// A known issue: version 1 has not stored the step.
 #[test]
 #[should_panic(expected = "(None, [2, 2])")]

@@ -31,7 +31,7 @@ pub struct Probe {
     pub is_certain: bool,
     /// Of the latest wait for room.
     pub last_queue: Option<FullQueue>,
-    /// A step actor after `last_queue` has waited for longer than an idle pair is kept.
+    /// A step actor after `last_queue` has waited for `GROWTH_DELAY`.
     pub is_overdue: bool,
 }
 

@@ -10,6 +10,7 @@ impl ShardLog {
     /// Call before the first turn of a primary. The result is recorded, so that it does not depend on
     /// when a later primary starts.
     pub fn adopt_step_actors(&mut self, application: &Application) {
+        let mut unnumbered_actor = None;
         for slot in 0..self.image.actors.len() {
             let actor = &self.image.actors[slot];
             let is_adopted = (actor.vote_history.as_ref()).is_some_and(|history| {
@@ -22,10 +23,19 @@ impl ShardLog {
                 continue;
             }
             let (progress, history) = derive_steps(actor, application);
+            unnumbered_actor = unnumbered_actor.or(progress.is_none().then_some(actor.id));
             self.record_vote_history(slot as Slot, history);
             if let Some(progress) = progress {
                 self.record_step_progress(slot as Slot, &progress);
             }
+        }
+        if let Some(actor) = unnumbered_actor {
+            tracing::warn!(
+                %actor,
+                "a step actor was rewired under format version 1, which stores no step numbers. \
+                 Until it calls skip_to_step, a vote from or for it that a step does not name waits \
+                 for a later step, and is not discarded"
+            );
         }
     }
 }

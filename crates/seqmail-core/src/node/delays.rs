@@ -83,10 +83,10 @@ impl Node {
         self.outbox.iter_held_recipients()
     }
 
-    /// Whether a step actor without voters may have parked more than the limits allow.
-    pub fn has_grown_voterless_queue(&self) -> bool {
+    /// Whether a queue has grown beyond the limits without a confirmed cycle.
+    pub fn has_uncertain_growth(&self) -> bool {
         let mut hosts = self.shards.iter().filter_map(|local| local.host.as_ref());
-        hosts.any(|host| host.has_grown_voterless_queue())
+        hosts.any(|host| host.has_uncertain_growth())
     }
 
     /// Returns the stall of this node's shards, if a pause of its process for `duration` is one.

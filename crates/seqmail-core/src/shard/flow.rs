@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use self::allowances::Allowances;
-pub(super) use self::allowances::get_growth_limit;
+pub(super) use self::allowances::{GROWTH_DELAY, get_growth_limit};
 use self::wait_cycles::ProbeSchedule;
 use super::ShardHost;
 use super::drain_rate::DrainRate;

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::ShardHost;
-use super::flow::get_growth_limit;
+use super::flow::{GROWTH_DELAY, get_growth_limit};
 use super::scheduler::TurnState;
 use crate::config::{Limits, NodeConfig, PAIR_ALLOWANCE};
 use crate::format::message::Message;
@@ -23,9 +23,6 @@ pub(super) type VoterlessActors = BTreeMap<Slot, Instant>;
 
 /// A queue grows by this fraction at a time, which is also how far it can exceed the bound.
 const GROWTH_DIVISOR: u32 = 4;
-/// How long the senders of an actor that has yet to set its voters wait before its queues grow. The
-/// message that sets them may depend on those senders, and no probe can find out.
-const SETUP_DELAY: Duration = Duration::from_secs(10);
 
 /// The grown queues of a shard's actors without voters.
 #[derive(Default)]
@@ -84,7 +81,7 @@ impl ShardHost {
     }
 
     /// Whether an actor without voters may have parked more than the limits allow.
-    pub fn has_grown_voterless_queue(&self) -> bool {
+    pub(super) fn has_grown_voterless_queue(&self) -> bool {
         !self.flow.get_voterless_queues().allowances.is_empty()
     }
 
@@ -120,7 +117,8 @@ impl ShardHost {
             let sender = actor.inbound.get_peer(pair_index);
             let is_due = match may_be_unused(actor, sender, &self.application) {
                 true => config.timeouts.unused_votes == Duration::MAX,
-                false => wait_time >= SETUP_DELAY,
+                // The message that sets its voters may depend on this sender.
+                false => wait_time >= GROWTH_DELAY,
             };
             if is_due
                 && self.application.is_vote(sender.group, actor.id.group)

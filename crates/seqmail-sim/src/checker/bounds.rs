@@ -31,7 +31,7 @@ pub(crate) struct Bounds<'a> {
     pub step_senders: Vec<ActorId>,
     /// Each (sender, recipient) whose recipient has been held.
     pub held_pairs: Vec<(ActorId, ActorId)>,
-    pub has_grown_voterless_queue: bool,
+    pub has_uncertain_growth: bool,
     pub max_retry_bytes: BTreeMap<ActorId, usize>,
 }
 
@@ -54,7 +54,7 @@ impl Bounds<'_> {
             let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
             // Each step of vote delay beyond the first adds a vote.
             let graph = &self.config.workload.step_graph;
-            let vote_count = match self.has_grown_voterless_queue {
+            let vote_count = match self.has_uncertain_growth {
                 // All votes of a graph are below the bound of such queues.
                 true => 1 + graph.step_count,
                 false => 1 + graph.vote_delay.max(graph.reduction_delay).unwrap_or(1),

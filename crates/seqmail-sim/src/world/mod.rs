@@ -67,8 +67,8 @@ pub struct World {
     resume_operations: BTreeMap<ActorId, OperationId>,
     /// Those that any node has held. Their messages stay in the outboxes after a hold has ended.
     held_recipients: BTreeSet<ActorId>,
-    /// On any node. The votes stay parked after their recipient has set its voters.
-    has_grown_voterless_queue: bool,
+    /// On any node. The messages stay parked after a failover.
+    has_uncertain_growth: bool,
     next_inspection_time: Instant,
     fault_count: usize,
 }
@@ -140,7 +140,7 @@ impl World {
             table_watch: None,
             resume_operations: BTreeMap::new(),
             held_recipients: BTreeSet::new(),
-            has_grown_voterless_queue: false,
+            has_uncertain_growth: false,
             next_inspection_time: Instant(0),
             fault_count: 0,
         }
@@ -414,7 +414,7 @@ impl World {
                     self.nodes[index].poll(environment)?;
                     if let Some(node) = self.nodes[index].get_node() {
                         self.held_recipients.extend(node.iter_held_recipients());
-                        self.has_grown_voterless_queue |= node.has_grown_voterless_queue();
+                        self.has_uncertain_growth |= node.has_uncertain_growth();
                     }
                     return Ok(());
                 }
@@ -463,7 +463,7 @@ impl World {
                 .map(|group| workload.history.list_senders(group))
                 .concat(),
             max_retry_bytes: workload.max_retry_bytes.clone(),
-            has_grown_voterless_queue: self.has_grown_voterless_queue,
+            has_uncertain_growth: self.has_uncertain_growth,
             held_pairs: workload.history.list_pairs(&self.held_recipients),
         }
     }

@@ -70,6 +70,28 @@ fn slow_step_actor_does_not_set_the_rate_of_actors_that_it_does_not_vote_for() {
     });
 }
 
+/// The shorter step times are within the cohort's timeout.
+#[test]
+fn slightly_late_step_actors_do_not_slow_the_rest_of_their_cohort() {
+    let measure_mesh = |slow_count, step_time| {
+        let mut config = build_mesh(0, 110);
+        config.node_counts = vec![1; 12];
+        let build_slow = |index| Vertex { voters: vec![MESH_SIZE + index], step_time };
+        config.workload.step_graph.vertices.extend((0..slow_count).map(build_slow));
+        let mut world = World::new(config);
+        world.create_cluster().unwrap();
+        world.start_steps();
+        let start = run_steps(&mut world, 1).unwrap();
+        run_steps(&mut world, 100).unwrap() - start
+    };
+    let baseline = measure_mesh(0, Duration::ZERO);
+    for step_time in [10, 20, 40, 100_000].map(millis) {
+        let duration = measure_mesh(8, step_time);
+        println!("{step_time:?}: {duration:?} against {baseline:?}");
+        assert!(duration < baseline * 5 / 4);
+    }
+}
+
 #[test]
 fn burst_is_refused_only_if_its_recipient_cannot_handle_it_within_a_second() {
     // Pauses may start at 128 KiB. The burst has 5,600 messages, and takes 0.6 s at 1 ms a turn.

@@ -1,6 +1,7 @@
 //! The messages that a pair may have in a mailbox without being paused or held.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
@@ -15,6 +16,8 @@ use crate::shard::scheduler::TurnState;
 use crate::shard::unused_votes::VoterlessQueues;
 use crate::shard::{Cell, ShardHost};
 
+/// How long a wait lasts before a queue grows for a cycle that no probe can confirm.
+pub(in crate::shard) const GROWTH_DELAY: Duration = Duration::from_secs(10);
 /// The least bound of `get_growth_limit`, so that progress does not depend on the inbox's size.
 const MIN_GROWTH_BYTES: usize = 4 << 20;
 /// The least `GroupAllowance::max_parked_bytes`. Few actors of a shard can exceed it, so few need
@@ -36,6 +39,7 @@ pub(super) struct Allowances {
     is_full: bool,
     /// The queues of `groups` have a bound of the same size, so that a wrong guess stops no cycle.
     are_groups_full: bool,
+    pub has_uncertain_growth: bool,
     /// They have a bound of their own.
     pub voterless_queues: VoterlessQueues,
 }
@@ -160,6 +164,11 @@ fn is_voter(cell: &Cell, sender: ActorId) -> bool {
 }
 
 impl ShardHost {
+    /// Whether a queue has grown beyond the limits without a confirmed cycle.
+    pub fn has_uncertain_growth(&self) -> bool {
+        self.flow.allowances.has_uncertain_growth || self.has_grown_voterless_queue()
+    }
+
     /// Call once for each tick of the node.
     pub(in crate::shard) fn measure_raised_queues(&mut self, limits: &Limits, log: &ShardLog) {
         let allowances = &self.flow.allowances;

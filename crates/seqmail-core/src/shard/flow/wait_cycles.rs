@@ -7,14 +7,15 @@
 //! as in Parks' scheduling of process networks, and its sender can run.
 //!
 //! A wait can also end at an idle actor. The probe then guesses one of that actor's recent senders.
-//! Any other actor could be its next, so after a long wait the nearest full queue grows too.
+//! Any other actor could be its next, and a busy actor's work may be unrelated to the awaited message.
+//! So after a long wait that ends at either, the nearest full queue grows too.
 
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use rustc_hash::FxBuildHasher;
 
-use super::allowances::get_growth_limit;
+use super::allowances::{GROWTH_DELAY, get_growth_limit};
 use crate::config::{Limits, NodeConfig};
 use crate::format::waits::{FullQueue, Probe, Wait, WaitMessage};
 use crate::id::{ActorId, CLIENT_GROUP};
@@ -79,7 +80,7 @@ impl ShardHost {
         log: &ShardLog,
     ) -> Option<WaitMessage> {
         match message {
-            WaitMessage::Probe(probe) => self.advance_probe(probe, now, room, config, log),
+            WaitMessage::Probe(probe) => self.advance_probe(probe, now, room, log),
             WaitMessage::Grow { queue, is_certain } => {
                 let slot = *self.slots.get(&queue.recipient)?;
                 self.grow_queue(slot, queue, is_certain, &config.limits, log);
@@ -93,7 +94,6 @@ impl ShardHost {
         mut probe: Probe,
         now: Now,
         room: Room<'_>,
-        config: &NodeConfig,
         log: &ShardLog,
     ) -> Option<WaitMessage> {
         let Wait { waiter, target, is_for_room, sequence } = probe.wait;
@@ -105,16 +105,18 @@ impl ShardHost {
             probe.shortest_queue =
                 Some(probe.shortest_queue.map_or(queue, |other| other.min(queue)));
             (probe.last_queue, probe.is_overdue) = (Some(queue), false);
-        } else if get_sent_count(&log.image.actors[slot as usize], waiter) > sequence {
-            return None;
-        } else if overdue_growth.is_some() && self.is_idle(slot, log) {
+        } else if get_sent_count(&log.image.actors[slot as usize], waiter) > sequence
+            || (overdue_growth.is_some() && self.is_idle(slot, log))
+        {
             return overdue_growth;
         }
-        probe.is_overdue |= self.cells[slot as usize].step.as_ref().is_some_and(|step| {
-            self.get_wait_time(now.monotonic, step) >= config.timeouts.idle_pair.saturating_mul(2)
-        });
-        let (wait, is_certain) =
-            self.choose_wait(slot, !is_for_room, probe.seed, now.wall, room, log)?;
+        probe.is_overdue |= (self.cells[slot as usize].step.as_ref())
+            .is_some_and(|step| self.get_wait_time(now.monotonic, step) >= GROWTH_DELAY);
+        let Some((wait, is_certain)) =
+            self.choose_wait(slot, !is_for_room, probe.seed, now.wall, room, log)
+        else {
+            return overdue_growth.filter(|_| !self.is_stalled(slot, now.wall));
+        };
         probe.is_certain &= is_certain;
         if wait == probe.anchor {
             // Without a full queue, the cycle waits for a message from outside.
@@ -194,6 +196,14 @@ impl ShardHost {
         Some((waits[index], is_certain))
     }
 
+    /// Whether the actor is suspended or in a long turn, so that no message could make it send sooner.
+    fn is_stalled(&self, slot: Slot, now: WallTime) -> bool {
+        let schedule = &self.cells[slot as usize].schedule;
+        let turn_age = Duration::from_micros(now.saturating_sub(schedule.started_at));
+        schedule.state == TurnState::Suspended
+            || (schedule.state == TurnState::Running && turn_age >= GROWTH_DELAY / 2)
+    }
+
     /// Whether the actor has neither a message to handle nor a step to wait for.
     fn is_idle(&self, slot: Slot, log: &ShardLog) -> bool {
         let cell = &self.cells[slot as usize];
@@ -223,6 +233,7 @@ impl ShardHost {
         let max_bytes = get_growth_limit(limits, is_certain);
         if self.flow.allowances.cycle_bytes < max_bytes {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
+            self.flow.allowances.has_uncertain_growth |= !is_certain;
             self.raise_allowance(slot, queue, length.saturating_mul(2), limits, log);
         } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {
             let error = format!(
