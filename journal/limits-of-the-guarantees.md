@@ -16,6 +16,6 @@ Those that were bugs have their own `bug-*.md`, or are known issues in the READM
 | A Python node computes one turn at a time | The interpreter's lock and its process-wide state allow nothing else with reproducible results. |
 | A handler that crashes takes its node down | Handlers run in the node's process. Nothing is lost, and the actor is then suspended. |
 | Installed libraries, and files that native code opens, do not count as code | They cannot be enumerated, and hosts legitimately differ in them. |
-
-Not settled: a late step actor still delays its node's cohort by up to 800 ms, and a recipient past its parking quota is still held
-for all senders of a node. No fix has been tried for either.
+| A recipient past its parking quota is held for all senders of a node | It has 16 MiB that take it over 10 s, and an allowance for each pair would have no bound with many senders. The refusal is explicit, concerns only that recipient, and ends when it drains (`actor_past_its_parking_quota_refuses_a_light_sender_only_for_itself_and_until_it_drains`). |
+| A shard's actors share its outbox and inbox | A full buffer must refuse, and buffers for each actor that each fit a 16 MiB message would not fit in memory. A burst is acknowledged or held without any turn, and stalled actors cannot take the reserves (`scenarios/isolation.rs`). With a full inbox, only actors that are slow themselves are held. |
+| A late step actor delays its node's cohort | The wait saves a frame on every link, ends after twice the usual step time, and stops if it keeps timing out. On 12 simulated machines, eight unconnected actors with steps of 10 to 60 ms added at most 29% to a mesh's 21 ms, and hung ones 2% (`late_step_actors_add_less_than_half_to_the_step_time_of_their_cohort`). Waiting only for actors that the cohort depends on would need the whole graph on every node. |

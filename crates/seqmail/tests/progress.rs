@@ -136,7 +136,7 @@ enum RelayMessage {
     /// Becomes a vote for the given cell and step.
     Frame(u64, u64, Vec<u8>),
     Feedback,
-    /// From now on, the relay always has a due timer.
+    /// The relay works for a while, and sends it to itself again.
     Spin,
 }
 
@@ -152,13 +152,11 @@ impl Actor for Relay {
         match *message {
             RelayMessage::Frame(key, step, _) => send_vote(context, key, step),
             RelayMessage::Feedback => {}
-            RelayMessage::Spin => context.set_timer(0, Duration::ZERO),
+            RelayMessage::Spin => {
+                std::thread::sleep(Duration::from_millis(20));
+                context.send(Address::<Self>::new(context.get_key()), message).unwrap();
+            }
         }
-    }
-
-    fn handle_timer(&mut self, context: &mut Context, _: Timer) {
-        context.set_timer(0, Duration::ZERO);
-        std::thread::sleep(Duration::from_millis(20));
     }
 }
 
@@ -357,11 +355,7 @@ fn ring_that_votes_many_steps_ahead_finishes_through_a_failover() {
 
 /// Cell 0 runs by itself, and votes for cell 2 both directly and through cell 1, which needs many
 /// votes before it sends any.
-fn run_diamond(relay: Option<u64>, is_relay_busy: bool) {
-    let (_cluster, client) = start_cluster();
-    if let Some(key) = relay.filter(|_| is_relay_busy) {
-        client.send(Address::<Relay>::new(key), &RelayMessage::Spin).unwrap();
-    }
+fn run_diamond((_cluster, client): (TestCluster, Client), relay: Option<u64>) {
     let source_edges = vec![Edge::new(0, 1), Edge::new(1, 0), Edge::new(2, 10)];
     let burst_edge = Edge { burst_length: 40, relay, ..Edge::new(2, 0) };
     let cells = configure_cells(&client, vec![source_edges, vec![burst_edge], vec![]]);
@@ -372,17 +366,29 @@ fn run_diamond(relay: Option<u64>, is_relay_busy: bool) {
 
 #[test]
 fn paths_of_unequal_latency_finish() {
-    run_diamond(None, false);
+    run_diamond(start_cluster(), None);
 }
 
 #[test]
 fn path_through_a_relay_that_has_had_no_message_finishes() {
-    run_diamond(Some(0), false);
+    run_diamond(start_cluster(), Some(0));
 }
 
 #[test]
 fn path_through_a_busy_relay_finishes() {
-    run_diamond(Some(0), true);
+    let app = App::new("progress", 1).register_step_actor::<Cell>().register::<Relay>();
+    let limits = Limits {
+        actor_backlog_bytes: 4000,
+        shard_inbox_bytes: 16_000,
+        lane_queue_bytes: 8000,
+        ..Limits::default()
+    };
+    let cluster = TestCluster::start_with_limits(app, limits);
+    let (client, relay) = (cluster.connect("driver"), Address::<Relay>::new(0));
+    client.set_backpressure_timeout(TIMEOUT);
+    let sends: Vec<_> = (0..50).map(|_| client.start_send(relay, &RelayMessage::Spin)).collect();
+    sends.iter().for_each(|send| send.wait().unwrap());
+    run_diamond((cluster, client), Some(0));
 }
 
 #[test]

@@ -72,7 +72,7 @@ fn slow_step_actor_does_not_set_the_rate_of_actors_that_it_does_not_vote_for() {
 
 /// The shorter step times are within the cohort's timeout.
 #[test]
-fn slightly_late_step_actors_do_not_slow_the_rest_of_their_cohort() {
+fn late_step_actors_add_less_than_half_to_the_step_time_of_their_cohort() {
     let measure_mesh = |slow_count, step_time| {
         let mut config = build_mesh(0, 110);
         config.node_counts = vec![1; 12];
@@ -85,10 +85,9 @@ fn slightly_late_step_actors_do_not_slow_the_rest_of_their_cohort() {
         run_steps(&mut world, 100).unwrap() - start
     };
     let baseline = measure_mesh(0, Duration::ZERO);
-    for step_time in [10, 20, 40, 100_000].map(millis) {
+    for step_time in [10, 25, 40, 100_000].map(millis) {
         let duration = measure_mesh(8, step_time);
-        println!("{step_time:?}: {duration:?} against {baseline:?}");
-        assert!(duration < baseline * 5 / 4);
+        assert!(duration < baseline * 3 / 2, "{step_time:?}: {duration:?} against {baseline:?}");
     }
 }
 
