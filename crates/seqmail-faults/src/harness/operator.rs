@@ -89,19 +89,10 @@ fn restart_diverged_nodes(testbed: &mut Testbed, status: &ClusterStatus) -> Resu
 }
 
 fn declare_awaited_machine(testbed: &mut Testbed, status: &ClusterStatus) -> Result<()> {
-    let Operator { declarable_machine, damaged_machine, wiped_machines, .. } = &testbed.operator;
-    let may_lack_voter =
-        declarable_machine.or(*damaged_machine).is_some() || !wiped_machines.is_empty();
-    let surveyed_addresses = status.list_awaited_addresses();
-    let is_declarable = |node_id: &NodeId| {
-        // Only the survey for a newly lost voter may wait for a machine of an earlier loss.
-        let is_surveyed = testbed.table.members.get(node_id).is_some_and(|member| {
-            may_lack_voter && !member.is_up && surveyed_addresses.contains(&member.address)
-        });
-        is_surveyed
-            || declarable_machine.is_some_and(|it| testbed.find_machine(*node_id) == Some(it))
-    };
-    let node_ids: Vec<_> = status.list_awaited_nodes().into_iter().filter(is_declarable).collect();
+    let Some(machine) = testbed.operator.declarable_machine else { return Ok(()) };
+    let awaited = status.list_awaited_nodes().into_iter();
+    let node_ids: Vec<_> =
+        awaited.filter(|node_id| testbed.find_machine(*node_id) == Some(machine)).collect();
     if node_ids.is_empty() {
         testbed.operator.awaited_since = None;
         return Ok(());
@@ -109,7 +100,7 @@ fn declare_awaited_machine(testbed: &mut Testbed, status: &ClusterStatus) -> Res
     if testbed.operator.awaited_since.get_or_insert_with(Instant::now).elapsed() < REACTION_TIME {
         return Ok(());
     }
-    testbed.log(format_args!("  declaring the nodes {node_ids:?} lost"));
+    testbed.log(format_args!("  declaring machine {machine} lost"));
     testbed.operator.declaration_count += 1;
     testbed.operator.awaited_since = None;
     match testbed.client.declare_lost(&node_ids) {
