@@ -1,10 +1,12 @@
 //! The `node` subcommand.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 use std::{io, process, thread};
 
 use anyhow::Result;
+use nix::sys::statvfs::statvfs;
 use seqmail::{App, CodeUpgrade, Node, NodeOptions};
 
 use crate::address_list::add_default_port;
@@ -12,6 +14,9 @@ use crate::arguments::{ClusterPath, ConfigPath};
 use crate::config::parse_size;
 use crate::launch::check_own_code;
 use crate::process::detach_stdin;
+
+const FREE_SPACE_TIMEOUT: Duration = Duration::from_secs(5);
+const FREE_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
 pub struct NodeArguments {
@@ -82,6 +87,10 @@ impl NodeArguments {
         for (name, bytes) in &self.limits {
             options.set_limit(name, *bytes)?;
         }
+        // A launcher has its own backoff.
+        if !self.is_supervised {
+            wait_for_free_space(&options.data_directory, options.limits.journal_segment_bytes);
+        }
         let node = Node::start(app, &self.cluster.load()?, options)?;
         #[cfg(feature = "mimalloc")]
         crate::allocator::start_reserve(node.watch_journal_bytes())?;
@@ -89,7 +98,39 @@ impl NodeArguments {
     }
 }
 
+/// Limits how often a supervisor makes a node with a full disk join and fail again. The node still
+/// starts after the timeout, because its existing segments may suffice.
+fn wait_for_free_space(directory: &Path, required_bytes: usize) {
+    let is_full = || {
+        statvfs(directory).is_ok_and(|status| {
+            status.blocks_available().saturating_mul(status.fragment_size()) < required_bytes as u64
+        })
+    };
+    if is_full() {
+        let directory = directory.display();
+        tracing::warn!(
+            "{directory} has no space for a journal segment; waiting {FREE_SPACE_TIMEOUT:?}"
+        );
+    }
+    let start = Instant::now();
+    while is_full() && start.elapsed() < FREE_SPACE_TIMEOUT {
+        thread::sleep(FREE_SPACE_POLL_INTERVAL);
+    }
+}
+
 fn parse_limit(text: &str) -> Result<(String, usize), String> {
     let (name, size) = text.split_once('=').ok_or("expected NAME=SIZE")?;
     Ok((name.to_owned(), parse_size(size)?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn start_is_delayed_while_no_segment_fits() {
+        let start = Instant::now();
+        wait_for_free_space(&std::env::temp_dir(), usize::MAX);
+        assert!(start.elapsed() >= FREE_SPACE_TIMEOUT);
+    }
 }
