@@ -6,6 +6,6 @@
 
 **Cause.** Any local write above 200 ms excused a peer's disk stall of any length.
 
-**Fix.** Such a write only extends the peer's timeout to twice its own age. A write that is older than `timeouts.failure` still excuses all.
+**Fix.** Such a write only extends the peer's timeout to twice its own age. `bug-hung-disk-beside-disks-above-timeout.md` covers older writes.
 
 **Test.** `hung_disk_is_evicted_while_every_disk_is_slow`.

@@ -30,4 +30,4 @@ migrates to the id 0. Two creations that both come from those releases remain in
 **Cost.** 10 bytes in a handshake, and some redials during a creation.
 
 **Test.** `leftover_node_changes_nothing_in_a_new_or_restored_cluster` and `new_clients_ignore_a_listed_node_of_an_earlier_creation`
-in `crates/seqmail/tests/creations.rs`.
+in `crates/seqmail/tests/creations.rs`. With the old rule (`history-creations-share-identity.patch`), 7 of the simulator's first 20 `--histories` seeds fail.

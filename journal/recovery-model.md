@@ -54,6 +54,6 @@ Each of the 18 `Defect`s gives a counterexample by itself. These conditions of t
 
 ## Not covered
 
-Declarations and generations, rebalancing, several nodes on one machine, standbys' copies, fragments, link resets, and
-what the controller's own disks forget. Only the sender's first message stays in flight. Every other request is one action
+The `generations` and `election` models cover declarations, generations and the controller's own disks. This one omits them, and rebalancing, several nodes on one machine, standbys' copies, fragments and
+link resets. Only the sender's first message stays in flight. Every other request is one action
 with its response.

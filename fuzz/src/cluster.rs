@@ -302,6 +302,7 @@ impl Cluster {
                     is_control: false,
                     is_joined: false,
                     expected_node_id: None,
+                    last_join_version: 0,
                 };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {

@@ -176,7 +176,7 @@ fn summarize_status(status: &ClusterStatus) -> ClusterSummary {
     // A table can look healthy only because the controller has not noticed a failure yet.
     let is_redundant = status.table.as_ref().is_some_and(|table| {
         table.assignments.iter().all(|assignment| {
-            assignment.get_health() == ShardHealth::Redundant
+            table.get_shard_health(assignment) == ShardHealth::Redundant
                 && assignment.iter_replicas().all(|node_id| joined.contains(&node_id))
         })
     });

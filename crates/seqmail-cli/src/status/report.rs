@@ -287,11 +287,15 @@ impl Display for SequenceGap {
 pub(crate) fn list_shard_states(cluster: &ClusterStatus) -> Vec<ShardState> {
     let statuses = cluster.nodes.iter().flat_map(|node| &node.status);
     let statuses = statuses.map(|status| (status.node_id, status)).collect();
-    let assignments = cluster.table.iter().flat_map(Table::iter_assignments);
-    assignments.map(|(shard, assignment)| get_shard_state(shard, assignment, &statuses)).collect()
+    let Some(table) = &cluster.table else { return Vec::new() };
+    table
+        .iter_assignments()
+        .map(|(shard, assignment)| get_shard_state(table, shard, assignment, &statuses))
+        .collect()
 }
 
 fn get_shard_state(
+    table: &Table,
     shard: ShardId,
     assignment: &Assignment,
     statuses: &BTreeMap<NodeId, &NodeStatus>,
@@ -299,7 +303,7 @@ fn get_shard_state(
     let [primary, backup] = [assignment.primary, assignment.backup].map(|id| statuses.get(&id?));
     let confirmed =
         backup.and(primary).and_then(|node| node.shards.iter().find(|entry| entry.shard == shard));
-    match (assignment.get_health(), confirmed.map(|entry| entry.standby_lag)) {
+    match (table.get_shard_health(assignment), confirmed.map(|entry| entry.standby_lag)) {
         (ShardHealth::Stopped, _) => ShardState::Stopped,
         (ShardHealth::Recovering, _) => ShardState::Recovering,
         (_, None) => ShardState::Unreachable,

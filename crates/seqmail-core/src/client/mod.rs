@@ -100,6 +100,7 @@ impl ClientCore {
                     is_control: false,
                     is_joined: false,
                     expected_node_id: None,
+                    last_join_version: 0,
                 },
                 now,
             ),

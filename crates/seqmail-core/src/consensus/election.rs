@@ -58,7 +58,7 @@ struct Lease {
 
 struct Response {
     support: Support,
-    polled_at: Instant,
+    received_at: Instant,
     report: Report,
 }
 
@@ -213,7 +213,7 @@ impl<S: StateMachine> Consensus<S> {
         self.learn_from_report(&report);
         if polled_at >= self.election.started_at && self.get_members().contains(&sender.node_id) {
             let support = Support::from_recovery_flag(sender.is_recovering);
-            let response = Response { support, polled_at, report };
+            let response = Response { support, received_at: self.now, report };
             self.election.responses.insert(sender.node_id, response);
             self.confirm_recovery_by_poll();
             self.campaign_if_supported();
@@ -353,7 +353,7 @@ impl<S: StateMachine> Consensus<S> {
 
     fn get_response(&self, member: NodeId) -> Option<&Response> {
         let response = self.election.responses.get(&member);
-        response.filter(|response| self.now - response.polled_at < self.timeouts.election)
+        response.filter(|response| self.now - response.received_at < self.timeouts.election)
     }
 
     /// Returns whether a campaign has started.

@@ -102,7 +102,7 @@ impl<S: StateMachine> Consensus<S> {
                 self.node.report_snapshot(member.0, SnapshotStatus::Finish);
             }
         }
-        let is_isolated = self.now - leadership.elected_at >= self.timeouts.election
+        let is_isolated = self.now - leadership.elected_at >= self.timeouts.quorum
             && !self.has_active_quorum(&self.build_quorum(), 0);
         // If the followers cannot commit without this disk, no other leader would do better.
         let raft_log = &self.node.raft.raft_log;
@@ -189,7 +189,7 @@ impl<S: StateMachine> Consensus<S> {
     pub(super) fn is_active(&self, member: NodeId) -> bool {
         let responded_at = self.get_follower(member).and_then(|follower| follower.responded_at);
         member == self.node_id
-            || responded_at.is_some_and(|time| self.now - time < self.timeouts.election)
+            || responded_at.is_some_and(|time| self.now - time < self.timeouts.quorum)
     }
 
     /// Counts only the voters that hold the log up to `required_index`.

@@ -4,8 +4,10 @@ use std::time::Duration;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Timeouts {
-    /// The silence after which the first follower polls, and after which a leader steps down.
+    /// The silence after which the first follower polls.
     pub(super) election: Duration,
+    /// The silence of a quorum after which a leader steps down. It must exceed a round trip.
+    pub(super) quorum: Duration,
     /// For how long a heartbeat or a vote makes a member refuse polls. More than `heartbeat`
     /// shorter than `election`, because followers may have received different last heartbeats.
     pub(super) lease: Duration,
@@ -32,20 +34,23 @@ pub struct Timeouts {
 }
 
 impl Timeouts {
-    /// Lengthens the defaults that wait for a disk, so that they tolerate a stall of `failure_timeout`.
+    /// Lengthens the defaults that wait for a disk or a round trip in step with `failure_timeout`.
     pub fn for_failure_timeout(failure_timeout: Duration) -> Self {
         let defaults = Self::default();
         let [candidacy, leader_write, disk_stall] =
             [defaults.candidacy, defaults.leader_write, defaults.disk_stall]
                 .map(|timeout| timeout.max(failure_timeout));
-        Self { candidacy, leader_write, disk_stall, ..defaults }
+        let quorum = defaults.quorum.max(failure_timeout / 4 * 3);
+        Self { quorum, candidacy, leader_write, disk_stall, ..defaults }
     }
 
     /// Replaces each default by the result of `adjust`.
     pub fn adjust_defaults(mut adjust: impl FnMut(Duration) -> Duration) -> Self {
         let mut adjust_millis = |milliseconds| adjust(Duration::from_millis(milliseconds));
+        let election = adjust_millis(600);
         Self {
-            election: adjust_millis(600),
+            election,
+            quorum: election,
             lease: adjust_millis(450),
             rank_delay: adjust_millis(20),
             min_poll_interval: adjust_millis(5),

@@ -1,7 +1,7 @@
 //! Turns failure reports into evictions, so that one node's bad view or overload cannot cascade.
 //!
 //! The nodes of a machine share its network link. A cut stops all their connections to another
-//! machine, while congestion stalls a few at a time.
+//! machine, while congestion stalls a few at a time. One that stalls alone is blocked.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,6 +21,8 @@ const BAD_LINK_TIMEOUT_FACTOR: u32 = 4;
 pub(super) struct Evictions {
     /// Since when each (suspect, reporter) has been reported without a break.
     suspected_since: BTreeMap<(NodeId, NodeId), Instant>,
+    /// When each machine last had several reported connections, if that was recently.
+    congested_at: BTreeMap<String, Instant>,
     /// Limits evictions of nodes that may still be running.
     next_limited_eviction_at: Instant,
 }
@@ -53,6 +55,7 @@ impl Evictions {
         &mut self,
         now: Instant,
         leader: NodeId,
+        is_leader_disk_hung: bool,
         failure_timeout: Duration,
         table: &Table,
         reports: &[&ControlReport],
@@ -61,6 +64,7 @@ impl Evictions {
         let Suspicions { reporters, reporting, .. } = &suspicions;
         self.suspected_since
             .retain(|(suspect, reporter), _| suspicions.is_reported(*suspect, *reporter));
+        self.record_congestion(now, failure_timeout * CONGESTION_TIMEOUT_FACTOR, &suspicions);
         let EvictionDecision { mut evicted, mut bad_links } = EvictionDecision::default();
         let (mut candidates, mut unreachable) = (Vec::new(), Vec::new());
         for (&suspect, reporters) in reporters {
@@ -75,7 +79,7 @@ impl Evictions {
             let cut_since = reporters.iter().copied().filter(is_cut).map(get_since).min();
             // Against a running node, one machine shows only a bad link, and links that partly work
             // may show only congestion.
-            let is_running = is_reporting || suspect == leader;
+            let is_running = is_reporting || (suspect == leader && !is_leader_disk_hung);
             let is_confirmed =
                 has_majority && (!is_running || (machine_count > 1 && cut_since.is_some()));
             if is_confirmed && !is_reporting {
@@ -93,7 +97,13 @@ impl Evictions {
             unreachable.extend(cut_since.map(|_| suspect));
             let has_lasted = |since, factor| now - since >= failure_timeout * factor;
             let is_lasting = |reporter| has_lasted(get_since(reporter), BAD_LINK_TIMEOUT_FACTOR);
+            let is_congested =
+                |id: NodeId| self.congested_at.contains_key(&table.members[&id].machine);
+            let is_blocked = |&reporter: &NodeId| {
+                is_lasting(reporter) && !is_congested(reporter) && !is_congested(suspect)
+            };
             if is_confirmed
+                || reporters.iter().any(is_blocked)
                 || (has_majority && suspicions.has_majority(suspect, is_lasting))
                 || cut_since.is_some_and(|since| has_lasted(since, BAD_LINK_TIMEOUT_FACTOR))
                 || has_lasted(since, CONGESTION_TIMEOUT_FACTOR)
@@ -117,6 +127,20 @@ impl Evictions {
             tracing::info!(address, reporter_count, is_reporting, "evicting a node");
         }
         EvictionDecision { evicted, bad_links }
+    }
+
+    fn record_congestion(&mut self, now: Instant, max_age: Duration, suspicions: &Suspicions) {
+        self.congested_at.retain(|_, time| now - *time < max_age);
+        let mut first_connections = BTreeMap::new();
+        for (&suspect, reporters) in &suspicions.reporters {
+            for connection in reporters.iter().map(|&id| [suspect.min(id), suspect.max(id)]) {
+                for machine in connection.map(|id| &suspicions.table.members[&id].machine) {
+                    if *first_connections.entry(machine).or_insert(connection) != connection {
+                        self.congested_at.insert(machine.clone(), now);
+                    }
+                }
+            }
+        }
     }
 }
 
@@ -261,7 +285,8 @@ mod tests {
         let (mut evictions, timeout) = (Evictions::default(), Duration::from_secs(1));
         let evaluate = |count| {
             let now = Instant(0) + timeout * count;
-            let decision = evictions.evaluate_reports(now, NodeId(1), timeout, table, &reports);
+            let decision =
+                evictions.evaluate_reports(now, NodeId(1), false, timeout, table, &reports);
             (Vec::from_iter(decision.evicted.iter().map(|node_id| node_id.0)), count)
         };
         (0..100).map(evaluate).find(|(evicted, _)| !evicted.is_empty()).unwrap()
@@ -279,6 +304,13 @@ mod tests {
         let is_suspected = |reporter, partner| partner == 21 && reporter % 10 == 2;
         let eviction = find_first_eviction(&build_table(3, 4), is_suspected);
         assert_eq!(eviction, (vec![21], CONGESTION_TIMEOUT_FACTOR));
+    }
+
+    #[test]
+    fn only_stalled_connection_of_two_machines_is_a_bad_link() {
+        let is_suspected = |reporter, partner| matches!((reporter, partner), (12, 21) | (21, 12));
+        let eviction = find_first_eviction(&build_table(3, 4), is_suspected);
+        assert_eq!(eviction, (vec![21], BAD_LINK_TIMEOUT_FACTOR));
     }
 
     #[test]

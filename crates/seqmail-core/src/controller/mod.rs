@@ -76,6 +76,8 @@ pub(crate) struct Controller {
     unresolved_version: u64,
     /// The last generation that this run has proposed.
     proposed_generation: Option<u64>,
+    /// Each node extends the wait of a cold start once, however often it restarts.
+    join_requesters: BTreeSet<NodeId>,
     last_new_join_at: Instant,
     last_membership_change_at: Instant,
     last_change_at: Instant,
@@ -209,7 +211,7 @@ impl Controller {
             links.send(leader, message, vec![]);
         }
         let previous = self.reports.get(&report.node_id).map(|(previous, _)| previous);
-        if report.join.is_some() && previous.is_none_or(|previous| previous.join.is_none()) {
+        if report.join.is_some() && self.join_requesters.insert(report.node_id) {
             self.last_new_join_at = now;
         }
         self.is_plan_due |= previous != Some(&report);
@@ -278,7 +280,7 @@ impl Controller {
         consensus.handle_time(now);
         self.process_outputs(now, config, tables, links, storage);
         self.propose_generation(config, tables);
-        self.propose_change(now, config, links);
+        self.propose_change(now, config, links, storage);
         self.process_outputs(now, config, tables, links, storage);
     }
 
@@ -336,7 +338,13 @@ impl Controller {
         }
     }
 
-    fn propose_change(&mut self, now: Instant, config: &NodeConfig, links: &Links) {
+    fn propose_change(
+        &mut self,
+        now: Instant,
+        config: &NodeConfig,
+        links: &Links,
+        storage: &Storage,
+    ) {
         let Some(consensus) = &mut self.consensus else { return };
         if !consensus.can_propose() {
             self.is_plan_due = true;
@@ -364,9 +372,13 @@ impl Controller {
         }
         let may_rebalance = now - self.last_membership_change_at >= config.timeouts.rebalance_delay
             && now - self.last_change_at >= MOVE_INTERVAL_PER_MEMBER * table.members.len() as u32;
+        let is_disk_hung = storage
+            .get_write_started_at()
+            .is_some_and(|since| now - since > config.timeouts.failure);
         let decision = self.evictions.evaluate_reports(
             now,
             config.node_id,
+            is_disk_hung,
             config.timeouts.failure,
             table,
             &reports,

@@ -124,6 +124,7 @@ impl Reporter {
                 hello: NodeHello { table_version: 0, ..links.get_node_hello().clone() },
                 fork_version: table.recovery.fork_version,
                 lost_records: self.lost_records.clone(),
+                last_join_version: links.get_last_join_version(),
             });
             suspects.clear();
         }

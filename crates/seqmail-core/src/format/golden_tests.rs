@@ -145,6 +145,7 @@ impl Listing {
             node_id: NODE,
             incarnation: INCARNATION,
             join: build_hello().node.map(|hello| JoinRequest {
+                last_join_version: 9,
                 hello,
                 fork_version: 2,
                 lost_records: vec![LOST_RECORDS],
@@ -184,6 +185,7 @@ impl Listing {
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },
             ClockMessage::Reply { sent_at: 1, wall_time: 2 },
+            ClockMessage::Stepped,
         ]);
         let hold = Hold { recipient: ACTOR, sender: Some(PEER) };
         let (sender, recipient) = (PEER, ACTOR);
@@ -447,6 +449,7 @@ fn build_hello() -> Hello {
         is_control: false,
         is_joined: false,
         expected_node_id: Some(OTHER_NODE),
+        last_join_version: 9,
     }
 }
 

@@ -23,6 +23,8 @@ pub struct Hello {
     pub expected_node_id: Option<NodeId>,
     /// The sender is a node that its controller has admitted since it started.
     pub is_joined: bool,
+    /// The table version that last admitted the sender's process, or 0.
+    pub last_join_version: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -71,8 +71,15 @@ pub enum PeerMessage {
 /// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum ClockMessage {
-    Request { sent_at: u64 },
-    Reply { sent_at: u64, wall_time: WallTime },
+    Request {
+        sent_at: u64,
+    },
+    Reply {
+        sent_at: u64,
+        wall_time: WallTime,
+    },
+    /// The sender's wall clock has jumped, so its earlier replies are void.
+    Stepped,
 }
 
 impl PeerMessage {
@@ -249,6 +256,8 @@ pub struct JoinRequest {
     /// That of the table against which the node has looked for `lost_records`.
     pub fork_version: u64,
     pub lost_records: Vec<LostRecords>,
+    /// As in the handshake. A member with an old table may forward a superseded process's request.
+    pub last_join_version: u64,
 }
 
 /// A node's answer while the table has unconfirmed replicas.

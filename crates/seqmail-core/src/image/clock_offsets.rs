@@ -45,8 +45,8 @@ impl ShardLog {
         self.adopt_timers(node_id, now);
     }
 
-    /// Corrects the offset of the new primary `node_id` if its samples of all other replicas show that
-    /// its clock has jumped ahead since. If theirs have jumped back instead, timers are only late.
+    /// Corrects the offset of the new primary `node_id` if its sample of any other replica shows that
+    /// its clock has jumped ahead since. If that replica's has jumped back instead, timers are only late.
     pub fn check_own_clock(
         &mut self,
         node_id: NodeId,
@@ -56,7 +56,7 @@ impl ShardLog {
         let bounds = samples.map(|(peer, sample)| {
             [sample.max, sample.min].map(|lead| clocks.get_offset(peer).saturating_sub(lead))
         });
-        if let Some([min_offset, max_offset]) = bounds.min()
+        if let Some([min_offset, max_offset]) = bounds.max()
             && min_offset > clocks.get_offset(node_id).saturating_add(2 * TOLERANCE_MICROS)
         {
             self.set_clock_offset(node_id, max_offset);

@@ -176,10 +176,29 @@ impl Links {
             State::DialingControl { peer, .. } => (true, Some(peer), true),
         };
         let hello = self.hello.accept_peer(frame);
+        if let Ok(Hello { node: Some(node), last_join_version, .. }) = &hello
+            && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))
+            && member.supersedes(node, *last_join_version)
+        {
+            tracing::warn!(
+                address = node.address,
+                copy_address = member.address,
+                "rejected a process whose data directory has joined as a copy; stop or restart it"
+            );
+            self.close_connection(connection);
+            return None;
+        }
         if let State::Handshaking { address: Some(address), .. } = state
             && let Ok(Hello { node: Some(node), .. }) = &hello
         {
             self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
+        }
+        if let Ok(Hello { node: Some(node), .. }) = &hello
+            && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))
+            && member.address != node.address
+        {
+            self.links.entry(node.node_id).or_default().announced_address =
+                Some(node.address.clone());
         }
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
         let vote = hello.as_ref().ok().and_then(CreationVote::from_hello);
@@ -262,7 +281,10 @@ impl Links {
         link.next_dial_at =
             now + MIN_REDIAL_DELAY * (1 << link.dial_count.min(MAX_REDIAL_DOUBLINGS));
         link.dial_count = link.dial_count.saturating_add(1);
-        let connection = self.open_connection(now, Some(&member.address), Some(peer));
+        let has_failed = link.has_exited || link.is_echo_overdue(now, self.silence_timeout);
+        let announced_address = link.announced_address.take_if(|_| has_failed);
+        let address = announced_address.as_ref().unwrap_or(&member.address);
+        let connection = self.open_connection(now, Some(address), Some(peer));
         self.get_link_mut(peer).dial = Some(connection);
     }
 
@@ -379,7 +401,7 @@ impl Links {
             progress: Progress::default(),
             is_echo_owed: false,
             last_progress_at: now,
-            is_disk_stalled: false,
+            disk_stalled_since: None,
         });
     }
 

@@ -64,6 +64,9 @@ pub(crate) struct Link {
     dial: Option<ConnectionId>,
     next_dial_at: Instant,
     dial_count: u32,
+    /// An address other than the table's that the peer has named in a handshake. It is dialed once,
+    /// when the table's address has failed.
+    announced_address: Option<String>,
     batch: FrameBatch,
     last_sent_at: Instant,
     /// Since when the peer has owed an echo. It survives reconnects.
@@ -87,7 +90,8 @@ struct Established {
     is_echo_owed: bool,
     /// The last echo, or the last part of a frame that may be ahead of one.
     last_progress_at: Instant,
-    is_disk_stalled: bool,
+    /// Since when every header has reported a stall.
+    disk_stalled_since: Option<Instant>,
 }
 
 pub(crate) struct Links {
@@ -144,7 +148,7 @@ impl Link {
             self.echo_delay.record(now - since.max(previous_progress_at));
         }
         // A node whose disk hangs is as useless as a silent one.
-        if !established.is_disk_stalled {
+        if established.disk_stalled_since.is_none() {
             self.unanswered_since = self.unanswered_since.map(|_| now);
         }
     }
@@ -191,6 +195,16 @@ impl Links {
 
     pub fn set_code(&mut self, code: NodeCode) {
         self.hello.code = Some(code);
+    }
+
+    /// Pass 0 while the node is not admitted.
+    pub fn set_join_version(&mut self, join_version: u64) {
+        self.join_version = join_version;
+        self.hello.last_join_version = self.hello.last_join_version.max(join_version);
+    }
+
+    pub fn get_last_join_version(&self) -> u64 {
+        self.hello.last_join_version
     }
 
     pub fn get_node_hello(&mut self) -> &mut NodeHello {
@@ -261,6 +275,12 @@ impl Links {
         self.send_with_next_frame(peer, message, body);
     }
 
+    pub fn send_to_partners(&mut self, message: &PeerMessage) {
+        for peer in self.partners.clone() {
+            self.send(peer, message.clone(), vec![]);
+        }
+    }
+
     /// Queues a message that no commit waits for. On a busy node it causes no frame of its own.
     pub fn send_in_background(&mut self, peer: NodeId, message: PeerMessage, body: Vec<FramePart>) {
         self.send_with_next_frame(peer, message, body);
@@ -312,7 +332,8 @@ impl Links {
         let Some(established) = &mut link.established else { return };
         link.table_version = link.table_version.max(header.table_version);
         link.idle_percent = (header.idle_percent, header.table_version);
-        established.is_disk_stalled = header.is_disk_stalled;
+        established.disk_stalled_since =
+            header.is_disk_stalled.then(|| established.disk_stalled_since.unwrap_or(now));
         if let Some(vote) = &mut established.vote {
             vote.is_joined = header.join_version > 0;
         }
@@ -353,16 +374,17 @@ impl Links {
     }
 
     /// Gives the peers' disks twice as long as this node's pending write has taken. Beyond
-    /// `failure_timeout`, its disk is no better than a hung one, and only their silence counts.
+    /// `failure_timeout`, their timeout starts only after that, because its extension is limited.
     pub fn excuse_disk_stalls(&mut self, write_age: Duration, failure_timeout: Duration) {
         for link in self.links.values_mut() {
             if let (Some(since), Some(established)) =
                 (&mut link.unanswered_since, &link.established)
-                && established.is_disk_stalled
+                && let Some(stalled_since) = established.disk_stalled_since
             {
                 link.echo_delay.record(write_age);
                 if write_age > failure_timeout {
-                    *since = established.last_progress_at.max(*since);
+                    let excused_until = stalled_since + write_age * 2;
+                    *since = established.last_progress_at.min(excused_until).max(*since);
                 }
             }
         }

@@ -32,6 +32,11 @@ struct PeerClock {
 }
 
 impl PeerClocks {
+    /// Also call it when a link is reset, which can lose the peer's `ClockMessage::Stepped`.
+    pub fn discard_sample(&mut self, peer: NodeId) {
+        self.peers.remove(&peer);
+    }
+
     /// Corrects the offset of the new primary `node_id` if its clock has jumped ahead unrecorded.
     pub fn correct_own_offset(
         &mut self,
@@ -61,6 +66,7 @@ impl Node {
         let step_micros = offset.wrapping_sub(old_offset) as i64;
         if step_micros.abs() > TOLERANCE_MICROS {
             self.clocks.peers.clear();
+            self.links.send_to_partners(&PeerMessage::Clock(ClockMessage::Stepped));
             for local in self.shards.iter().filter(|local| local.host.is_none()) {
                 let recorded = local.replica.copy.log.get_clock_offset(self.config.node_id);
                 let earlier =
@@ -83,6 +89,7 @@ impl Node {
                 let reply = ClockMessage::Reply { sent_at, wall_time: self.wall_time };
                 self.links.send(peer, PeerMessage::Clock(reply), vec![]);
             }
+            ClockMessage::Stepped => self.clocks.discard_sample(peer),
             ClockMessage::Reply { sent_at, wall_time } => {
                 let Some(clock) = self.clocks.peers.get_mut(&peer) else { return };
                 let min = wall_time.wrapping_sub(self.wall_time) as i64;

@@ -168,6 +168,7 @@ impl Node {
             is_control: false,
             is_joined: false,
             expected_node_id: None,
+            last_join_version: 0,
         };
         let config = Arc::new(config);
         let evidence = Evidence::recover(&recovered, &storage)?;
@@ -386,6 +387,7 @@ impl Node {
                     self.fenced_peers.remove(&peer);
                     self.outbox.handle_link_reset(peer);
                     self.evidence.handle_link_reset(peer);
+                    self.clocks.discard_sample(peer);
                     self.deferred_acks.retain(|ack| ack.peer != peer);
                     self.probes.retain(|_, (_, prober, _)| *prober != peer);
                     for local in self.shards.iter_mut() {

@@ -52,8 +52,8 @@ impl Node {
             }
         }
         self.is_joined = is_joined;
-        self.links.join_version =
-            member.filter(|_| is_joined).map_or(0, |member| member.join_version);
+        self.links
+            .set_join_version(member.filter(|_| is_joined).map_or(0, |member| member.join_version));
         self.links.get_node_hello().table_version = table.version;
         self.links.set_creation_id(table.creation_id);
         let mut partners = find_partners(table, is_joined.then_some(node_id));

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Fork, GraphMap, RecoveryState, RunState, ShardLookup};
 use crate::format::DecodeError;
+use crate::format::handshake::NodeHello;
 use crate::id::{ActorId, CreationId, Epoch, GroupId, Incarnation, NodeId, Position, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -130,6 +131,23 @@ impl Table {
         self.members.get(&node_id).is_some_and(|member| member.is_up && !member.is_draining)
     }
 
+    /// Like [`Assignment::get_health`], for reports. A move can make a node the standby beside a replica
+    /// of its machine, and the shard then lacks the third machine's copy.
+    pub fn get_shard_health(&self, assignment: &Assignment) -> ShardHealth {
+        let get_machine = |node_id| self.members.get(&node_id).map(|member| &member.machine);
+        let shares_machine =
+            |standby| assignment.complete.map(get_machine).contains(&get_machine(standby));
+        match assignment.get_health() {
+            ShardHealth::Redundant
+                if assignment.witness.is_some()
+                    && assignment.standby.is_some_and(shares_machine) =>
+            {
+                ShardHealth::Repairing
+            }
+            health => health,
+        }
+    }
+
     /// Counts the machines that have an eligible node other than `node_id`.
     pub fn count_machines_without(&self, node_id: NodeId) -> usize {
         let others = self
@@ -221,6 +239,15 @@ impl Table {
     }
 }
 
+impl Member {
+    /// Whether a copy of the data directory has been admitted elsewhere since the process of `hello`
+    /// was. That process lacks the copy's votes and commits, yet counts as having kept running.
+    pub(crate) fn supersedes(&self, hello: &NodeHello, last_join_version: u64) -> bool {
+        (self.address != hello.address || self.machine != hello.machine)
+            && (1..self.join_version).contains(&last_join_version)
+    }
+}
+
 impl Assignment {
     /// Whether the current pair is recorded as complete, and so may release its commits.
     pub fn is_active(&self) -> bool {
@@ -275,7 +302,6 @@ fn is_valid_controller_list(controllers: &[NodeId]) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::handshake::NodeHello;
     use crate::placement::build_genesis_table;
 
     #[test]
@@ -294,6 +320,31 @@ mod tests {
             assert!(invalid.validate().is_err());
             let delta = table.compute_delta(&invalid).unwrap();
             assert!(!table.apply_delta(&delta));
+        }
+    }
+
+    #[test]
+    fn standby_on_the_machine_of_a_replica_is_no_redundancy() {
+        let hellos = [(1, "a"), (2, "a"), (3, "b"), (4, "c")].map(|(id, machine)| NodeHello {
+            node_id: NodeId(id),
+            incarnation: Incarnation(0),
+            address: format!("node{id}:1"),
+            machine: machine.to_owned(),
+            table_version: 0,
+        });
+        let table = build_genesis_table(&hellos).unwrap();
+        for (standby, expected) in [(2, ShardHealth::Repairing), (4, ShardHealth::Redundant)] {
+            let assignment = Assignment {
+                primary: Some(NodeId(1)),
+                backup: Some(NodeId(3)),
+                complete: [1, 3].map(NodeId),
+                complete_epoch: table.assignments[0].epoch,
+                standby: Some(NodeId(standby)),
+                is_standby_ready: true,
+                witness: Some(NodeId(4)),
+                ..table.assignments[0].clone()
+            };
+            assert_eq!(table.get_shard_health(&assignment), expected);
         }
     }
 }

@@ -118,7 +118,12 @@ impl RecoveryModel {
         lost_records.retain(|_| !self.has_defect(Defect::AdmissionWithoutCheck));
         let hello = build_hello(index, node.id, node.incarnation);
         let table = if self.has_defect(Defect::AdmissionOnOldTable) { &state.table } else { table };
-        let join = JoinRequest { hello, fork_version: table.recovery.fork_version, lost_records };
+        let join = JoinRequest {
+            hello,
+            fork_version: table.recovery.fork_version,
+            lost_records,
+            last_join_version: 0,
+        };
         Some(ControlReport { join: Some(join), ..build_empty_report(state, index) })
     }
 

@@ -461,3 +461,22 @@ fn former_controller_member_awaits_no_machine() {
         },
     );
 }
+
+#[test]
+fn node_in_a_crash_loop_does_not_prolong_a_cold_start() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.inject(Fault::Kill(4))?;
+        world.run_for(seconds(5))?;
+        world.inject_all((0..4).map(Fault::PowerLoss))?;
+        (0..3).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        for _ in 0..7 {
+            world.lift(&Fault::Kill(4))?;
+            world.run_for(millis(150))?;
+            world.inject(Fault::Kill(4))?;
+            world.run_for(seconds(1))?;
+        }
+        assert!((0..3).all(|node| get_join_version(world, node) > 1));
+        world.check_convergence()
+    });
+}

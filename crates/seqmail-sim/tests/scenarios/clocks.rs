@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use seqmail_core::id::{ActorId, ShardId};
-use seqmail_sim::{Fault, Reaction, Violation, World, assert_scenario};
+use seqmail_sim::{Fault, Reaction, Violation, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -138,6 +138,45 @@ fn relative_timer_keeps_its_delay_when_all_other_clocks_jump_just_before_a_failo
         world.inject(Fault::PowerLoss(primary))?;
         let others = (0..5).filter(|machine| *machine != primary);
         world.inject_all(others.map(|machine| Fault::ClockStep(machine, 60 * MINUTE_MICROS)))
+    });
+}
+
+#[test]
+fn relative_timer_keeps_its_delay_when_two_clocks_jump_ahead_during_a_power_loss() {
+    check_delay_is_kept(|world, _| {
+        let [primary, backup, _] = world.get_replicas(ShardId(0)).map(Option::unwrap);
+        world.inject_all((0..5).map(Fault::PowerLoss))?;
+        world
+            .inject_all([primary, backup].map(|node| Fault::ClockStep(node, 60 * MINUTE_MICROS)))?;
+        (0..5).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+        world.run_for(seconds(6))?;
+        world.inject(Fault::PowerLoss(primary))
+    });
+}
+
+#[test]
+fn relative_timers_keep_their_delay_when_shards_move_within_a_machine_whose_clock_has_jumped() {
+    let build_config = |seed| WorldConfig { node_counts: vec![3; 3], ..WorldConfig::new(seed, 3) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let actors: Vec<_> = (0..72).map(|shard| world.add_actor(ShardId(shard))).collect();
+        let recipient = world.add_actor(ShardId(0));
+        for &actor in &actors {
+            world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: seconds(8) });
+        }
+        world.run_for(seconds(1))?;
+        world.inject(Fault::ClockStep(1, 60 * MINUTE_MICROS))?;
+        world.run_for(millis(500))?;
+        world.inject(Fault::Drain(4))?;
+        let count_fired = |world: &World| -> usize {
+            actors.iter().map(|actor| world.get_pair_totals(*actor, recipient).admitted_count).sum()
+        };
+        world.run_for(seconds(6))?;
+        assert!(actors.iter().all(|actor| world.get_primary(*actor) != 4));
+        assert_eq!(count_fired(world), 0);
+        world.run_for(seconds(1))?;
+        assert_eq!(count_fired(world), 72);
+        world.wait_until_delivered()
     });
 }
 

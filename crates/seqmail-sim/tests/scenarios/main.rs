@@ -2,7 +2,9 @@
 //! checkers for several timings, and ends with `check_convergence` unless the cluster must stop.
 
 mod absent_machines;
+mod addresses;
 mod administration;
+mod bad_links;
 mod clocks;
 mod disks;
 mod flow_control;

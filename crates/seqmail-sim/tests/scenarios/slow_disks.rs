@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{DiskCondition, Fault, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -55,5 +55,38 @@ fn leader_tolerates_a_disk_stall_within_the_failure_timeout() {
         world.inject(Fault::Kill((leader + 1) % 5))?;
         assert!(!world.run_for_at_most(seconds(5), |world| world.find_leader() != Some(leader))?);
         world.check_convergence()
+    });
+}
+
+#[test]
+fn hung_disk_is_evicted_while_other_writes_exceed_the_failure_timeout() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.run_load(millis(500))?;
+        let hung = (world.find_leader().unwrap() + 1) % 5;
+        world.inject(Fault::Disk(hung, DiskCondition::Hung))?;
+        let mut stalls = (0..5).map(|node| Fault::Disk(node, DiskCondition::Hung)).cycle();
+        for _ in 0..10 {
+            world.inject_all(stalls.by_ref().take(5))?;
+            world.run_for(millis(900))?;
+            stalls.by_ref().take(5).try_for_each(|stall| world.lift(&stall))?;
+            world.run_for(Duration::from_micros(20))?;
+        }
+        assert!(!is_up(world, hung));
+        assert!((0..5).all(|node| node == hung || is_up(world, node)));
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn hung_disk_of_the_leader_is_not_taken_for_congestion() {
+    let build_config = |seed| WorldConfig { node_counts: vec![3; 3], ..WorldConfig::new(seed, 3) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.run_load(seconds(1))?;
+        let leader = world.find_leader().unwrap();
+        world.inject(Fault::Disk(leader, DiskCondition::Hung))?;
+        assert!(world.run_for_at_most(millis(2400), |world| !is_up(world, leader))?);
+        world.wait_until_delivered()
     });
 }

@@ -73,7 +73,7 @@ fn describe_phase(table: &Table) -> &'static str {
 fn describe_shard(core: &ClientCore, table: &Table, shard: ShardId) -> String {
     let assignment = &table.assignments[shard.to_index()];
     let primary = assignment.primary.and_then(|node_id| table.members.get(&node_id));
-    match (assignment.get_health(), primary) {
+    match (table.get_shard_health(assignment), primary) {
         (ShardHealth::Stopped, _) | (_, None) => {
             format!("shard {shard} is stopped (no reachable replica has all of its committed data)")
         }

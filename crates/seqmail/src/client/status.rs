@@ -364,7 +364,7 @@ impl Client {
         };
         let degraded = table
             .iter_assignments()
-            .filter(|(_, assignment)| assignment.get_health() != ShardHealth::Redundant);
+            .filter(|(_, assignment)| table.get_shard_health(assignment) != ShardHealth::Redundant);
         let degraded: Vec<_> = degraded.map(|(shard, _)| shard).collect();
         if !degraded.is_empty() {
             let shards = describe_shards(&state.core, &degraded, seed_addresses);

@@ -1,0 +1,82 @@
+//! Connections that fail or are late while their nodes keep running.
+
+use std::time::Duration;
+
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+
+use crate::support::*;
+
+/// Blocks the connection between two nodes, and returns whether one is evicted within `timeout`.
+fn block_connection(world: &mut World, nodes: [usize; 2], timeout: Duration) -> Outcome<bool> {
+    world.inject(world.build_block(&nodes, &nodes))?;
+    world.run_for_at_most(timeout, |world| nodes.iter().any(|node| !is_up(world, *node)))
+}
+
+#[test]
+fn blocked_connection_between_replicas_is_not_taken_for_congestion() {
+    let build_config = |seed| WorldConfig { node_counts: vec![3; 3], ..WorldConfig::new(seed, 3) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        assert!(block_connection(world, [subject.primary, subject.backup], seconds(5))?);
+        world.call_actor(subject.actor)?;
+        world.check_convergence()
+    });
+}
+
+/// A known issue: a node reports such a peer only after the congestion timeout.
+#[test]
+#[should_panic(expected = "the blocked connection still stalls its messages")]
+fn blocked_connection_between_other_nodes_is_not_taken_for_congestion() {
+    let build_config = |seed| WorldConfig { node_counts: vec![8; 3], ..WorldConfig::new(seed, 3) };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let sender = world.add_subject_apart_from_client();
+        let table = world.get_table();
+        let shards: Vec<_> =
+            table.iter_assignments().map(|(shard, _)| world.get_replicas(shard)).collect();
+        let is_unmonitored = |node: &usize| {
+            let pair = [Some(*node), Some(sender.primary)];
+            world.get_machine(*node) != world.get_machine(sender.primary)
+                && !table.controllers.contains(&world.get_node_id(*node))
+                && !shards.iter().any(|replicas| pair.iter().all(|it| replicas.contains(it)))
+        };
+        let peer = world.iter_surviving_nodes().find(is_unmonitored).unwrap();
+        let recipient = world.add_subject(|[primary, ..]| primary == peer);
+        world.send(0, &[sender.actor, recipient.actor]);
+        let is_evicted = block_connection(world, [sender.primary, peer], seconds(8))?;
+        assert!(is_evicted, "the blocked connection still stalls its messages");
+        world.wait_until_delivered()
+    });
+}
+
+/// A known issue: a link that carries any bytes counts as slow, and evicts no node.
+#[test]
+#[should_panic(expected = "the node with packet loss still delays its shards")]
+fn node_with_lasting_packet_loss_is_evicted() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        world.inject(Fault::PacketLoss(world.get_node_host(4)))?;
+        world.set_load(true);
+        let is_evicted = world.run_for_at_most(seconds(15), |world| !is_up(world, 4))?;
+        assert!(is_evicted, "the node with packet loss still delays its shards");
+        world.check_convergence()
+    });
+}
+
+#[test]
+fn leader_is_elected_with_round_trips_above_the_election_timeout() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 4);
+        (config.network.min_delay, config.network.max_delay) = (millis(350), millis(360));
+        config.timeouts.failure = seconds(5);
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let leader = world.find_leader().unwrap();
+        world.inject(Fault::Kill(leader))?;
+        assert!(world.run_for_at_most(seconds(15), |world| !is_up(world, leader))?);
+        Ok(())
+    });
+}
