@@ -18,16 +18,23 @@ impl Outbox {
         application: &Application,
         visit: &mut impl FnMut(DelayCause, Duration, Duration),
     ) {
-        let queued = self.iter_used_lanes();
-        let queued = queued.filter_map(|lane| Some((lane.queue.front()?, now - lane.acked_at)));
+        let get_age = |chunk| now - self.chunks.get_written_at(chunk);
+        let queued = self.iter_used_lanes().filter_map(|lane| {
+            let delivery = lane.queue.front()?;
+            let (age, idle_time) = (get_age(delivery.chunk), now - lane.acked_at);
+            // The time that early input has spent in a hold is no delay.
+            let was_early = age >= now - lane.released_chunk_time
+                && application.takes_step_input(delivery.tag.get_recipient().group);
+            Some((delivery, if was_early { age.min(idle_time) } else { age }, idle_time))
+        });
         // A client reads when it chooses to, and a held pair's votes are early. So may be a
         // voter's input, and its own mailbox shows it if that is late.
         let held = (self.holds.queues.iter())
             .filter(|((_, hold), _)| hold.sender.is_none() && hold.recipient.group != CLIENT_GROUP)
             .filter(|((_, hold), _)| !application.takes_step_input(hold.recipient.group))
-            .filter_map(|(_, queue)| Some((queue.first()?, Duration::ZERO)));
-        for (delivery, idle_time) in queued.chain(held) {
-            let age = now - self.chunks.get_written_at(delivery.chunk);
+            .filter_map(|(_, queue)| queue.first())
+            .map(|delivery| (delivery, get_age(delivery.chunk), Duration::ZERO));
+        for (delivery, age, idle_time) in queued.chain(held) {
             if age > park_delay + park_delay / 2 {
                 let cause = DelayCause::Outbox { recipient: delivery.tag.get_recipient() };
                 visit(cause, age, idle_time.min(age));

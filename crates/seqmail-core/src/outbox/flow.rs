@@ -168,8 +168,11 @@ impl Outbox {
 
     fn release_deliveries(&mut self, shard: ShardId, hold: Hold) {
         let Some(queue) = self.holds.remove_queue(shard, hold, &self.chunks) else { return };
+        let lane = &mut self.lanes[shard.to_index()];
         for delivery in queue {
-            self.lanes[shard.to_index()].push(delivery);
+            let written_at = self.chunks.get_written_at(delivery.chunk);
+            lane.released_chunk_time = lane.released_chunk_time.max(written_at);
+            lane.push(delivery);
         }
         self.is_admission_changed = true;
         self.schedule_lane(shard);

@@ -29,6 +29,8 @@ pub(super) struct Lane {
     /// The unacknowledged deliveries that are expanded. The first `sent_count` are in `sections`.
     pub queue: VecDeque<Delivery>,
     pub acked_at: Instant,
+    /// When the newest chunk was written that a hold has returned to `queue`.
+    pub released_chunk_time: Instant,
     sent_count: usize,
     sections: VecDeque<Section>,
     /// The sent deliveries by chunk, so that an ack does not read them.

@@ -304,9 +304,7 @@ fn paced_source_that_outruns_a_step_rate_is_not_late() {
     check_paced_source(29);
 }
 
-/// A known issue: a node learns a step rate only from its own step actors.
 #[test]
-#[should_panic(expected = "severity: Behind")]
 fn paced_source_on_a_node_without_its_recipient_is_not_late() {
     check_paced_source(1);
 }
