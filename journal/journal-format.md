@@ -104,7 +104,6 @@ no cost. It was not built, because a full copy-on-write file system would then e
 ## Limits
 
 - A 200 MiB entry delays the entries behind it for as long as it takes to write.
-- Files are never deleted, so a burst sets the disk usage, and recovery reads all of them into
-  memory, released ones included.
+- Recovery reads all files into memory, released ones included. `bug-journal-files-kept.md` has their bound.
 - Corruption of a last batch that the high-water mark does not cover looks like a torn write.
   `stale-disks.md` says what can tell them apart.

@@ -87,8 +87,14 @@ impl Disk {
         }
     }
 
+    /// Emptied files do not count.
     pub fn get_allocated_bytes(&self) -> usize {
-        self.image.segments.len() * self.segment_bytes
+        self.image
+            .segments
+            .iter()
+            .map(Vec::len)
+            .filter(|length| *length > BLOCK_BYTES || *length == self.segment_bytes)
+            .sum()
     }
 
     pub fn read_segments(&self) -> Vec<Bytes> {
@@ -111,6 +117,9 @@ impl Disk {
             sync_time = sync_time + rng.draw_duration(millis(1).min(delay), delay);
         }
         self.write_count += 1;
+        for index in &write.emptied_segments {
+            self.image.segments[*index as usize] = vec![0; BLOCK_BYTES];
+        }
         let (segment, offset) = (write.segment as usize, write.offset as usize);
         &self.pending.insert(PendingWrite { segment, offset, bytes, sync_time }).bytes
     }
@@ -194,10 +203,12 @@ impl Disk {
         self.was_changed |= is_corrupted;
     }
 
-    /// Creates the write's file, as zeros, if it is the next one.
+    /// Creates the write's file, as zeros, if it is the next one or has been emptied.
     fn get_target(&mut self, write: &PendingWrite) -> &mut [u8] {
         if write.segment == self.image.segments.len() {
             self.image.segments.push(vec![0; self.segment_bytes]);
+        } else if self.image.segments[write.segment].len() != self.segment_bytes {
+            self.image.segments[write.segment] = vec![0; self.segment_bytes];
         }
         &mut self.image.segments[write.segment][write.offset..][..write.bytes.len()]
     }

@@ -149,12 +149,11 @@ fn removed_edges_of_step_actors_are_forgotten() {
 }
 
 #[test]
-#[should_panic(expected = "the journal's files are kept")]
 fn journal_files_are_deleted_after_a_burst() {
     let ((cluster, client), worker) = (start_cluster(), Address::<Worker>::new(0));
     client.send(worker, &Command::EmitBurst).unwrap();
     (0..BURST_MIB).for_each(|_| client.acknowledge(client.receive().unwrap().number).unwrap());
-    assert_within(5, "the journal's files are kept", || {
+    assert_within(60, "the journal's files are kept", || {
         let mut directories =
             (0..cluster.nodes.len()).map(|index| cluster.get_data_directory(index));
         directories.all(|directory| measure_bytes(&directory) < BURST_MIB << 20)

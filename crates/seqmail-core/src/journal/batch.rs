@@ -18,15 +18,23 @@ const HEADER_CHECKSUM_OFFSET: usize = HEADER_BYTES - 4;
 
 /// One batch to write at `offset` of file `segment`, followed by `fdatasync`.
 pub struct JournalWrite {
-    /// If this equals the file count, first create the file atomically, with `segment_bytes` zeros.
+    /// If `offset` is 0 and the file is missing or does not have [`Self::get_segment_bytes`] bytes,
+    /// first create or replace it atomically, with that many zeros.
     pub segment: u32,
     /// A multiple of [`BLOCK_BYTES`]. The write ends inside the file.
     pub offset: u64,
+    /// Files that recovery does not need. Replace each atomically with one block of zeros, at any
+    /// time before the next write to it, or never.
+    pub emptied_segments: Vec<u32>,
     header: Header,
     body: Body,
 }
 
 impl JournalWrite {
+    pub fn get_segment_bytes(&self) -> usize {
+        self.header.segment_blocks as usize * BLOCK_BYTES
+    }
+
     /// Returns a multiple of [`BLOCK_BYTES`], at most [`MAX_WRITE_BYTES`].
     pub fn get_length(&self) -> usize {
         self.header.get_batch_bytes()
@@ -57,7 +65,13 @@ impl JournalWrite {
     }
 
     pub(super) fn new(header: Header, body: Body) -> Self {
-        Self { segment: header.segment, offset: header.get_offset(), header, body }
+        Self {
+            segment: header.segment,
+            offset: header.get_offset(),
+            emptied_segments: Vec::new(),
+            header,
+            body,
+        }
     }
 
     /// Returns the length of the result in `buffer`, and the sectors to insert into it.

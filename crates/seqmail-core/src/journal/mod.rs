@@ -60,6 +60,7 @@ pub struct Journal {
     /// What the outstanding write has taken from `queue`.
     outstanding_bytes: Option<u64>,
     max_write_bytes: usize,
+    max_file_bytes: u64,
     has_torn_tail: bool,
 }
 
@@ -97,6 +98,7 @@ impl Journal {
             durable_end: scan.next_lsn,
             outstanding_bytes: None,
             max_write_bytes: MAX_WRITE_BYTES,
+            max_file_bytes: u64::MAX,
             has_torn_tail: scan.has_torn_tail,
         };
         scan.chain.iter().for_each(|header| journal.record_batch(header));
@@ -177,6 +179,11 @@ impl Journal {
         self.max_write_bytes = byte_count.clamp(1, MAX_WRITE_BYTES).next_multiple_of(BLOCK_BYTES);
     }
 
+    /// Later writes empty released files while all files together exceed `byte_count`.
+    pub fn set_max_file_bytes(&mut self, byte_count: u64) {
+        self.max_file_bytes = byte_count;
+    }
+
     /// Returns whether the queued entries fill the next write.
     pub fn is_write_full(&self) -> bool {
         self.queue.get_bytes() >= self.max_write_bytes as u64
@@ -214,8 +221,13 @@ impl Journal {
         };
         segment.record_batch(&header);
         self.record_batch(&header);
+        // Only the mark before `advance_release` is durable.
+        let emptied_segments = (self.allocator)
+            .empty_segments(self.release.batch_number, self.max_file_bytes / BLOCK_BYTES as u64);
         self.advance_release();
-        Some(JournalWrite::new(Header { release: self.release, ..header }, body))
+        let mut write = JournalWrite::new(Header { release: self.release, ..header }, body);
+        write.emptied_segments = emptied_segments;
+        Some(write)
     }
 
     /// Reports that the outstanding write is durable.

@@ -173,6 +173,13 @@ impl Storage {
         self.prepared_checkpoints.remove(&shard);
     }
 
+    /// Returns more than a steady load needs: a journal grows while its checkpoints are written, and
+    /// its ends occupy whole files.
+    pub(super) fn get_max_file_bytes(&self) -> u64 {
+        let target_bytes = self.target_bytes.max(self.get_min_interval_bytes()) as u64;
+        target_bytes.saturating_add(self.segment_bytes as u64).saturating_mul(2)
+    }
+
     /// Returns the least distance in the journal between an owner's checkpoints, so that all
     /// checkpoints together are at most a third of its bytes.
     fn get_min_interval_bytes(&self) -> usize {

@@ -112,6 +112,7 @@ pub(crate) struct Storage {
     polled_priority: Option<(Priority, Instant)>,
     next_estimate_at: Instant,
     target_bytes: usize,
+    segment_bytes: usize,
     part_bytes: usize,
 }
 
@@ -134,6 +135,7 @@ impl Storage {
             polled_priority: None,
             next_estimate_at: Instant::default(),
             target_bytes: limits.journal_target_bytes,
+            segment_bytes: limits.journal_segment_bytes,
             part_bytes: limits.part_bytes,
         }
     }
@@ -278,6 +280,7 @@ impl Storage {
             return None;
         }
         self.continue_checkpoint();
+        self.journal.set_max_file_bytes(self.get_max_file_bytes());
         let write = self.journal.poll_write()?;
         self.write_started_at = Some(now);
         self.write_bytes = write.get_length();

@@ -69,6 +69,11 @@ pub(crate) fn write_atomically(
     sync_path(path.parent().expect("a file path has a parent"))
 }
 
+/// Creates or replaces `path`, as [`write_atomically`] does, with `length` allocated zeros.
+pub(crate) fn write_zeros(path: &Path, length: usize) -> io::Result<()> {
+    write_atomically(path, |file| allocate_file(file, length as u64))
+}
+
 /// Extends the empty `file` to `length` zeros, so that later writes need no more space.
 pub(super) fn allocate_file(file: &mut File, length: u64) -> io::Result<()> {
     match rustix::io::retry_on_intr(|| fallocate(&*file, FallocateFlags::empty(), 0, length)) {

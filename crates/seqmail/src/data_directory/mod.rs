@@ -23,8 +23,10 @@ use seqmail_core::journal::{
 use self::application::ApplicationRecord;
 pub(crate) use self::code::CodeEntry;
 pub use self::file_system::{check_file_system, find_shared_file_system};
-pub(crate) use self::files::{PathContext, create_directory, sync_path, write_atomically};
-use self::files::{TEMPORARY_EXTENSION, allocate_file, read_uncached};
+pub(crate) use self::files::{
+    PathContext, create_directory, sync_path, write_atomically, write_zeros,
+};
+use self::files::{TEMPORARY_EXTENSION, read_uncached};
 use self::identity::{IDENTITY_FILE, Identity};
 use self::lock::DirectoryLock;
 use crate::{App, Placement};
@@ -192,7 +194,7 @@ impl DataDirectory {
                 if index == 0 {
                     create_directory(&self.get_journal_path())?;
                 }
-                write_atomically(&path, |file| allocate_file(file, segment_bytes as u64))?;
+                write_zeros(&path, segment_bytes)?;
             }
             self.replace_identity(Identity { segment_count: index + 1, ..self.identity.clone() })?;
         }
@@ -209,7 +211,7 @@ impl DataDirectory {
         self.path.join(format!("journal-{}", self.identity.node_id))
     }
 
-    fn get_segment_path(&self, index: u32) -> PathBuf {
+    pub fn get_segment_path(&self, index: u32) -> PathBuf {
         self.get_journal_path().join(format!("segment-{index:06}"))
     }
 

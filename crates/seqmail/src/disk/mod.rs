@@ -1,5 +1,6 @@
 //! The disk thread, which encodes, writes and fsyncs the journal's batches.
 
+mod file_emptier;
 mod high_water_mark;
 mod segment_files;
 #[cfg(test)]
@@ -123,7 +124,7 @@ impl SegmentWriter {
         let segment = match &mut self.segment {
             Some(segment) if segment.index == write.segment => segment,
             slot => {
-                let path = self.files.prepare_segment(write.segment)?;
+                let path = self.files.prepare_segment(write)?;
                 let file = open_direct(&path).with_path("open", &path)?;
                 slot.insert(OpenSegment { index: write.segment, path, file })
             }
@@ -147,7 +148,7 @@ impl SegmentWriter {
             slot => slot.insert(HighWaterMark::open(&segment.path)?),
         };
         mark.record_write(write)?;
-        self.files.handle_write(write);
+        self.files.handle_write(write)?;
         self.bytes_written.fetch_add(batch.len() as u64, Ordering::Relaxed);
         Ok(())
     }

@@ -7,7 +7,8 @@ use std::thread::{self, JoinHandle};
 
 use seqmail_core::journal::JournalWrite;
 
-use crate::data_directory::DataDirectory;
+use super::file_emptier::FileEmptier;
+use crate::data_directory::{DataDirectory, PathContext, write_zeros};
 
 /// Dropping it waits for a creation in progress, then unlocks the data directory.
 pub(super) struct SegmentFiles {
@@ -16,28 +17,37 @@ pub(super) struct SegmentFiles {
     /// The highest segment that has been prepared since the start, or is being prepared.
     last_index: u32,
     creation: Option<JoinHandle<io::Result<PathBuf>>>,
+    emptier: FileEmptier,
 }
 
 impl SegmentFiles {
     pub fn new(directory: DataDirectory, segment_bytes: usize) -> Self {
         let directory = Arc::new(Mutex::new(directory));
-        Self { directory, segment_bytes, last_index: 0, creation: None }
+        let emptier = FileEmptier::new(directory.clone());
+        Self { directory, segment_bytes, last_index: 0, creation: None, emptier }
     }
 
-    /// Returns the path of segment `index`, ready for writes.
-    pub fn prepare_segment(&mut self, index: u32) -> io::Result<PathBuf> {
+    /// Returns the path of the segment of `write`, ready for it.
+    pub fn prepare_segment(&mut self, write: &JournalWrite) -> io::Result<PathBuf> {
         match self.creation.take().map(JoinHandle::join) {
             Some(Err(_)) => return Err(build_panic_error()),
             // The journal may never need that file. After any other error a retry proves nothing.
             Some(Ok(Err(error))) if !is_out_of_space(&error) => return Err(error),
             _ => {}
         }
-        self.last_index = self.last_index.max(index);
-        prepare_file(&self.directory, index, self.segment_bytes)
+        self.last_index = self.last_index.max(write.segment);
+        self.emptier.cancel_segment(write.segment)?;
+        let path = prepare_file(&self.directory, write.segment, self.segment_bytes)?;
+        let length = path.metadata().with_path("access", &path)?.len();
+        if write.offset == 0 && length != write.get_segment_bytes() as u64 {
+            write_zeros(&path, write.get_segment_bytes())?;
+        }
+        Ok(path)
     }
 
-    /// Starts to prepare the next segment once a quarter of the last one is used.
-    pub fn handle_write(&mut self, write: &JournalWrite) {
+    /// Starts to prepare the next segment once a quarter of the last one is used, and to empty
+    /// the segments that `write` names.
+    pub fn handle_write(&mut self, write: &JournalWrite) -> io::Result<()> {
         if write.segment == self.last_index && write.offset >= self.segment_bytes as u64 / 4 {
             self.last_index += 1;
             let (directory, index, segment_bytes) =
@@ -47,6 +57,7 @@ impl SegmentFiles {
             self.creation =
                 builder.spawn(move || prepare_file(&directory, index, segment_bytes)).ok();
         }
+        self.emptier.add_segments(&write.emptied_segments)
     }
 }
 
@@ -66,10 +77,10 @@ fn prepare_file(
     directory.lock().map_err(|_| build_panic_error())?.prepare_segment(index, segment_bytes)
 }
 
-fn is_out_of_space(error: &io::Error) -> bool {
+pub(super) fn is_out_of_space(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-fn build_panic_error() -> io::Error {
+pub(super) fn build_panic_error() -> io::Error {
     io::Error::other("the creation of a journal segment panicked")
 }

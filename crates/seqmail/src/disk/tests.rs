@@ -30,6 +30,42 @@ fn entries_survive_restarts_recycling_and_a_new_segment_size() {
 }
 
 #[test]
+fn emptied_files_are_reused_across_restarts_and_a_missing_one_is_damage() {
+    let root = tempdir().unwrap();
+    let mut expected = Vec::new();
+    for segment_blocks in [4, 8, 2, 4] {
+        let (mut fixture, entries) = Fixture::open(root.path(), segment_blocks * BLOCK_BYTES);
+        assert!(entries == expected);
+        fixture.journal.set_max_file_bytes(0);
+        // A long entry needs files while those of the previous one are being emptied.
+        for (index, length) in (0..).zip([200_000, 1, 1].repeat(4)) {
+            let entry = Bytes::from(vec![index; length]);
+            expected = vec![(fixture.journal.append([entry.clone()]), entry)];
+            fixture.journal.release_before(expected[0].0);
+            fixture.sync_journal().unwrap();
+        }
+    }
+    let (mut fixture, _) = Fixture::open(root.path(), 4 * BLOCK_BYTES);
+    fixture.journal.set_max_file_bytes(0);
+    fixture.journal.append([Bytes::from("entry")]);
+    fixture.sync_journal().unwrap();
+    let list_paths = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let journal_path = list_paths(root.path()).find(|path| path.is_dir()).unwrap();
+    let get_length = |path: &PathBuf| path.metadata().map_or(0, |it| it.len() as usize);
+    crate::testing::wait_until("only the files of the last two entries are not emptied", || {
+        let paths = list_paths(&journal_path).filter(|path| get_length(path) > BLOCK_BYTES);
+        (paths.count() <= 2).then_some(())
+    });
+    drop(fixture);
+    assert_eq!(verify_journal(root.path()).unwrap().entry_count, 2);
+
+    let emptied_paths = list_paths(&journal_path).filter(|path| get_length(path) == BLOCK_BYTES);
+    fs::remove_file(emptied_paths.max().unwrap()).unwrap();
+    let message = verify_journal(root.path()).unwrap_err().to_string();
+    assert!(message.contains("missing"), "{message}");
+}
+
+#[test]
 fn the_largest_write_is_stored_and_counted() {
     let root = tempdir().unwrap();
     let (mut fixture, _) = Fixture::open(root.path(), MAX_WRITE_BYTES);

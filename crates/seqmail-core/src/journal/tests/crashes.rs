@@ -78,6 +78,8 @@ enum Operation {
     Release {
         kept_count: u64,
     },
+    /// Makes writes empty every released file, until the next crash.
+    EmptyFiles,
     StartWrite,
     CompleteWrite,
     /// Sector `i` of the write is lost if bit `i % 64` is set. The restart changes the segment size.
@@ -100,6 +102,7 @@ fn generate_operation() -> impl Strategy<Value = Operation> {
         4 => (0..2_u8, length, 1..9000_usize)
             .prop_map(|(seed, length, part_bytes)| Operation::Append { seed, length, part_bytes }),
         2 => (0..6_u64).prop_map(|kept_count| Operation::Release { kept_count }),
+        1 => Just(Operation::EmptyFiles),
         2 => Just(Operation::StartWrite),
         5 => Just(Operation::CompleteWrite),
         2 => (lost_sectors, 1..7_usize).prop_map(|(lost_sectors, segment_blocks)| {
@@ -149,6 +152,7 @@ impl Model {
                 let write_count = self.write_count;
                 self.releases.push(Release { lsn, required_end: entry_count, write_count });
             }
+            Operation::EmptyFiles => self.journal.set_max_file_bytes(0),
             Operation::StartWrite => self.start_write(),
             Operation::CompleteWrite => {
                 self.start_write();

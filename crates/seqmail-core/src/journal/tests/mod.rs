@@ -43,10 +43,20 @@ impl MemoryDisk {
         self.recover().map(|(_, entries)| entries)
     }
 
-    /// Stores the sectors of `write` for whose index `is_stored` holds.
+    /// Stores the sectors of `write` for whose index `is_stored` holds. Index `32 + i` also decides
+    /// whether file `i` is emptied.
     fn store_sectors(&mut self, write: &JournalWrite, is_stored: impl Fn(usize) -> bool) {
         if write.segment as usize == self.files.len() {
             self.files.push(vec![0; self.segment_bytes]);
+        }
+        if write.offset == 0
+            && self.files[write.segment as usize].len() != write.get_segment_bytes()
+        {
+            self.files[write.segment as usize] = vec![0; write.get_segment_bytes()];
+        }
+        for index in write.emptied_segments.iter().filter(|index| is_stored(32 + **index as usize))
+        {
+            self.files[*index as usize] = vec![0; BLOCK_BYTES];
         }
         let mut buffer = vec![0xee; write.get_length()];
         write.encode_into(&mut buffer);
