@@ -127,6 +127,9 @@ impl Node {
             self.schedule.handle_arrivals_released(self.now);
             self.shards.update_hosts(ShardHost::release_arrivals);
         }
+        for (host, _) in self.shards.iter_present_mut().filter_map(LocalShard::get_host) {
+            host.resume_arrivals();
+        }
     }
 
     fn wake_timers(&mut self) {

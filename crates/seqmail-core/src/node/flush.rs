@@ -100,13 +100,14 @@ impl Node {
         self.links.max_deferred_bytes =
             if self.schedule.is_batching() { self.config.limits.part_bytes } else { 0 };
         self.is_report_due = true;
+        let mut pass_cost = 0;
         for local in self.shards.iter_mut() {
             let is_committing = local.is_committing;
             let Some((host, log)) = local.get_host() else { continue };
             host.decay_traffic();
             if is_committing && let Some(admission) = &self.admission {
                 // If no thread is free for turns, messages must still reach parking.
-                host.deliver_arrivals(log);
+                host.deliver_arrivals(&mut pass_cost, log);
                 host.reclaim_idle_pairs(now, &self.config, admission, log);
                 host.wake_overdue_actors(now, &self.config);
                 host.park_stalled_mailboxes(now, &self.config, log);

@@ -20,6 +20,8 @@ use crate::prefetch::prefetch_line;
 
 /// How many deliveries ahead of the encoder a lane's queue is loaded.
 const QUEUE_PREFETCH_DISTANCE: usize = 48;
+/// A receiver takes a whole section in one pass, and each delivery may create an actor.
+pub(super) const MAX_SECTION_DELIVERY_COUNT: usize = 1 << 14;
 
 #[derive(Default)]
 pub(super) struct DataMessageWriter {
@@ -142,7 +144,9 @@ impl DataMessageWriter {
 impl SectionWriter<'_> {
     #[inline(always)]
     pub fn is_full(&self) -> bool {
-        self.cost >= self.max_cost || self.message.get_length() >= self.max_length
+        self.cost >= self.max_cost
+            || self.message.get_length() >= self.max_length
+            || self.delivery_count >= MAX_SECTION_DELIVERY_COUNT
     }
 
     /// Adds the first of `deliveries` and, while the section has room, those after it from the
@@ -176,7 +180,6 @@ impl SectionWriter<'_> {
                 break;
             }
         }
-        self.delivery_count += count;
         count
     }
 
@@ -184,6 +187,7 @@ impl SectionWriter<'_> {
     fn write_delivery(&mut self, delivery: &Delivery, message_index: u32) {
         write_delivery(&mut self.message.sections, &mut self.tags, delivery.tag, message_index);
         self.cost += delivery.get_cost();
+        self.delivery_count += 1;
     }
 
     /// Returns the number of deliveries and their cost.

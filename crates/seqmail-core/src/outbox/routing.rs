@@ -11,6 +11,7 @@ use bytes::Bytes;
 
 use super::Outbox;
 use super::chunks::{ChunkKey, ChunkSet};
+use super::data_message::MAX_SECTION_DELIVERY_COUNT;
 use super::lane::Lane;
 use super::route::PeerIndex;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
@@ -157,7 +158,8 @@ impl Outbox {
         let min_window_bytes = self.limits.get_min_window_bytes();
         let has_room = segments.iter().all(|segment| {
             let cost = get_cost(segment.message_count, segment.delivery_count);
-            self.lanes[segment.shard.to_index()].has_room_for_segment(cost, min_window_bytes)
+            segment.delivery_count as usize <= MAX_SECTION_DELIVERY_COUNT
+                && self.lanes[segment.shard.to_index()].has_room_for_segment(cost, min_window_bytes)
         });
         if !has_room {
             return false;

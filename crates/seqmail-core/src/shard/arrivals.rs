@@ -20,12 +20,19 @@ use crate::image::ShardLog;
 use crate::prefetch::{prefetch, prefetch_all};
 use crate::time::Instant;
 
+/// A pass takes no further section after this many deliveries, since the node sends no heartbeat meanwhile.
+const MAX_PASS_COST: usize = 1 << 17;
+/// Creating an actor takes about as long as this many deliveries.
+const NEW_ACTOR_COST: usize = 16;
+
 /// Sections whose deliveries are not in a mailbox yet.
 #[derive(Default)]
 pub(super) struct Arrivals {
     sections: Vec<ArrivedSection>,
     /// The node has stopped waiting for more.
     pub is_released: bool,
+    /// A pass has left released sections for after the next flush.
+    is_interrupted: bool,
     batch: DeliveryBatch,
     routes: InstalledRoutes,
 }
@@ -97,25 +104,32 @@ impl ShardHost {
         }
     }
 
-    /// Moves the arrivals into mailboxes, if the node has released them.
+    /// Call in each flush.
+    pub fn resume_arrivals(&mut self) {
+        self.arrivals.is_released |= mem::take(&mut self.arrivals.is_interrupted);
+    }
+
+    /// Moves arrivals into mailboxes, if the node has released them. The shards of one pass share
+    /// `pass_cost`, which starts at 0.
     #[inline]
-    pub fn deliver_arrivals(&mut self, log: &mut ShardLog) {
-        if self.arrivals.is_released {
-            self.deliver_sections(log);
+    pub fn deliver_arrivals(&mut self, pass_cost: &mut usize, log: &mut ShardLog) {
+        if self.arrivals.is_released && *pass_cost < MAX_PASS_COST {
+            self.deliver_sections(pass_cost, log);
         }
     }
 
     #[inline(never)]
-    fn deliver_sections(&mut self, log: &mut ShardLog) {
+    fn deliver_sections(&mut self, pass_cost: &mut usize, log: &mut ShardLog) {
         let queued_count = self.scheduler.get_ready_count();
         let mut arrivals = mem::take(&mut self.arrivals);
         let Arrivals { sections, batch, routes, .. } = &mut arrivals;
-        for index in 0..sections.len() {
+        let mut index = 0;
+        while index < sections.len() && *pass_cost < MAX_PASS_COST {
             if let Some(ArrivedSection { layout, body, .. }) = sections.get(index + 2) {
                 prefetch(layout.get_runs(body));
                 prefetch(layout.get_offsets(body).as_slice());
             }
-            let lane = sections[index].lane;
+            let (lane, actor_count) = (sections[index].lane, self.cells.len());
             // A lane that has closed sends its sections again, and may have lost an earlier one.
             if self.inbox.is_awaiting_ack(lane) {
                 match self.stage_section(&sections[index], index as u32, batch, routes, log) {
@@ -124,18 +138,22 @@ impl ShardHost {
                     Err(SectionError::Malformed(error)) => self.reject_lane(lane.peer, error),
                 }
             }
-            if batch.is_full() || index + 1 == sections.len() {
+            *pass_cost += sections[index].delivery_count as usize
+                + NEW_ACTOR_COST * (self.cells.len() - actor_count);
+            index += 1;
+            if batch.is_full() || index == sections.len() || *pass_cost >= MAX_PASS_COST {
                 self.deliver_batch(batch.sort(self.cells.len()), sections, log);
                 batch.clear();
             }
         }
-        for section in sections.drain(..) {
+        for section in sections.drain(..index) {
             let stored = &mut self.inbox.sections[section.key as usize];
             stored.bytes = section.body;
             stored.reference_count += section.added_count;
             self.inbox.release_section(section.key);
         }
-        self.arrivals = Arrivals { is_released: false, ..arrivals };
+        let is_interrupted = !sections.is_empty();
+        self.arrivals = Arrivals { is_released: false, is_interrupted, ..arrivals };
         self.renumber_parked_messages(log);
         self.retire_sections(log);
         self.scheduler.sort_ready_actors(queued_count);

@@ -85,7 +85,7 @@ impl ShardHost {
         log: &mut ShardLog,
         batch: &mut TurnBatch,
     ) -> bool {
-        self.deliver_arrivals(log);
+        self.deliver_arrivals(&mut 0, log);
         let Some(mut slot) = self.pop_ready_actor(log) else { return false };
         let first = &self.cells[slot as usize];
         let mut budget = (admission.get_max_batch_length(first.schedule.id.group))

@@ -103,10 +103,9 @@ fn silent_node_is_evicted_while_the_others_stall_repeatedly() {
     });
 }
 
-/// A known issue: a node sends no heartbeat during a pass, so a long one gets it evicted. The test
+/// A node sends no heartbeat during a pass, so a long one gets it evicted. The test
 /// counts the work of a pass, since a pass takes no simulated time for it.
 #[test]
-#[should_panic(expected = "actors in one pass")]
 fn burst_of_new_actors_is_created_in_bounded_passes() {
     const ACTOR_COUNT: u64 = 50_000;
     let build_config =
