@@ -30,6 +30,8 @@ use crate::turn::{Admission, TurnContext};
 
 /// The longest mailbox that is searched for a single close.
 const MAX_SEARCHED_LENGTH: usize = 64;
+/// Bounds a tick, during which the node sends no heartbeat.
+const MAX_TICK_CLOSE_COUNT: usize = 1 << 15;
 
 pub(super) struct Reclamation {
     /// The table version in which this primary started.
@@ -44,8 +46,8 @@ pub(super) struct Reclamation {
     deferred: BTreeMap<(Slot, ActorId), (PairClose, ChunkId)>,
     /// By recipient and sender, how far the current deliveries have moved the pairs that restarted.
     shifts: BTreeMap<Slot, FxHashMap<ActorId, u64>>,
-    /// The indexes of idle outbound pairs of actors with a running turn. That turn marks its votes by
-    /// what the actor had forgotten at its start, so they are closed after it.
+    /// The descending indexes of idle outbound pairs that wait for a later tick, or for the end of a
+    /// running turn, which marks its votes by what the actor had forgotten at its start.
     postponed: BTreeMap<Slot, Vec<usize>>,
 }
 
@@ -136,12 +138,7 @@ impl ShardHost {
             };
             let idle: Vec<_> = (0..pair_count).rev().filter(is_closable).collect();
             self.reclamation.postponed.remove(&(slot as Slot));
-            let is_running = self.cells[slot].schedule.state == TurnState::Running;
-            if is_running && actor.get_edge_history().is_some() {
-                self.reclamation.postponed.insert(slot as Slot, idle);
-            } else {
-                self.close_recipients(slot as Slot, &idle, log);
-            }
+            self.reclamation.postponed.extend((!idle.is_empty()).then_some((slot as Slot, idle)));
             if self.cells[slot].step.is_some() {
                 self.remove_former_voters(slot as Slot, log);
             }
@@ -149,6 +146,14 @@ impl ShardHost {
             if self.cells[slot].schedule.is_waiting_for_room {
                 self.cells[slot].failures.iter_mut().for_each(|it| it.expire_blockers());
                 self.room_waiters.request_check();
+            }
+        }
+        let mut max_count = MAX_TICK_CLOSE_COUNT;
+        for slot in self.reclamation.postponed.keys().copied().collect::<Vec<_>>() {
+            if self.cells[slot as usize].schedule.state != TurnState::Running
+                || log.image.actors[slot as usize].get_edge_history().is_none()
+            {
+                max_count -= self.close_postponed_pairs(slot, max_count, log);
             }
         }
         self.reclamation.next_slot = self.reclamation.next_slot.max(end_slot);
@@ -165,10 +170,22 @@ impl ShardHost {
         self.application.groups.contains_key(&recipient.group)
     }
 
-    fn close_recipients(&self, slot: Slot, indexes: &[usize], log: &mut ShardLog) {
-        if !indexes.is_empty() {
-            log.remove_recipients(slot, indexes, &encode_value(&self.reclamation.start_version));
+    /// Closes those of the actor's first `max_count` postponed pairs that are still idle. Returns how
+    /// many it has looked at.
+    #[inline]
+    fn close_postponed_pairs(&mut self, slot: Slot, max_count: usize, log: &mut ShardLog) -> usize {
+        let Some(indexes) = self.reclamation.postponed.get_mut(&slot) else { return 0 };
+        let (count, outbound) =
+            (indexes.len().min(max_count), &log.image.actors[slot as usize].outbound);
+        let idle: Vec<_> =
+            indexes.drain(..count).filter(|index| outbound.is_dormant(*index)).collect();
+        if indexes.is_empty() {
+            self.reclamation.postponed.remove(&slot);
         }
+        if !idle.is_empty() {
+            log.remove_recipients(slot, &idle, &encode_value(&self.reclamation.start_version));
+        }
+        count
     }
 
     /// Call after the turn's sends and step numbers are recorded.
@@ -184,10 +201,7 @@ impl ShardHost {
         if end_step > edges.map_or(0, |edges| edges.early_vote_end) {
             log.record_edge_change(slot, EdgeChange::SetEarlyVoteEnd(end_step));
         }
-        if let Some(mut indexes) = self.reclamation.postponed.remove(&slot) {
-            indexes.retain(|index| log.image.actors[slot as usize].outbound.is_dormant(*index));
-            self.close_recipients(slot, &indexes, log);
-        }
+        self.close_postponed_pairs(slot, MAX_TICK_CLOSE_COUNT, log);
     }
 
     /// Records that the pair's first message follows number `base_count`, if it carries votes.
@@ -342,10 +356,17 @@ impl ShardHost {
     fn start_sweep(&mut self, now: Instant, log: &mut ShardLog) {
         (self.reclamation.sweep_started_at, self.reclamation.next_slot) = (now, 0);
         self.arrivals.remove_unused_routes();
+        let mut next_index = 0;
         log.visit_outbox(|actors, sender, recipient| {
             let Some(&slot) = self.slots.get(&sender) else { return };
             let outbound = &mut actors[slot as usize].outbound;
-            if let Some(index) = outbound.find_index(recipient) {
+            // A multicast's recipients are usually consecutive pairs, and a search of a large table is slow.
+            let is_next =
+                next_index < outbound.get_length() && outbound.get_peer(next_index) == recipient;
+            if let Some(index) =
+                is_next.then_some(next_index).or_else(|| outbound.find_index(recipient))
+            {
+                next_index = index + 1;
                 outbound.replace_idle_flag(index, false);
             }
         });

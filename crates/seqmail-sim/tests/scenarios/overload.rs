@@ -131,3 +131,44 @@ fn burst_of_new_actors_is_created_in_bounded_passes() {
         })
     });
 }
+
+const PAIR_COUNT: u64 = 80_000;
+
+/// Has one actor send to `PAIR_COUNT` new ones on other shards. Returns the most pairs that one pass
+/// has added to its shard, and the most that one has removed.
+fn measure_pair_changes() -> (u64, u64) {
+    let mut config = WorldConfig { limits: Limits::default(), ..build_five_machines(1) };
+    config.timeouts.idle_pair = millis(200);
+    let mut world = World::new(config);
+    world.create_cluster().unwrap();
+    let sender = world.add_subject(|_| true);
+    let recipients = (1_000_000..)
+        .map(|key| ActorId { key, ..sender.actor })
+        .filter(|actor| world.get_primary(*actor) != sender.primary);
+    let reaction = Reaction::Multicast(vec![recipients.take(PAIR_COUNT as usize).collect()]);
+    world.send_reaction(0, sender.actor, reaction);
+    let (mut count, mut added_count, mut removed_count) = (0, 0, 0);
+    let result = world.run_until("the pairs are reclaimed", |world| {
+        let previous_count =
+            std::mem::replace(&mut count, world.get_subject_status(sender).pair_count);
+        added_count = added_count.max(count.saturating_sub(previous_count));
+        removed_count = removed_count.max(previous_count.saturating_sub(count));
+        removed_count > 0 && count < 100
+    });
+    result.unwrap();
+    (added_count, removed_count)
+}
+
+#[test]
+fn idle_pairs_of_one_actor_are_closed_in_bounded_passes() {
+    let (_, removed_count) = measure_pair_changes();
+    assert!(removed_count <= PAIR_COUNT / 2, "removed {removed_count} pairs in one pass");
+}
+
+/// A known issue: a turn's sends are recorded in one call.
+#[test]
+#[should_panic(expected = "pairs in one pass")]
+fn pairs_of_one_turn_are_added_in_bounded_passes() {
+    let (added_count, _) = measure_pair_changes();
+    assert!(added_count <= PAIR_COUNT / 2, "added {added_count} pairs in one pass");
+}

@@ -5,6 +5,7 @@
 
 mod plan;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 use std::time::Duration;
@@ -31,6 +32,8 @@ use crate::time::Instant;
 const SHORT_PARK_DELAY: Duration = Duration::from_millis(20);
 /// Bounds the cost of looking at every actor between ticks.
 const MIN_DELAY_PER_ACTOR: Duration = Duration::from_micros(1);
+/// Bounds a pass, during which the node sends no heartbeat. The oldest messages are parked first.
+const MAX_PASS_MAILBOX_COUNT: usize = 2048;
 
 impl ShardHost {
     /// Parks the mailboxes that have held a message for too long.
@@ -103,10 +106,15 @@ impl ShardHost {
             let delay = if is_urgent { urgent_delay } else { long_delay };
             // `park_client_mailboxes` also streams what it parks, which this would not.
             if age >= delay && cell.schedule.id.group != CLIENT_GROUP {
-                overdue.push((slot, urgent_delay));
+                overdue.push((Reverse(age), slot, urgent_delay));
             }
         }
-        self.park_or_return(now, overdue, config, log);
+        if overdue.len() > MAX_PASS_MAILBOX_COUNT {
+            overdue.select_nth_unstable(MAX_PASS_MAILBOX_COUNT);
+            overdue.truncate(MAX_PASS_MAILBOX_COUNT);
+        }
+        let slots = overdue.into_iter().map(|(_, slot, min_age)| (slot, min_age));
+        self.park_or_return(now, slots, config, log);
     }
 
     /// A client's messages are always parked first, which gives them a durable order.
