@@ -53,7 +53,8 @@ pub fn import_and_snapshot(records: &[Record]) -> Vec<Record> {
         .expect("a record applies");
     assert_eq!(backup.image.count_items(), records.iter().map(Record::get_item_count).sum());
     let (mut snapshot, mut copies) =
-        (ShardSnapshot::new(&mut backup, SnapshotContent::Everything), Vec::new());
+        (ShardSnapshot::start(&mut backup, SnapshotContent::Everything), Vec::new());
+    snapshot.copy_actors(usize::MAX, &mut backup);
     while !snapshot.is_empty() {
         copies.extend(
             decode_records(&snapshot.take_part()).map(|copy| copy.expect("a snapshot is valid")),

@@ -174,3 +174,20 @@ fn large_vote_is_not_parked_once_for_each_recipient() {
         (client.read_many(&steppers).unwrap() == expected).then_some(())
     });
 }
+
+/// Each of the 24 shards has more actors than one pass parks or copies.
+#[test]
+fn audits_balance_while_the_votes_of_many_new_actors_are_parked() {
+    const COUNT: u64 = 220_000;
+    let (_cluster, client) = start_cluster();
+    client.send(Address::<Source>::new(0), &Command::Vote { count: COUNT, length: 1 }).unwrap();
+    let report = wait_until("every vote is parked", || {
+        let statuses =
+            client.get_status().unwrap().nodes.into_iter().filter_map(|node| node.status);
+        let is_parked = statuses.flat_map(|status| status.shards).all(|it| it.outbox_bytes == 0);
+        let report = client.audit().unwrap();
+        assert_eq!(report.mismatches, []);
+        (is_parked && report.actor_count > COUNT).then_some(report)
+    });
+    assert_eq!(report.queued_count, COUNT);
+}

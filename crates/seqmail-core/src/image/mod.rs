@@ -3,6 +3,7 @@
 //! A commit record, a standby's delta, a full copy and a checkpoint are all an [`Update`]: a list
 //! of operations that applies atomically. Replicas never run handlers.
 
+mod actor_copy;
 mod clock_offsets;
 mod edges;
 mod operation;
@@ -30,6 +31,7 @@ pub(crate) use timers::TimerSet;
 pub(crate) use transfer::StagedCopy;
 pub(crate) use update::{FragmentAssembler, Update};
 
+use self::actor_copy::ActorCopy;
 use self::clock_offsets::ClockOffsets;
 use crate::format::DecodeError;
 use crate::format::chunk::ChunkView;
@@ -50,6 +52,7 @@ pub(crate) struct ShardImage {
     chunks: BTreeMap<ChunkId, Chunk>,
     outbox_bytes: usize,
     inbox_bytes: usize,
+    actor_copies: Vec<ActorCopy>,
 }
 
 #[derive(Default)]

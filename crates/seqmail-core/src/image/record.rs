@@ -448,6 +448,9 @@ impl ShardImage {
 
     #[inline]
     fn modify_actor(&mut self, slot: Slot) -> &mut ActorImage {
+        if !self.actor_copies.is_empty() {
+            self.copy_actor_early(slot);
+        }
         let modified_index = self.get_open_index();
         let actor = &mut self.actors[slot as usize];
         actor.modified_index = modified_index;

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 
+use super::actor_copy::CopyHandle;
 use super::{ActorImage, EdgeChange, SavedState, ShardImage, ShardLog};
 use crate::checkpoint::{ActorRecord, Delivery, DeliveryKind, PART_BYTES, Record};
 use crate::format::chunk::{ChunkView, ChunkWriter};
@@ -17,23 +18,39 @@ use crate::turn::MAX_VOTE_HEADER_BYTES;
 pub(crate) struct ShardSnapshot {
     content: SnapshotContent,
     records: VecDeque<Record>,
+    /// Present until every actor has been added to `records`.
+    copy: Option<CopyHandle>,
     /// Each with whether it is an outbox chunk. They are decoded once `records` is empty.
     chunks: VecDeque<(bool, Bytes)>,
 }
 
 impl ShardSnapshot {
-    /// `log` must have no open record.
-    pub fn new(log: &mut ShardLog, content: SnapshotContent) -> Self {
-        let image = &mut log.image;
-        let records =
-            image.actors.iter_mut().map(|actor| Record::Actor(actor.build_record(content)));
-        let records = records.collect();
-        let chunks = image.iter_chunks(0).map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
-        Self { content, records, chunks: chunks.collect() }
+    /// `log` must have no open record. `copy_actors` must follow while `is_copying` holds.
+    pub fn start(log: &mut ShardLog, content: SnapshotContent) -> Self {
+        let copy = Some(log.image.start_actor_copy(content));
+        let chunks = log.image.iter_chunks(0).map(|(id, bytes)| (id.is_outbox(), bytes.clone()));
+        Self { content, records: VecDeque::new(), copy, chunks: chunks.collect() }
+    }
+
+    pub fn is_copying(&self) -> bool {
+        self.copy.is_some()
+    }
+
+    /// Copies up to `max_count` actors from the primary that has started it. Returns their number.
+    pub fn copy_actors(&mut self, max_count: usize, log: &mut ShardLog) -> usize {
+        let previous_count = self.records.len();
+        let add_record = |record| self.records.push_back(Record::Actor(record));
+        self.copy = (self.copy.take())
+            .and_then(|copy| log.image.continue_actor_copy(copy, max_count, add_record));
+        self.records.len() - previous_count
+    }
+
+    pub fn has_record(&self) -> bool {
+        !self.records.is_empty()
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.chunks.is_empty()
+        self.records.is_empty() && self.chunks.is_empty() && !self.is_copying()
     }
 
     /// Removes and encodes the next records.
@@ -42,7 +59,9 @@ impl ShardSnapshot {
         while part.len() < PART_BYTES {
             if let Some(record) = self.records.pop_front() {
                 append_value(&mut part, &record);
-            } else if let Some((is_outbox, chunk)) = self.chunks.pop_front() {
+            } else if !self.is_copying()
+                && let Some((is_outbox, chunk)) = self.chunks.pop_front()
+            {
                 self.decode_chunk(is_outbox, &chunk);
             } else {
                 break;
@@ -77,7 +96,7 @@ impl ShardSnapshot {
 }
 
 impl ActorImage {
-    fn build_record(&mut self, content: SnapshotContent) -> ActorRecord {
+    pub(super) fn build_record(&mut self, content: SnapshotContent) -> ActorRecord {
         let state = self.state.as_mut().filter(|_| content == SnapshotContent::Everything);
         ActorRecord {
             id: self.id,

@@ -120,6 +120,7 @@ impl Node {
         self.measure_load();
         self.measure_backlog();
         self.expire_snapshots();
+        self.continue_snapshots();
         self.reset_copied_bytes();
         self.expire_pause();
         self.process_crashes();

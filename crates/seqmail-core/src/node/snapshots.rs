@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use super::Node;
-use super::shards::LocalShard;
+use super::shards::{LocalShard, Shards};
 use crate::checkpoint::RunDescription;
 use crate::format::client::{
     HOLD_TIMEOUT, RequestId, Response, SnapshotContent, SnapshotReply, SnapshotRequest,
 };
-use crate::id::{ConnectionId, ShardId};
+use crate::id::{ConnectionId, Epoch, ShardId};
 use crate::image::ShardSnapshot;
 use crate::time::Instant;
 
@@ -17,12 +17,33 @@ use crate::time::Instant;
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// About what a snapshot copies of an actor with 25 neighbors.
 const ACTOR_RECORD_BYTES: usize = 2 << 10;
+/// The most actors that one request or one tick copies.
+const MAX_PASS_ACTOR_COUNT: usize = 8192;
 
-/// The unread snapshots of one connection. They outlive a move of their shard.
+/// The unread snapshots of one connection. Once their actors are copied, they outlive a move of their shard.
 #[derive(Default)]
 pub(super) struct ClientSnapshots {
     pub last_request_at: Instant,
-    snapshots: BTreeMap<(RequestId, ShardId), ShardSnapshot>,
+    snapshots: BTreeMap<(RequestId, ShardId), PrimarySnapshot>,
+}
+
+struct PrimarySnapshot {
+    primary_epoch: Epoch,
+    content: ShardSnapshot,
+}
+
+impl PrimarySnapshot {
+    /// Returns the number of copied actors, or `None` if the primary has stopped.
+    fn copy_actors(
+        &mut self,
+        shard: ShardId,
+        max_count: usize,
+        shards: &mut Shards,
+    ) -> Option<usize> {
+        let (_, log) =
+            shards.get_host(shard).filter(|(host, _)| host.primary_epoch == self.primary_epoch)?;
+        Some(self.content.copy_actors(max_count, log))
+    }
 }
 
 impl Node {
@@ -74,6 +95,15 @@ impl Node {
         }
     }
 
+    /// Call once for each tick.
+    pub(super) fn continue_snapshots(&mut self) {
+        let mut max_count = MAX_PASS_ACTOR_COUNT;
+        let snapshots = self.snapshots.values_mut().flat_map(|client| &mut client.snapshots);
+        for ((_, shard), snapshot) in snapshots.filter(|(_, it)| it.content.is_copying()) {
+            max_count -= snapshot.copy_actors(*shard, max_count, &mut self.shards).unwrap_or(0);
+        }
+    }
+
     pub(super) fn expire_snapshots(&mut self) {
         let now = self.now;
         self.snapshots.retain(|_, client| now - client.last_request_at < SILENCE_TIMEOUT);
@@ -92,8 +122,9 @@ impl Node {
         host.hold_output(connection, snapshot_id, now + HOLD_TIMEOUT, log);
         let client = self.snapshots.entry(connection).or_default();
         client.last_request_at = now;
-        client.snapshots.insert((snapshot_id, shard), ShardSnapshot::new(log, content));
-        let byte_count = log.image.actors.len() * ACTOR_RECORD_BYTES;
+        let (primary_epoch, mut content) = (host.primary_epoch, ShardSnapshot::start(log, content));
+        let byte_count = content.copy_actors(MAX_PASS_ACTOR_COUNT, log) * ACTOR_RECORD_BYTES;
+        client.snapshots.insert((snapshot_id, shard), PrimarySnapshot { primary_epoch, content });
         self.count_copied_bytes(connection, byte_count);
         let description = (shard == ShardId(0)).then(|| Box::new(self.description.clone()));
         Some(SnapshotReply::Taken { table_version: self.tables.get_version(), description })
@@ -106,7 +137,10 @@ impl Node {
     ) -> Option<SnapshotReply> {
         let snapshots = &mut self.snapshots.get_mut(&connection)?.snapshots;
         let snapshot = snapshots.get_mut(&key)?;
-        let (records, is_last) = (snapshot.take_part(), snapshot.is_empty());
+        if snapshot.content.is_copying() && !snapshot.content.has_record() {
+            snapshot.copy_actors(key.1, MAX_PASS_ACTOR_COUNT, &mut self.shards)?;
+        }
+        let (records, is_last) = (snapshot.content.take_part(), snapshot.content.is_empty());
         if is_last {
             snapshots.remove(&key);
         }
