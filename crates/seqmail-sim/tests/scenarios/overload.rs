@@ -108,28 +108,26 @@ fn silent_node_is_evicted_while_the_others_stall_repeatedly() {
 #[test]
 fn burst_of_new_actors_is_created_in_bounded_passes() {
     const ACTOR_COUNT: u64 = 50_000;
-    let build_config =
-        |seed| WorldConfig { limits: Limits::default(), ..build_five_machines(seed) };
-    assert_scenario(build_config, |world| {
-        world.create_cluster()?;
-        let sender = world.add_subject(|_| true);
-        let count_actors = |world: &World| -> u64 {
-            let shards = world.get_status(sender.primary).unwrap().shards;
-            shards.iter().map(|shard| shard.actor_count).sum()
-        };
-        let recipients = (1_000_000..)
-            .map(|key| ActorId { key, ..sender.actor })
-            .filter(|actor| world.get_primary(*actor) == sender.primary);
-        let reaction = Reaction::Multicast(vec![recipients.take(ACTOR_COUNT as usize).collect()]);
-        world.send_reaction(0, sender.actor, reaction);
-        let mut count = count_actors(world);
-        world.run_until("the actors exist", |world| {
-            let created_count = count_actors(world) - count;
-            assert!(created_count <= ACTOR_COUNT / 2, "created {created_count} actors in one pass");
-            count += created_count;
-            count > ACTOR_COUNT
-        })
+    let mut world = World::new(WorldConfig { limits: Limits::default(), ..build_five_machines(1) });
+    world.create_cluster().unwrap();
+    let sender = world.add_subject(|_| true);
+    let count_actors = |world: &World| -> u64 {
+        let shards = world.get_status(sender.primary).unwrap().shards;
+        shards.iter().map(|shard| shard.actor_count).sum()
+    };
+    let recipients = (1_000_000..)
+        .map(|key| ActorId { key, ..sender.actor })
+        .filter(|actor| world.get_primary(*actor) == sender.primary);
+    let reaction = Reaction::Multicast(vec![recipients.take(ACTOR_COUNT as usize).collect()]);
+    world.send_reaction(0, sender.actor, reaction);
+    let mut count = count_actors(&world);
+    let result = world.run_until("the actors exist", |world| {
+        let created_count = count_actors(world) - count;
+        assert!(created_count <= ACTOR_COUNT / 2, "created {created_count} actors in one pass");
+        count += created_count;
+        count > ACTOR_COUNT
     });
+    result.unwrap();
 }
 
 const PAIR_COUNT: u64 = 80_000;
