@@ -78,3 +78,42 @@ fn backlog_for_one_peer_delays_no_timer() {
         world.check_convergence()
     });
 }
+
+/// Returns the seconds for each tick and the peak outbox bytes of a node that can fire under half of its ticks on time.
+fn measure_overload(tick_count: u32) -> (f64, u64) {
+    let mut config = build_config(1);
+    config.network.bytes_per_second = 48 << 10;
+    let mut world = World::new(config);
+    world.create_cluster().unwrap();
+    let shards: Vec<_> = world.get_table().iter_assignments().map(|(shard, _)| shard).collect();
+    let recipients: Vec<_> = shards.into_iter().map(|shard| world.add_actor(shard)).collect();
+    let statuses = world.get_status(0).unwrap().shards;
+    let senders: Vec<_> = statuses.iter().map(|status| world.add_actor(status.shard)).collect();
+    for sender in &senders {
+        let recipients = recipients.clone();
+        world.submit_command(
+            *sender,
+            Reaction::Tick { recipients, period: millis(100), tick_count },
+        );
+    }
+    let (start_time, mut peak_bytes) = (world.get_time(), 0);
+    let has_finished = |world: &World, sender: ActorId| {
+        world.get_pair_totals(sender, recipients[0]).admitted_count == tick_count as usize
+    };
+    let mut outbox_bytes = 0;
+    while outbox_bytes > 0 || !senders.iter().all(|sender| has_finished(&world, *sender)) {
+        assert!(world.get_time() - start_time < tick_count * seconds(3), "a tick is missing");
+        world.run_for(millis(50)).unwrap();
+        outbox_bytes = world.get_status(0).unwrap().shards.iter().map(|it| it.outbox_bytes).sum();
+        peak_bytes = peak_bytes.max(outbox_bytes);
+    }
+    ((world.get_time() - start_time).as_secs_f64() / f64::from(tick_count), peak_bytes)
+}
+
+#[test]
+fn longer_overload_costs_neither_throughput_nor_memory() {
+    let results @ [(short_seconds, short_bytes), (long_seconds, long_bytes)] =
+        [TICK_COUNT, 10 * TICK_COUNT].map(measure_overload);
+    assert!(short_seconds > 0.2, "no overload: {results:?}");
+    assert!(long_seconds < 1.1 * short_seconds && long_bytes < short_bytes * 3 / 2, "{results:?}");
+}
