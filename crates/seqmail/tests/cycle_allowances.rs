@@ -96,8 +96,15 @@ fn voter_outside_a_cycle_with_many_recipients_does_not_use_up_the_bound_for_cycl
     let is_local = |model: &Address<Model>| table.shard_map.get_shard((*model).into()).0 == 0;
     let models: Vec<_> = (0..).map(Address::new).filter(is_local).take(MODEL_COUNT).collect();
     models.iter().for_each(|model| client.send(*model, &()).unwrap());
-    [WINDOW, CAMERA, CLOCK].into_iter().for_each(|source| client.send(source, &models).unwrap());
+    [WINDOW, CAMERA].into_iter().for_each(|source| client.send(source, &models).unwrap());
     let read_count = |source| client.read::<Source>(source).unwrap().map_or(0, |it| it.step_count);
+    // The models' long wait for the clock makes probes name the camera.
+    for count in 1..=16 {
+        wait_until("the camera's queues have grown", || {
+            (read_count(CAMERA) >= count).then_some(())
+        });
+    }
+    client.send(CLOCK, &models).unwrap();
     let mut counts = [0; 2];
     while counts[0] <= WINDOW_LENGTH {
         counts = wait_until("the clock or the camera has run a step", || {

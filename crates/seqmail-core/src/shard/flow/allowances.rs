@@ -30,7 +30,8 @@ const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
 pub(super) struct Allowances {
     /// The step actors of a group move together, so each of their pairs probably needs the same growth.
     groups: BTreeMap<(GroupId, GroupId), GroupAllowance>,
-    /// A step waits for all its recipients, so a step actor's pairs are raised for their whole group.
+    /// A step waits for all its recipients, so a certain cycle raises a step actor's pairs for their
+    /// whole group. A guess must not, since those pairs together could exceed the bound for cycles.
     step_senders: BTreeMap<(GroupId, ActorId), CycleAllowance>,
     pairs: BTreeMap<(ActorId, ActorId), CycleAllowance>,
     /// What the queues of `step_senders` and `pairs` had parked at the last tick.
@@ -85,7 +86,9 @@ impl Allowances {
     }
 
     fn find_cycle_allowance(&self, recipient: ActorId, sender: ActorId) -> Option<&CycleAllowance> {
-        self.step_senders.get(&(recipient.group, sender)).or(self.pairs.get(&(recipient, sender)))
+        let of_sender = self.step_senders.get(&(recipient.group, sender));
+        let allowances = of_sender.into_iter().chain(self.pairs.get(&(recipient, sender)));
+        allowances.max_by_key(|allowance| allowance.message_count)
     }
 
     /// Whether any pair that ends at `recipient` may have a raised allowance.
@@ -221,14 +224,20 @@ impl ShardHost {
         slot: Slot,
         FullQueue { recipient, sender, .. }: FullQueue,
         allowance: u32,
+        is_certain: bool,
         limits: &Limits,
         log: &ShardLog,
     ) {
         let message_bytes = self.measure_message_bytes(slot, sender, log);
         let cycle_allowance = CycleAllowance { message_count: allowance, message_bytes };
         let sender_group = self.application.groups.get(&sender.group);
-        if sender_group.is_some_and(|group| !group.voter_groups.is_empty()) {
+        let is_step_sender = sender_group.is_some_and(|group| !group.voter_groups.is_empty());
+        if is_step_sender && is_certain {
             self.flow.allowances.step_senders.insert((recipient.group, sender), cycle_allowance);
+        } else {
+            self.flow.allowances.pairs.insert((recipient, sender), cycle_allowance);
+        }
+        if is_step_sender {
             let pair_count = log.image.actors[slot as usize].inbound.get_length();
             let parked_bytes = (message_bytes * pair_count).saturating_mul(allowance as usize);
             let group =
@@ -236,8 +245,6 @@ impl ShardHost {
             group.message_count = group.message_count.max(allowance);
             group.max_parked_bytes =
                 group.max_parked_bytes.max(parked_bytes).max(MIN_GROUP_PARKED_BYTES);
-        } else {
-            self.flow.allowances.pairs.insert((recipient, sender), cycle_allowance);
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =

@@ -234,7 +234,7 @@ impl ShardHost {
         if self.flow.allowances.cycle_bytes < max_bytes {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
-            self.raise_allowance(slot, queue, length.saturating_mul(2), limits, log);
+            self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);
         } else if is_certain && self.cells[slot as usize].schedule.state == TurnState::Idle {
             let error = format!(
                 "it is in a cycle of actors that wait for each other's room, with {length} messages \
