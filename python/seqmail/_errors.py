@@ -67,3 +67,15 @@ def build_refused_error(refusals: "list[tuple[Address, str, bool]]") -> RefusedE
     is_backlogged = all(is_backlog for _, _, is_backlog in refusals)
     error_type = BackloggedError if is_backlogged else RefusedError
     return error_type({recipient: reason for recipient, reason, _ in refusals})
+
+
+def is_caused_by_refusal(error: BaseException) -> bool:
+    """Follows `raise ... from` and groups. `__context__` is also set by a bug in an `except`."""
+    errors, visited_ids = [error], {id(error)}
+    for current in errors:
+        members = current.exceptions if isinstance(current, BaseExceptionGroup) else ()
+        for cause in (current.__cause__, *members):
+            if cause is not None and id(cause) not in visited_ids:
+                visited_ids.add(id(cause))
+                errors.append(cause)
+    return any(isinstance(current, RefusedError) for current in errors)

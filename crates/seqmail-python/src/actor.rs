@@ -12,6 +12,7 @@ use crate::address::Address;
 use crate::application::{ActorType, Registry};
 use crate::batch::BatchBuilder;
 use crate::context::{Context, Timer};
+use crate::errors::is_caused_by_refusal;
 use crate::forked_child::call_in_parent;
 use crate::format::Format;
 use crate::globals::{begin_turn, check_globals};
@@ -190,7 +191,12 @@ impl PythonActor {
             check_globals(py, actor)
                 .map_err(|error| Failure::new(CHECKING_GLOBALS, error))
                 .and(result.unwrap_or_else(|error| Err(error.into())))
-                .map_err(|failure| self.loader.describe_failure(py, self.key, step, failure))
+                .map_err(|failure| {
+                    if !is_caused_by_refusal(py, &failure.error).unwrap_or(false) {
+                        context.clear_refusals();
+                    }
+                    self.loader.describe_failure(py, self.key, step, failure)
+                })
         })
     }
 }

@@ -43,6 +43,13 @@ pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
 }
 
 #[cold]
+pub fn is_caused_by_refusal(py: Python<'_>, error: &PyErr) -> PyResult<bool> {
+    import_cached!(py, "seqmail._errors", "is_caused_by_refusal")?
+        .call1((error.value(py),))?
+        .extract()
+}
+
+#[cold]
 pub fn convert_refusals(py: Python<'_>, refusals: &[(ActorId, SendError)]) -> PyErr {
     let describe = |&(actor, error): &(ActorId, SendError)| {
         (Address(actor), error.to_string(), error.is_backlog())

@@ -256,6 +256,12 @@ impl Context<'_> {
         self.set_relative_timer(id, Duration::ZERO, Pacing::Recipient(recipient.into()));
     }
 
+    /// For bindings whose errors have types: the turn has failed, but not because of a refusal.
+    #[doc(hidden)]
+    pub fn clear_refusals(&mut self) {
+        self.turn.clear_refusals();
+    }
+
     /// Does nothing if the timer `id` is not set.
     #[inline]
     pub fn cancel_timer(&mut self, id: TimerId) {

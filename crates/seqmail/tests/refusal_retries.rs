@@ -32,6 +32,8 @@ enum Task {
     Burst,
     /// Unwraps an output for the monitor.
     RequireMonitor,
+    /// Emits to the monitor until it is refused, and then continues as `Burst`.
+    Drain,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,6 +58,10 @@ impl Producer {
                 (0..2).for_each(|_| context.emit(WORKER, &vec![0_u8; 2 * OUTBOX_BYTES]).unwrap());
             }
             Task::RequireMonitor => result.unwrap(),
+            Task::Drain => {
+                while context.emit(MONITOR, &"x".repeat(1 << 20)).is_ok() {}
+                return self.run_task(context, Task::Burst);
+            }
         }
         self.finished_count += 1;
     }
@@ -146,6 +152,25 @@ fn retry_neither_waits_for_nor_sends_to_a_recipient_whose_refusal_was_caught() {
                 }
             }
             (read_output_count() == output_count).then_some(())
+        });
+    }
+}
+
+#[test]
+fn dry_run_keeps_the_refusals_that_the_handler_catches() {
+    for build_command in COMMAND_BUILDERS {
+        // A link reset lifts the monitor's pause for a moment, so one turn may exceed its limit.
+        wait_until("a drain finishes without a suspension", || {
+            let (_cluster, client) = start_cluster_with_full_monitor();
+            let read_finished_count = || client.read(PRODUCER).unwrap().unwrap().finished_count;
+            let finished_count = read_finished_count();
+            client.send(PRODUCER, &build_command(Task::Drain)).unwrap();
+            wait_until("the drain has ended", || {
+                let is_suspended =
+                    client.inspect(PRODUCER).unwrap()?.activity == Activity::Suspended;
+                (is_suspended || read_finished_count() > finished_count).then_some(())
+            });
+            (read_finished_count() > finished_count).then_some(())
         });
     }
 }

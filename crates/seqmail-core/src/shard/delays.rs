@@ -10,7 +10,7 @@ use crate::id::CLIENT_GROUP;
 use crate::image::{ActorImage, ShardLog};
 use crate::metrics::DelayCause;
 use crate::time::{Instant, Now};
-use crate::turn::{Application, Pacing};
+use crate::turn::Application;
 
 /// A step actor is overdue after this multiple of its period, or else of its recent time between
 /// steps, so that a model with slow steps seems neither stalled nor behind.
@@ -152,9 +152,7 @@ pub(super) fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration
 fn is_ahead_of_steps(context: DelayContext<'_>, cell: &Cell, actor: &ActorImage) -> bool {
     let blocker = match &cell.step {
         _ if cell.schedule.has_blocked_messages => context.room.find_relay_blocker(actor, cell),
-        Some(step) if step.is_waiting_for_room => {
-            context.room.find_blocker(actor, Pacing::AllRecipients)
-        }
+        Some(step) if step.is_waiting_for_room => context.room.find_step_blocker(actor, cell),
         _ => return cell.is_relay(),
     };
     let is_voter = cell.step.is_some() || cell.is_relay();

@@ -1,11 +1,15 @@
 //! Narrows a handler's failure down to one actor, and then to one input.
 
 use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
 
 use super::Cell;
+use super::blockers::prune_blockers;
 use crate::id::ActorId;
 use crate::status::summarize_error;
-use crate::turn::{TimerId, Turn, TurnKind};
+use crate::turn::{Admission, TimerId, Turn, TurnContext, TurnKind};
 
 const MAX_ATTEMPTS: u32 = 3;
 /// The most sweeps for idle pairs between two attempts of a turn that waits for room.
@@ -37,31 +41,57 @@ pub(super) struct Failures {
 struct Attempts {
     failure_count: u32,
     retry: Option<Retry>,
+    /// The recipients after whose refusals an attempt has failed. Their backlogs refuse no retry.
+    exempt_recipients: Option<Arc<FxHashSet<ActorId>>>,
+    /// Those of `exempt_recipients` that must have room before a retry can commit.
+    blockers: Vec<ActorId>,
     /// The waits for room that `expire_blockers` has ended.
     expired_count: u32,
 }
 
-/// How a turn runs again that has failed after a refusal for this recipient.
-#[derive(Clone, Copy)]
+/// How a turn runs again that has failed after a refusal.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Retry {
-    /// The handler may have caught the refusal, so it runs without any, and is rolled back. Only a
+    /// The handler may have caught the refusal, so it runs without it, and is rolled back. Only a
     /// success shows that room would help.
-    DryRun(ActorId),
+    DryRun,
     /// It waits for room. Other recipients can still refuse it, since it has not waited for them.
-    AfterRoom(ActorId),
+    AfterRoom,
 }
 
 impl Attempts {
+    /// Returns `None` unless the turn waits. Without any blocker, it waits only for its outbox.
     #[inline]
-    fn get_blocker(&self) -> Option<ActorId> {
-        match self.retry? {
-            Retry::DryRun(_) => None,
-            Retry::AfterRoom(recipient) => Some(recipient),
-        }
+    fn get_blockers(&self) -> Option<&[ActorId]> {
+        (self.retry? == Retry::AfterRoom).then_some(&self.blockers)
     }
 
     fn is_failing(&self) -> bool {
-        self.failure_count > 0 || matches!(self.retry, Some(Retry::DryRun(_)))
+        self.failure_count > 0 || self.retry == Some(Retry::DryRun)
+    }
+
+    fn schedule_retry(&mut self, retry: Retry, refused_recipients: &[ActorId]) {
+        (self.failure_count, self.retry) = (0, Some(retry));
+        Arc::make_mut(self.exempt_recipients.get_or_insert_default()).extend(refused_recipients);
+        self.blockers.extend(refused_recipients);
+    }
+
+    /// The recipients that have had room stay exempt, or a long series of waits would never end.
+    fn expire_wait(&mut self) {
+        (self.failure_count, self.retry) = (MAX_ATTEMPTS - 1, None);
+        self.expired_count += 1;
+        let exempt_recipients = Arc::make_mut(self.exempt_recipients.get_or_insert_default());
+        for blocker in self.blockers.drain(..) {
+            exempt_recipients.remove(&blocker);
+        }
+    }
+
+    fn prepare_context(&self, context: &mut TurnContext) {
+        context.exempt_recipients.clone_from(&self.exempt_recipients);
+        context.is_dry_run = self.retry == Some(Retry::DryRun);
+        if self.retry.is_some() {
+            context.reserve_outbox_room();
+        }
     }
 }
 
@@ -72,13 +102,13 @@ impl Cell {
     }
 
     #[inline]
-    pub fn get_message_blocker(&self) -> Option<ActorId> {
-        self.failures.as_ref()?.message_attempts.get_blocker()
+    pub fn get_message_blockers(&self) -> Option<&[ActorId]> {
+        self.failures.as_ref()?.message_attempts.get_blockers()
     }
 
     #[inline]
-    pub fn get_timer_blocker(&self) -> Option<ActorId> {
-        self.failures.as_ref()?.timer_attempts.get_blocker()
+    pub fn get_timer_blockers(&self) -> Option<&[ActorId]> {
+        self.failures.as_ref()?.timer_attempts.get_blockers()
     }
 
     #[inline]
@@ -87,12 +117,27 @@ impl Cell {
     }
 
     #[inline]
-    pub(super) fn get_timer_retry(&self, id: TimerId) -> Option<Retry> {
-        self.failures.as_ref().filter(|failures| failures.timer_id == id)?.timer_attempts.retry
+    pub(super) fn prepare_message_retry(&self, context: &mut TurnContext) {
+        if let Some(failures) = &self.failures {
+            failures.message_attempts.prepare_context(context);
+        }
+    }
+
+    #[inline]
+    pub(super) fn prepare_timer_retry(&self, id: TimerId, context: &mut TurnContext) {
+        if let Some(failures) = self.failures.as_ref().filter(|failures| failures.timer_id == id) {
+            failures.timer_attempts.prepare_context(context);
+        }
     }
 }
 
 impl Failures {
+    pub fn update_blockers(&mut self, actor: ActorId, admission: &Admission) {
+        for attempts in [&mut self.message_attempts, &mut self.timer_attempts] {
+            prune_blockers(&mut attempts.blockers, actor, admission);
+        }
+    }
+
     pub fn get_max_batch_length(&self) -> usize {
         let lengths = self.max_batch_lengths.iter().flatten().map(|length| length.get());
         let lengths = lengths.chain(self.slow_batch_length);
@@ -109,7 +154,7 @@ impl Failures {
     pub fn record_success(&mut self, turn: &Turn) {
         let Some(kind) = turn.get_kind() else { return };
         self.max_batch_lengths[kind as usize] = None;
-        if kind == TurnKind::Timer
+        if turn.timer.is_some_and(|timer| timer.id == self.timer_id)
             || turn.context.timer_changes.iter().any(|(id, _)| *id == self.timer_id)
         {
             self.timer_attempts = Attempts::default();
@@ -128,15 +173,15 @@ impl Failures {
     /// Makes the input of `turn`, a dry run that has succeeded, wait for room.
     pub fn confirm_blocker(&mut self, turn: &Turn) {
         let attempts = self.get_attempts(turn);
-        if let Some(Retry::DryRun(recipient)) = attempts.retry {
-            (attempts.failure_count, attempts.retry) = (0, Some(Retry::AfterRoom(recipient)));
+        if attempts.retry == Some(Retry::DryRun) {
+            (attempts.failure_count, attempts.retry) = (0, Some(Retry::AfterRoom));
         }
     }
 
     /// Call once in each sweep. A turn that waits for room may no longer need it, so it gets another
     /// attempt without it, at doubling intervals.
     pub fn expire_blockers(&mut self) {
-        if self.message_attempts.get_blocker().or(self.timer_attempts.get_blocker()).is_none() {
+        if self.message_attempts.get_blockers().or(self.timer_attempts.get_blockers()).is_none() {
             return;
         }
         self.blocked_sweep_count += 1;
@@ -145,9 +190,8 @@ impl Failures {
             return;
         }
         for attempts in [&mut self.message_attempts, &mut self.timer_attempts] {
-            if attempts.get_blocker().is_some() {
-                (attempts.failure_count, attempts.retry) = (MAX_ATTEMPTS - 1, None);
-                attempts.expired_count += 1;
+            if attempts.get_blockers().is_some() {
+                attempts.expire_wait();
             }
         }
     }
@@ -155,7 +199,7 @@ impl Failures {
     /// The failure of `turn` has undone `undone_count` messages. Returns whether the actor must be
     /// suspended.
     pub fn record_failure(&mut self, turn: &Turn, error: &str, undone_count: usize) -> bool {
-        let refused_recipient = turn.context.backlogged_recipient;
+        let refused_recipients = &turn.context.backlogged_recipients;
         let is_relayed = turn.timer.is_none() && turn.context.numbering.has_backlogged_vote;
         self.is_relay |= is_relayed;
         if let Some(kind) = turn.get_kind().filter(|_| turn.failed_batch_length > 1) {
@@ -164,21 +208,28 @@ impl Failures {
         }
         self.isolated_count = self.isolated_count.max(undone_count);
         if let Some(timer) = turn.timer.filter(|timer| timer.id != self.timer_id) {
-            (self.timer_id, self.timer_attempts.retry) = (timer.id, None);
+            let failure_count = self.timer_attempts.failure_count;
+            self.timer_attempts = Attempts { failure_count, ..Attempts::default() };
+            self.timer_id = timer.id;
         }
         let attempts = self.get_attempts(turn);
         attempts.failure_count += 1;
         let is_exhausted = attempts.failure_count >= MAX_ATTEMPTS;
-        let Some(recipient) = refused_recipient else { return is_exhausted };
-        if is_exhausted {
+        if attempts.retry == Some(Retry::AfterRoom) {
+            attempts.blockers.clear();
+        }
+        let Some(recipient) = refused_recipients.last() else { return is_exhausted };
+        if attempts.retry == Some(Retry::DryRun) {
+            attempts.schedule_retry(Retry::DryRun, refused_recipients);
+        } else if is_exhausted {
             // The second expiry follows at least one whole sweep of waiting.
             if attempts.expired_count == 2 && !is_relayed {
                 let (actor, error) = (turn.context.get_actor(), summarize_error(error));
                 tracing::warn!(%actor, %recipient, error, "a failed turn keeps waiting for room");
             }
-            (attempts.failure_count, attempts.retry) = (0, Some(Retry::DryRun(recipient)));
+            attempts.schedule_retry(Retry::DryRun, refused_recipients);
         } else if is_relayed {
-            (attempts.failure_count, attempts.retry) = (0, Some(Retry::AfterRoom(recipient)));
+            attempts.schedule_retry(Retry::AfterRoom, refused_recipients);
         }
         false
     }

@@ -6,6 +6,7 @@
 
 mod arrivals;
 mod batch_budget;
+mod blockers;
 mod cut;
 mod delays;
 mod delivery;
@@ -42,6 +43,7 @@ use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 
+use self::blockers::Blockers;
 pub(crate) use self::delays::DelayContext;
 pub(crate) use self::downstream_progress::DownstreamProgress;
 pub(crate) use self::pacing::Room;
@@ -121,6 +123,7 @@ struct Cell {
     step: Option<Box<StepState>>,
     schedule: Schedule,
     failures: Option<Box<Failures>>,
+    blockers: Blockers,
 }
 
 impl Cell {

@@ -1,16 +1,18 @@
 //! Paced work: timers, steps and a relay's messages wait until their sends have room, so a model
 //! slows down instead of being refused.
 
+use std::cell::OnceCell;
 use std::mem;
 use std::time::Duration;
 
+use super::blockers::Blockers;
 use super::scheduler::Schedule;
 use super::{Cell, ShardHost};
 use crate::config::Limits;
 use crate::id::{ActorId, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::{Admission, Pacing, SendError, Timer};
+use crate::turn::{Admission, Pacing, SendError, Timer, TurnKind};
 
 /// These bound the cost of looking at every waiting actor.
 const CHECK_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(10);
@@ -47,15 +49,22 @@ impl<'a> Room<'a> {
         Self { admission, outbox_bytes }
     }
 
-    pub(super) fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
-        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor, pacing))
-            && !matches!(pacing, Pacing::Recipient(id) if self.admission.is_awaiting_graph(id.group))
-            && self.has_room(actor, pacing)
+    /// Updates the wait of a step that is due, and returns whether it may run.
+    #[inline]
+    pub(super) fn poll_step_room(self, actor: &ActorImage, blockers: &mut Blockers) -> bool {
+        if !self.allows(actor, Pacing::AllRecipients) {
+            return false;
+        }
+        blockers.update_wait(TurnKind::Step, actor.id, self.iter_recipients(actor), self.admission);
+        self.has_room_for(actor, blockers.iter_awaited(TurnKind::Step, self.iter_recipients(actor)))
     }
 
-    /// Whether the messages of a relay, or one that has failed on a refusal, may run. They are also
-    /// handled while the run finishes.
-    pub(super) fn has_relay_room(self, actor: &ActorImage, cell: &Cell) -> bool {
+    /// Like `poll_step_room`, for the messages of a relay, or one that has failed on a refusal. They
+    /// are also handled while the run finishes.
+    pub(super) fn poll_relay_room(self, actor: &ActorImage, cell: &mut Cell) -> bool {
+        cell.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
+        let recipients = iter_relay_pairs(actor, cell);
+        cell.blockers.update_wait(TurnKind::Messages, actor.id, recipients, self.admission);
         self.has_room_for(actor, self.iter_relay_recipients(actor, cell))
     }
 
@@ -64,27 +73,53 @@ impl<'a> Room<'a> {
         self.has_room_for(actor, actor.outbound.iter_pairs().map(|(recipient, _)| recipient))
     }
 
-    /// Returns the earliest timer that is due and has room.
+    /// Updates the waits of the actor's timers, and returns the earliest that is due and has room.
     pub(super) fn choose_timer(
         self,
         now: WallTime,
         actor: &ActorImage,
-        cell: &Cell,
+        cell: &mut Cell,
     ) -> Option<Timer> {
-        let blocker = cell.get_timer_blocker();
-        if blocker.is_some_and(|blocker| !self.has_room(actor, Pacing::Recipient(blocker))) {
+        cell.failures.iter_mut().for_each(|it| it.update_blockers(actor.id, self.admission));
+        let blockers = cell.get_timer_blockers();
+        if blockers.is_some_and(|blockers| !self.has_room_for(actor, blockers.iter().copied())) {
             return None;
         }
         let version = (self.outbox_bytes > 0).then_some(self.admission.version);
-        actor.timers.choose_timer(now, version, |pacing| self.allows(actor, pacing))
+        // It stays unset unless a paced timer is due.
+        let has_paced_room = OnceCell::new();
+        let timer = actor.timers.choose_timer(now, version, |pacing| {
+            self.allows(actor, pacing)
+                && match pacing {
+                    Pacing::None => true,
+                    Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
+                    Pacing::AllRecipients => *has_paced_room.get_or_init(|| {
+                        self.has_room_for(actor, self.iter_awaited(actor, cell, TurnKind::Timer))
+                    }),
+                }
+        });
+        if has_paced_room.get().is_some() {
+            let recipients = self.iter_recipients(actor);
+            cell.blockers.update_wait(TurnKind::Timer, actor.id, recipients, self.admission);
+        } else {
+            cell.blockers.end_wait(TurnKind::Timer);
+        }
+        timer
     }
 
-    /// Returns a recipient whose own backlog defers work with `pacing`.
-    pub(super) fn find_blocker(self, actor: &ActorImage, pacing: Pacing) -> Option<ActorId> {
+    /// Returns a recipient whose own backlog defers the actor's step.
+    pub(super) fn find_step_blocker(self, actor: &ActorImage, cell: &Cell) -> Option<ActorId> {
+        self.find_backlogged(actor, self.iter_awaited(actor, cell, TurnKind::Step))
+    }
+
+    /// Returns a recipient whose own backlog defers a timer with `pacing`.
+    fn find_blocker(self, actor: &ActorImage, cell: &Cell, pacing: Pacing) -> Option<ActorId> {
         match pacing {
             Pacing::None => None,
             Pacing::Recipient(recipient) => self.find_backlogged(actor, [recipient]),
-            Pacing::AllRecipients => self.find_backlogged(actor, self.iter_recipients(actor)),
+            Pacing::AllRecipients => {
+                self.find_backlogged(actor, self.iter_awaited(actor, cell, TurnKind::Timer))
+            }
         }
     }
 
@@ -99,23 +134,31 @@ impl<'a> Room<'a> {
         actor: &ActorImage,
         cell: &Cell,
     ) -> Vec<ActorId> {
-        if let Some(blocker) = self.find_backlogged(actor, cell.get_timer_blocker()) {
+        let retry_blockers = cell.get_timer_blockers().into_iter().flatten().copied();
+        if let Some(blocker) = self.find_backlogged(actor, retry_blockers) {
             return vec![blocker];
         }
         let pacings = actor.timers.list_due_pacings(now).into_iter();
         let mut blockers: Vec<_> =
-            pacings.filter_map(|pacing| self.find_blocker(actor, pacing)).collect();
+            pacings.filter_map(|pacing| self.find_blocker(actor, cell, pacing)).collect();
         blockers.sort_unstable();
         blockers.dedup();
         blockers
     }
 
-    fn has_room(self, actor: &ActorImage, pacing: Pacing) -> bool {
-        match pacing {
-            Pacing::None => true,
-            Pacing::Recipient(recipient) => self.has_room_for(actor, [recipient]),
-            Pacing::AllRecipients => self.has_room_for(actor, self.iter_recipients(actor)),
-        }
+    /// Whether work with `pacing` may run once it has room.
+    fn allows(self, actor: &ActorImage, pacing: Pacing) -> bool {
+        self.admission.finish_rule.as_ref().is_none_or(|rule| rule.allows(actor, pacing))
+            && !matches!(pacing, Pacing::Recipient(id) if self.admission.is_awaiting_graph(id.group))
+    }
+
+    fn iter_awaited(
+        self,
+        actor: &ActorImage,
+        cell: &Cell,
+        kind: TurnKind,
+    ) -> impl Iterator<Item = ActorId> {
+        cell.blockers.iter_awaited(kind, self.iter_recipients(actor))
     }
 
     #[inline]
@@ -154,23 +197,32 @@ impl<'a> Room<'a> {
         })
     }
 
-    /// A relay does not wait for an unused pair even if it is paused, or one absent client would
-    /// stop its replies to all others. A turn that does send there is refused, and then waits.
+    /// A retry waits only for the recipients that have refused it.
     fn iter_relay_recipients(
         self,
         actor: &ActorImage,
         cell: &Cell,
     ) -> impl Iterator<Item = ActorId> {
-        let pair_count = if cell.is_relay() { actor.outbound.get_length() } else { 0 };
-        let indexes = (0..pair_count).filter(|index| !actor.outbound.is_dormant(*index));
-        cell.get_message_blocker()
-            .into_iter()
-            .chain(indexes.map(|index| actor.outbound.get_peer(index)))
+        let retry_blockers = cell.get_message_blockers();
+        let awaited = cell.blockers.iter_awaited(TurnKind::Messages, iter_relay_pairs(actor, cell));
+        (retry_blockers.into_iter().flatten().copied())
+            .chain(awaited.take_while(move |_| retry_blockers.is_none()))
     }
 
     fn get_fingerprint(self) -> (u64, bool) {
         (self.admission.version, self.outbox_bytes > 0)
     }
+}
+
+/// A relay does not wait for an unused pair even if it is paused, or one absent client would
+/// stop its replies to all others. A turn that does send there is refused, and then waits.
+fn iter_relay_pairs<'a>(
+    actor: &'a ActorImage,
+    cell: &Cell,
+) -> impl Iterator<Item = ActorId> + use<'a> {
+    let pair_count = if cell.is_relay() { actor.outbound.get_length() } else { 0 };
+    let indexes = (0..pair_count).filter(|index| !actor.outbound.is_dormant(*index));
+    indexes.map(|index| actor.outbound.get_peer(index))
 }
 
 impl RoomWaiters {
@@ -209,9 +261,10 @@ impl ShardHost {
             // If the clock has stepped back, the actor's turn watches its timers again.
             let has_messages = cell.schedule.has_blocked_messages;
             let is_blocked = is_step_due || has_messages || actor.timers.has_due_timer(now.wall);
+            // No short circuit: each call updates a wait.
             let can_run = room.choose_timer(now.wall, actor, cell).is_some()
-                || (is_step_due && room.allows(actor, Pacing::AllRecipients))
-                || (has_messages && room.has_relay_room(actor, cell));
+                | (is_step_due && room.poll_step_room(actor, &mut cell.blockers))
+                | (has_messages && room.poll_relay_room(actor, cell));
             cell.schedule.is_waiting_for_room = is_blocked && !can_run;
             if !cell.schedule.is_waiting_for_room {
                 cell.step.iter_mut().for_each(|step| step.is_waiting_for_room = false);

@@ -199,11 +199,9 @@ impl ShardHost {
         match turn.timer {
             Some(timer) => {
                 turn.should_save = true;
-                match self.cells[slot as usize].get_timer_retry(timer.id) {
-                    _ if timer.pacing == Pacing::AllRecipients => turn.context.reserve_room(),
-                    Some(Retry::DryRun(_)) => turn.context.start_dry_run(),
-                    Some(Retry::AfterRoom(_)) => turn.context.reserve_outbox_room(),
-                    None => {}
+                match timer.pacing {
+                    Pacing::AllRecipients => turn.context.reserve_room(),
+                    _ => self.cells[slot as usize].prepare_timer_retry(timer.id, &mut turn.context),
                 }
             }
             None => match self.discard_stale_votes(slot, limits, log) {
@@ -256,6 +254,7 @@ impl ShardHost {
             }
             cell.schedule.is_behind = turn.handled_count < turn.inputs.len()
                 || turn.handled_count == MAX_TURN_MESSAGE_COUNT;
+            cell.blockers.record_success(turn);
             if let Some(failures) = &mut cell.failures {
                 failures.record_success(turn);
             }
@@ -356,7 +355,7 @@ impl ShardHost {
             message_count = step.count_earlier_messages(actor);
             // A scan that is still due has waited for earlier messages.
             if message_count == 0 && !step.scan.is_due && step.has_all_votes(actor) {
-                turn.is_step = room.allows(actor, Pacing::AllRecipients);
+                turn.is_step = room.poll_step_room(actor, &mut cell.blockers);
                 step.is_waiting_for_room = !turn.is_step;
                 if turn.is_step {
                     for index in
@@ -378,17 +377,16 @@ impl ShardHost {
         }
         cell.schedule.has_blocked_messages = false;
         let retry = cell.get_message_retry();
-        if message_count > 0 && matches!(retry, Some(Retry::DryRun(_))) {
-            turn.context.start_dry_run();
-        } else if message_count > 0 && (retry.is_some() || cell.is_relay()) {
-            if !room.has_relay_room(actor, cell) {
+        if message_count > 0 && retry.map_or(cell.is_relay(), |retry| retry == Retry::AfterRoom) {
+            if !room.poll_relay_room(actor, cell) {
                 (cell.schedule.has_blocked_messages, message_count) = (true, 0);
                 self.room_waiters.push(slot, &mut cell.schedule, room);
             } else if cell.is_relay() && room.has_room_on_all_pairs(actor) {
                 turn.context.reserve_room();
-            } else if retry.is_some() {
-                turn.context.reserve_outbox_room();
             }
+        }
+        if message_count > 0 {
+            cell.prepare_message_retry(&mut turn.context);
         }
         let (mailbox, message_count) = (&mut cell.mailbox, message_count.min(max_count));
         let to_input = |envelope: &Envelope| {

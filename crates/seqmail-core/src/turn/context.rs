@@ -1,7 +1,9 @@
 //! The effects that a handler can have: sends and timers.
 
+use std::mem;
 use std::sync::Arc;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::typed_votes::TypedVotes;
@@ -73,9 +75,11 @@ pub struct TurnContext {
     pub(crate) voters: Option<Vec<ActorId>>,
     pub(crate) numbering: VoteNumbering,
     pub(crate) typed_votes: TypedVotes,
-    /// The recipient of the latest refusal that a wait could prevent. The handler has continued
-    /// after the earlier ones.
-    pub(crate) backlogged_recipient: Option<ActorId>,
+    /// The recipients of the latest send with refusals that a wait could prevent. The handler has
+    /// continued after the earlier ones.
+    pub(crate) backlogged_recipients: Vec<ActorId>,
+    /// The recipients whose backlogs do not refuse this retry.
+    pub(crate) exempt_recipients: Option<Arc<FxHashSet<ActorId>>>,
     /// The refusals that the node has not counted yet.
     pub(crate) refusal_counts: Option<RefusalCounts>,
 }
@@ -145,6 +149,12 @@ impl TurnContext {
         count_refusals(&mut self.refusal_counts, error, count);
     }
 
+    /// Declares that no refusal so far is the cause of the turn's failure.
+    pub fn clear_refusals(&mut self) {
+        self.backlogged_recipients.clear();
+        self.numbering.has_backlogged_vote = false;
+    }
+
     /// Sets or replaces a timer. It fires once, at `due` or later.
     pub fn set_timer(&mut self, id: TimerId, due: WallTime) {
         self.set_paced_timer(id, due, Pacing::None);
@@ -194,7 +204,8 @@ impl TurnContext {
         self.voters = None;
         self.numbering.reset();
         self.typed_votes.clear();
-        (self.is_paced, self.backlogged_recipient) = (false, None);
+        self.backlogged_recipients.clear();
+        (self.is_paced, self.exempt_recipients) = (false, None);
         (self.has_outbox_reservation, self.is_dry_run) = (false, false);
         self.admitted_group.take_if(|_| admission.backlogs.is_some());
     }
@@ -211,11 +222,6 @@ impl TurnContext {
     /// Whether the turn is a retry that has waited for room, and so may exceed the outbox's limit.
     pub fn has_outbox_reservation(&self) -> bool {
         self.has_outbox_reservation
-    }
-
-    pub(crate) fn start_dry_run(&mut self) {
-        self.reserve_room();
-        self.is_dry_run = true;
     }
 
     pub(crate) fn is_vote(&self, recipient: ActorId) -> bool {
@@ -237,14 +243,15 @@ impl TurnContext {
     ) {
         let admission = self.admission.as_deref().expect("the node sets up a turn before it runs");
         let has_backlogs = !self.is_paced && admission.backlogs.is_some();
-        let mut end = first_index;
+        let exempt_recipients = self.exempt_recipients.as_deref();
+        let (mut end, mut is_first_refusal) = (first_index, true);
         for index in first_index..self.recipients.len() {
             let recipient = self.recipients[index];
             let result = if length > MAX_MESSAGE_BYTES {
                 Err(SendError::TooLarge(length as u64))
             } else if self.room_bytes == 0 {
                 Err(SendError::OutboxFull)
-            } else if has_backlogs {
+            } else if has_backlogs && !exempt_recipients.is_some_and(|it| it.contains(&recipient)) {
                 (admission.check_address(recipient))
                     .and_then(|()| admission.check_room(self.actor, recipient))
             } else {
@@ -253,7 +260,10 @@ impl TurnContext {
             if let Err(error) = result {
                 let is_turn_too_large = self.has_outbox_reservation && self.room_bytes == 0;
                 if error.is_backlog() && !self.is_paced && !is_turn_too_large {
-                    self.backlogged_recipient = Some(recipient);
+                    if mem::take(&mut is_first_refusal) {
+                        self.backlogged_recipients.clear();
+                    }
+                    self.backlogged_recipients.push(recipient);
                 }
                 count_refusals(&mut self.refusal_counts, error, 1);
                 on_refusal(recipient, error);

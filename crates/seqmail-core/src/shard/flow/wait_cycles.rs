@@ -24,7 +24,6 @@ use crate::shard::inspection::iter_missing_pairs;
 use crate::shard::scheduler::TurnState;
 use crate::shard::{Room, ShardHost};
 use crate::time::{Instant, Now, WallTime};
-use crate::turn::Pacing;
 
 /// These bound the traffic of a shard whose actors wait for a hung one.
 const PROBE_INTERVAL: Duration = Duration::from_millis(200);
@@ -181,7 +180,7 @@ impl ShardHost {
         } else if let Some(index) = iter_missing_pairs(actor).next() {
             waits.push(wait_for_message(index));
         } else if cell.step.as_ref().is_some_and(|step| step.is_waiting_for_room) {
-            waits.extend(room.find_blocker(actor, Pacing::AllRecipients).map(wait_for_room));
+            waits.extend(room.find_step_blocker(actor, cell).map(wait_for_room));
         }
         if is_output_awaited && cell.schedule.is_waiting_for_room {
             waits.extend(room.list_timer_blockers(now, actor, cell).into_iter().map(wait_for_room));
