@@ -79,7 +79,7 @@ What remains:
   vote is unparked is as deep as the unparked part is long, in every step. A queue for each voter would end that.
 - The million new actors cost 5 to 14 s in six runs, and a node was evicted in three. The cost is linear, but two calls held the node's
   lock for about half of the 800 ms failure timeout each: the tick that delivered the arrivals of all shards (340 to 430 ms, nearly half of it
-  the kernel's first touch of new pages), and the end of the sender's turn (360 ms). A busy host doubles them.
+  the kernel's first touch of new pages), and the end of the sender's turn (360 ms). A busy host doubles them. See `bug-long-pass-evicts-node.md`.
 - A node copies its paused pairs and holds whenever one changes, at most once for each flush. That and its
   other work on them were under a fifth of the profile with 100,000 paused senders.
 - A client reads its whole queue, of at most 8 MiB, for each refusal.

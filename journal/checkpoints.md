@@ -123,7 +123,5 @@ stopped, which catches that bug. All eight planted bugs are caught within 54 see
 - One process reads and writes everything, at 0.6 GB/s for states of 1 MB. 300,000 of those would take
   over eight minutes. Each node could write its own shards to shared storage, but would need a
   path that all hosts see and a writer outside its event loop.
-- A node copies its pair counters on its event loop. Far beyond 50,000 actors a node, that could outlast
-  the failure timeout.
 - The first runs at 300,000 actors took 11 and 19 s, and later ones 3 to 6 s. The code was the same, and the
   machine's load average had fallen from about 60 to 33.
