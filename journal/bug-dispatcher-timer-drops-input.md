@@ -16,9 +16,8 @@ of their own, in which timers are held. Such messages also kept the finish from 
 it waited for a cut without any. It now waits only for those of one cut.
 
 **Cost.** Such a vote can delay the finish by `launch.client_timeout`, if a timer at or before a sensor never causes a vote.
-A single frame
-behind such a dispatcher still stays without an error if its step can never run, because the sender records the kinds of its
-turns for all recipients together.
+A single frame behind such a dispatcher first stayed without an error if its step could never run, because the sender recorded the
+kinds of its turns for all recipients together. It now [records them for each recipient type](bug-reclaimed-pair-excuses-input.md).
 
 **Test.** `test_unrelated_turns_do_not_change_what_is_input` and `test_input_for_a_stopped_cell_fails_the_launch`
 in `python/tests/test_finishing_sources.py`.

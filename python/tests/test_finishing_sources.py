@@ -198,10 +198,7 @@ def test_last_frame_waits_for_the_first_tick_of_a_clock(tmp_path: Path) -> None:
         "dispatcher",
         "ring delay",
         "skip dispatcher",
-        pytest.param(
-            "dispatcher short",
-            marks=pytest.mark.xfail(strict=True, reason="a single vote may be a timer's tick"),
-        ),
+        "dispatcher short",
     ],
 )
 def test_input_for_a_stopped_cell_fails_the_launch(tmp_path: Path, options: str) -> None:

@@ -19,8 +19,14 @@ use crate::turn::{Application, Vote, VoteStep};
 /// A sender and a recipient.
 type Pair = (ActorId, ActorId);
 
-/// For each pair from a clock or a relay, the step after that of its last vote that may be input.
-type TargetSteps = FxHashMap<Pair, u64>;
+/// The votes of clocks and relays that may be input.
+#[derive(Default)]
+struct TargetSteps {
+    /// For each pair, the step after that of its last such vote.
+    end_steps: FxHashMap<Pair, u64>,
+    /// `Graph::ambiguous_vote_count`. Any further vote shows that feedback causes such votes.
+    ambiguous_vote_count: u64,
+}
 
 /// Takes a cut's records in order.
 pub struct BacklogCounter<'a> {
@@ -105,7 +111,7 @@ impl<'a> BacklogCounter<'a> {
             let required_count = if application.is_vote(sender.group, recipient.group) {
                 count - graph.add_votes(indexes, count, sequence, step)
             } else {
-                graph.add_messages(indexes);
+                graph.add_messages(indexes.1);
                 count
             };
             if required_count > 0 {
@@ -129,8 +135,7 @@ impl Backlog {
         let (mut work, mut step_limit, mut waiting) = (self.messages.clone(), 0, Vec::new());
         for queue in &self.graph.queues {
             let (voter, recipient) = self.graph.get_ends(queue);
-            let target_step = target_steps.get(&(voter.id, recipient.id)).copied().unwrap_or(0);
-            let demand = self.find_demand(queue, target_step);
+            let demand = self.find_demand(queue, target_steps);
             let Some(demand) = demand.filter(|demand| demand.end_step > recipient.next_step) else {
                 continue;
             };
@@ -157,7 +162,7 @@ impl Backlog {
     }
 
     /// Returns `None` for votes that may stay queued.
-    fn find_demand(&self, queue: &VoteQueue, target_step: u64) -> Option<Demand> {
+    fn find_demand(&self, queue: &VoteQueue, target_steps: &TargetSteps) -> Option<Demand> {
         let (voter, recipient) = self.graph.get_ends(queue);
         let build_demand = |end_step, is_surplus| {
             let is_required = is_surplus || recipient.is_ready;
@@ -168,6 +173,8 @@ impl Backlog {
                 needs_timers: false,
             })
         };
+        let has_no_feedback = self.graph.ambiguous_vote_count == target_steps.ambiguous_vote_count;
+        let is_finite = voter.is_finite || (voter.may_be_finite && has_no_feedback);
         let common_step = queue.end_step.min(voter.next_step);
         let build_alignment = |is_required| Demand {
             end_step: common_step,
@@ -185,9 +192,9 @@ impl Backlog {
             let is_surplus = is_ahead
                 && queue.count > queue.delay.into()
                 && (voter.base_step > recipient.next_step || !recipient.has_stepped);
-            if voter.is_finite && queue.is_named && !recipient.is_waiting_to_join() {
+            if is_finite && queue.is_named && !recipient.is_waiting_to_join() {
                 build_demand(queue.end_step, is_surplus)
-            } else if voter.is_finite {
+            } else if is_finite {
                 build_demand(common_step, is_surplus).filter(|_| is_ahead)
             } else {
                 let is_required = is_surplus && !recipient.has_stepped;
@@ -195,17 +202,16 @@ impl Backlog {
                 (is_required || (is_ahead && recipient.can_catch_up)).then_some(demand)
             }
         } else {
-            let is_feedback = !voter.has_stepped && voter.base_step <= recipient.next_step;
+            let pair = (voter.id, recipient.id);
+            let target_step = target_steps.end_steps.get(&pair).copied().unwrap_or(0);
+            let is_feedback = !voter.has_step_votes() && voter.base_step <= recipient.next_step;
             // A timer upstream does not make a relay a clock. A vote without new input does.
-            let has_unknown_origin = voter.has_unknown_sender() && voter.base_step == u64::MAX;
-            let may_be_endless = (voter.may_resume || has_unknown_origin)
-                && !voter.awaits_room
-                && recipient.has_stepped;
+            let may_be_endless = voter.may_resume && !voter.awaits_room && recipient.has_stepped;
             let is_endless = may_be_endless && (voter.is_clock || queue.end_step > target_step);
             let may_be_input = !is_feedback && !is_endless;
             let is_surplus = queue.count > 1 && may_be_input;
             let may_step = recipient.may_step || (may_be_input && recipient.may_resume);
-            let is_open = may_step && !voter.is_finite;
+            let is_open = may_step && !is_finite;
             (is_surplus || may_step).then_some(Demand {
                 end_step: queue.end_step.min(if is_open { target_step } else { u64::MAX }),
                 is_required: is_surplus || recipient.is_ready,
@@ -218,7 +224,8 @@ impl Backlog {
     /// Extends `target_steps` to all queued votes of clocks and relays.
     fn update_target_steps(&self, target_steps: &mut TargetSteps) {
         let queues = self.graph.queues.iter().filter(|it| !it.is_from_step && !it.is_discardable);
-        target_steps.extend(queues.map(|queue| {
+        target_steps.ambiguous_vote_count = self.graph.ambiguous_vote_count;
+        target_steps.end_steps.extend(queues.map(|queue| {
             let (voter, recipient) = self.graph.get_ends(queue);
             ((voter.id, recipient.id), queue.end_step)
         }));

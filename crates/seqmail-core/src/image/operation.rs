@@ -13,7 +13,7 @@ use crate::format::{DecodeError, append_value};
 use crate::id::Position;
 use crate::pair::PairTable;
 use crate::prefetch::prefetch;
-use crate::turn::Timer;
+use crate::turn::{SendSource, Timer};
 
 /// A smaller chunk is copied, so that it does not pin the much larger frame that carried it.
 const MIN_SHARED_CHUNK_BYTES: usize = 8 << 10;
@@ -62,6 +62,8 @@ pub(super) const VOTE_SUMMARY: u8 = 19;
 pub(super) const END_VOTERS: u8 = 20;
 /// An `EdgeChange`, as `postcard`.
 pub(super) const EDGE_CHANGE: u8 = 21;
+/// A `SendSource`, as `postcard`.
+pub(super) const SEND_SOURCE: u8 = 22;
 
 #[inline(always)]
 pub(super) fn write_tag(buffer: &mut Vec<u8>, tag: u8, slot: Slot) {
@@ -222,7 +224,7 @@ impl ShardImage {
         let (mut reader, mut next_slot) = (Reader::new(operations), 0);
         while !reader.is_empty() {
             match reader.read_byte()? {
-                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=EDGE_CHANGE) => {
+                tag @ (..=STATE | STEP_PROGRESS | TIMER_CHANGES | VOTE_HISTORY..=SEND_SOURCE) => {
                     let slot: Slot = reader.read_integer()?;
                     if tag == STATE {
                         if mem::replace(&mut next_slot, slot.wrapping_add(1)) == slot {
@@ -302,6 +304,10 @@ impl ActorImage {
             VOTE_HISTORY => self.vote_history = Some(Box::new(reader.read_value()?)),
             VOTE_SUMMARY => {
                 self.vote_history.get_or_insert_default().summary = reader.read_value()?
+            }
+            SEND_SOURCE => {
+                let entry: SendSource = reader.read_value()?;
+                entry.insert_into(&mut self.vote_history.get_or_insert_default().send_sources);
             }
             END_VOTERS => self.end_voters(reader.read_value()?),
             EDGE_CHANGE => self.apply_edge_change(reader.read_value()?),

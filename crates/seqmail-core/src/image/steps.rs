@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use smallvec::SmallVec;
 
-use super::operation::{END_VOTERS, VOTE_HISTORY, VOTE_SUMMARY};
+use super::operation::{END_VOTERS, SEND_SOURCE, VOTE_HISTORY, VOTE_SUMMARY};
 use super::{ActorImage, ShardLog, Slot};
 use crate::prefetch::prefetch;
-use crate::turn::{InitialVotes, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind};
+use crate::turn::{
+    InitialVotes, SendSource, StepProgress, TurnContext, VoteHistory, VoteSummary, VoterKind,
+};
 
 static EMPTY_HISTORY: VoteHistory = VoteHistory {
     summary: VoteSummary {
@@ -16,8 +18,8 @@ static EMPTY_HISTORY: VoteHistory = VoteHistory {
         has_set_voters: false,
         is_unnumbered: false,
         is_discarding: false,
-        send_source: None,
     },
+    send_sources: SmallVec::new_const(),
     initial_votes: InitialVotes::new(),
     voter_ends: BTreeMap::new(),
     base_counts: BTreeMap::new(),
@@ -147,6 +149,11 @@ impl ShardLog {
             let actor = self.record_value(VOTE_SUMMARY, slot, &summary);
             actor.vote_history.get_or_insert_default().summary = summary;
         }
+    }
+
+    pub fn record_send_source(&mut self, slot: Slot, entry: SendSource) {
+        let actor = self.record_value(SEND_SOURCE, slot, &entry);
+        entry.insert_into(&mut actor.vote_history.get_or_insert_default().send_sources);
     }
 
     pub(super) fn record_vote_history(&mut self, slot: Slot, history: VoteHistory) {

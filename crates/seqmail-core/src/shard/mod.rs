@@ -25,6 +25,7 @@ mod reclamation;
 mod requests;
 mod routes;
 mod scheduler;
+mod send_sources;
 mod slow_batches;
 mod stale_votes;
 mod step_cohorts;

@@ -7,9 +7,8 @@
 use super::ShardHost;
 use crate::config::Limits;
 use crate::format::message::Message;
-use crate::id::CLIENT_GROUP;
 use crate::image::{ActorImage, ShardLog, Slot};
-use crate::turn::{Turn, TurnContext, Vote, VoteSource, VoteStep};
+use crate::turn::{TurnContext, Vote, VoteStep};
 
 #[derive(Default)]
 pub(super) struct VoteScan {
@@ -146,32 +145,6 @@ impl ShardHost {
             self.record_receipts(slot, limits, log);
         }
         Ok(())
-    }
-
-    /// Records what has caused the turn's sends, for the finish. Call before its receipts are recorded.
-    #[inline]
-    pub(super) fn record_vote_source(&self, slot: Slot, turn: &Turn, log: &mut ShardLog) {
-        if turn.context.recipients.iter().all(|recipient| recipient.group == CLIENT_GROUP) {
-            return;
-        }
-        let (mailbox, actor) =
-            (&self.cells[slot as usize].mailbox, &log.image.actors[slot as usize]);
-        let mut groups = (mailbox.envelopes.range(..mailbox.handled_count as usize))
-            .map(|envelope| actor.inbound.get_peer(envelope.pair_index as usize).group);
-        let group = groups.next().unwrap_or(actor.id.group);
-        let source = match turn.timer {
-            Some(_) => VoteSource::Timer,
-            None if turn.is_step => VoteSource::Step,
-            None if groups.any(|other| other != group) => VoteSource::Mixed,
-            None if group == CLIENT_GROUP => VoteSource::ClientMessages,
-            None => VoteSource::ActorMessages(group),
-        };
-        log.record_vote_summary(slot, |summary| {
-            summary.record_source(source, turn.context.numbering.vote_end.is_some());
-            if let Some(vote_end) = turn.context.numbering.vote_end {
-                summary.vote_end = summary.vote_end.max(if turn.is_step { 0 } else { vote_end });
-            }
-        });
     }
 
     /// Records a step actor's voters and step numbers, after the turn's sends and receipts.

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::EdgeHistory;
+use super::{EdgeHistory, SendSources};
 use crate::id::{ActorId, GroupId};
 
 /// Present on each actor that has sent a message or has a step handler.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteHistory {
     pub summary: VoteSummary,
+    pub send_sources: SendSources,
     pub initial_votes: InitialVotes,
     /// For each voter of an earlier set of voters, the step after the last one that named it. The
     /// oldest of those whose pairs are reclaimed become `EdgeHistory::forgotten_voter_end`.
@@ -33,19 +34,17 @@ pub struct VoteSummary {
     pub is_unnumbered: bool,
     /// The actor has had no voters for so long that it keeps only its newest votes.
     pub is_discarding: bool,
-    /// The kind of all turns that have sent anything to an actor.
-    pub send_source: Option<VoteSource>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum VoteSource {
     Step,
     Timer,
-    /// All of the turn's messages are from clients.
+    /// Messages from clients.
     ClientMessages,
     /// With the senders' group. The votes can be replies to what a step has sent.
     ActorMessages(GroupId),
-    /// Several of the other kinds, so the sends may or may not carry input.
+    /// Messages from several groups, of which any may be the cause.
     Mixed,
 }
 
@@ -69,17 +68,6 @@ impl VoteHistory {
 }
 
 impl VoteSummary {
-    /// Records a turn of kind `source` that has sent to an actor.
-    pub(crate) fn record_source(&mut self, source: VoteSource, has_voted: bool) {
-        let is_uniform = self.send_source.is_none_or(|previous| previous == source);
-        self.send_source = Some(if is_uniform { source } else { VoteSource::Mixed });
-        // A client's query in a relay's batch does not change what the relay answers.
-        let is_relay = matches!(self.source, Some(VoteSource::ActorMessages(_)));
-        if has_voted && !(is_relay && source == VoteSource::Mixed) {
-            self.source = Some(source);
-        }
-    }
-
     /// Returns the step of the next vote of an actor without steps, from its pairs that carry votes.
     pub(crate) fn estimate_clock_step(
         self,

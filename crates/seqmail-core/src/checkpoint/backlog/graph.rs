@@ -1,14 +1,16 @@
 //! Who waits for whose votes in a cut, and which actors can therefore still step.
 
 mod base_steps;
+mod causes;
 
 use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use self::causes::Causes;
 use crate::checkpoint::ActorRecord;
-use crate::id::{ActorId, CLIENT_GROUP, GroupId};
-use crate::turn::{Application, Pacing, Vote, VoteSource, VoteStep};
+use crate::id::{ActorId, GroupId};
+use crate::turn::{Application, Pacing, SendSources, Vote, VoteSource, VoteStep};
 
 #[derive(Default)]
 pub(super) struct Graph {
@@ -19,22 +21,30 @@ pub(super) struct Graph {
     pub queues: Vec<VoteQueue>,
     /// How many more messages the actors that wait for room have handled than they have sent.
     pub unforwarded_count: u64,
-    /// The distinct values of `VoteSummary::send_source` in each group.
-    group_sources: FxHashMap<GroupId, FxHashSet<VoteSource>>,
+    /// How many votes the relays have sent that may get both input and feedback.
+    pub ambiguous_vote_count: u64,
+    /// The sources of all sends, by the sender's and the recipient's group.
+    group_sources: FxHashMap<(GroupId, GroupId), FxHashSet<VoteSource>>,
+    /// The groups to which an actor that has a timer has sent ordinary messages from one.
+    timer_recipient_groups: FxHashSet<GroupId>,
 }
 
 /// An actor, a client, or an address that only has messages queued.
 #[derive(Default)]
 pub(super) struct Vertex {
     pub id: ActorId,
-    /// The voters without a queued vote, in ascending order. Until the analysis, all voters.
+    /// In ascending order.
+    voters: Vec<u32>,
+    /// The voters without a queued vote. Until the analysis, all voters.
     missing_voters: Vec<u32>,
-    /// The actors from which it has a pair for ordinary messages. Idle pairs are reclaimed.
-    senders: Vec<u32>,
+    /// Empty if `is_step_voter`, or if `source` is unknown.
+    causes: Causes,
     pub next_step: u64,
     /// What `FinishRule` compares with the step limit.
     position: u64,
     vote_end: u64,
+    /// The most votes that it has sent to one recipient.
+    vote_count: u64,
     /// The most steps by which its votes lead `next_step`.
     max_lead: u64,
     /// `next_step` without the steps that only the leads of its direct and indirect voters allow.
@@ -42,10 +52,12 @@ pub(super) struct Vertex {
     /// the step actors that it answers, and any other actor without a step has `u64::MAX`.
     pub base_step: u64,
     source: Option<VoteSource>,
-    send_source: Option<VoteSource>,
+    send_sources: SendSources,
     is_unnumbered: bool,
-    /// It has set voters or skipped steps. Any other actor votes only from messages or timers.
+    /// It has set voters or skipped steps.
     uses_steps: bool,
+    /// It has voters, or its last vote is from a step. Any other voter is a sensor, relay or clock.
+    is_step_voter: bool,
     has_voters: bool,
     is_pruned: bool,
     pub has_stepped: bool,
@@ -69,6 +81,8 @@ pub(super) struct Vertex {
     pub relays_input: bool,
     /// Without new input it can vote only a finite number of times.
     pub is_finite: bool,
+    /// Likewise, if the relays that may get both input and feedback vote only for input.
+    pub may_be_finite: bool,
 }
 
 /// A pair's votes for its recipient's next step and later ones.
@@ -100,14 +114,13 @@ impl Vertex {
         self.next_step > 0 && !self.has_stepped && !self.is_ready
     }
 
-    fn is_input_source(&self) -> bool {
-        !self.uses_steps && self.source == Some(VoteSource::ClientMessages)
+    pub fn has_step_votes(&self) -> bool {
+        self.is_step_voter && self.has_stepped
     }
 
-    /// Whether its sends answer messages whose pair has since been reclaimed.
-    pub fn has_unknown_sender(&self) -> bool {
-        let is_forwarder = matches!(self.send_source, Some(VoteSource::ActorMessages(_)));
-        self.senders.is_empty() && (is_forwarder || self.is_relay())
+    /// Whether a timer or a step may send it a message that causes a vote.
+    fn may_get_messages(&self) -> bool {
+        !self.relays_input || (self.is_relay() && self.may_resume)
     }
 
     fn is_relay(&self) -> bool {
@@ -134,8 +147,13 @@ impl Graph {
     pub fn add_actor(&mut self, actor: &ActorRecord, application: &Application) {
         let (id, history) = (actor.id, actor.vote_history.as_deref());
         let summary = history.map(|history| history.summary).unwrap_or_default();
-        if let Some(source) = summary.send_source {
-            self.group_sources.entry(id.group).or_default().insert(source);
+        let send_sources = history.map(|it| it.send_sources.clone()).unwrap_or_default();
+        for (group, source) in send_sources.iter().map(|entry| entry.get_key()) {
+            self.group_sources.entry((id.group, group)).or_default().insert(source);
+            let may_repeat = source == VoteSource::Timer && !actor.timers.is_empty();
+            if may_repeat && !application.is_vote(id.group, group) {
+                self.timer_recipient_groups.insert(group);
+            }
         }
         let base_counts = history.iter().flat_map(|history| &history.base_counts);
         let inbound_bases = base_counts.map(|(voter, count)| ((*voter, id), *count));
@@ -157,39 +175,39 @@ impl Graph {
         };
         let mut voters: Vec<_> = actor.voters.iter().map(|id| self.find_index(*id)).collect();
         voters.sort_unstable();
-        let senders = (actor.inbound.iter().map(|(sender, _)| *sender))
-            .filter(|it| it.group != CLIENT_GROUP && !application.is_vote(it.group, id.group));
+        let vote_pairs =
+            actor.outbound.iter().copied().filter(|it| application.is_vote(id.group, it.0.group));
+        let vote_count = summary.estimate_clock_step(actor.edge_history.as_deref(), vote_pairs);
+        let is_timer_driven = match summary.source {
+            Some(source) => source == VoteSource::Timer,
+            None => send_sources.iter().all(|entry| entry.source == VoteSource::Timer),
+        };
         let (has_voters, has_timer) = (!voters.is_empty(), !actor.timers.is_empty());
         let leads = actor.step_progress.iter().flat_map(|progress| &progress.vote_leads);
         let initial_lead = summary.vote_end.saturating_sub(first_step).max(1);
         let vertex = Vertex {
             id,
-            missing_voters: voters,
-            senders: senders.map(|sender| self.find_index(sender)).collect(),
+            missing_voters: voters.clone(),
+            voters,
             next_step,
             position: match application.get_voter_groups(id.group) {
-                [] => summary.estimate_clock_step(
-                    actor.edge_history.as_deref(),
-                    actor
-                        .outbound
-                        .iter()
-                        .copied()
-                        .filter(|it| application.is_vote(id.group, it.0.group)),
-                ),
+                [] => vote_count,
                 _ => next_step,
             },
             vote_end: summary.vote_end,
             max_lead: leads.map(|lead| lead.step_count).fold(initial_lead, u64::max),
             source: summary.source,
-            send_source: summary.send_source,
+            send_sources,
+            vote_count,
             is_unnumbered: has_voters && actor.step_progress.is_none(),
             uses_steps: has_voters || summary.has_set_voters || next_step > 0,
+            is_step_voter: has_voters
+                || summary.source.map_or(next_step > 0, |source| source == VoteSource::Step),
             has_voters,
             is_pruned: summary.has_set_voters && !has_voters,
             has_stepped: next_step > first_step,
             has_timer,
-            is_clock: has_timer
-                && matches!(summary.source.or(summary.send_source), None | Some(VoteSource::Timer)),
+            is_clock: has_timer && is_timer_driven,
             awaits_room: actor.timers.iter().any(|it| matches!(it.pacing, Pacing::Recipient(_))),
             ..Vertex::default()
         };
@@ -201,11 +219,8 @@ impl Graph {
         self.vertices[index as usize] = vertex;
     }
 
-    pub fn add_messages(&mut self, (sender, recipient): (u32, u32)) {
-        let is_actor = self.vertices[sender as usize].id.group != CLIENT_GROUP;
-        let vertex = &mut self.vertices[recipient as usize];
-        vertex.has_messages = true;
-        vertex.senders.extend(is_actor.then_some(sender));
+    pub fn add_messages(&mut self, recipient: u32) {
+        self.vertices[recipient as usize].has_messages = true;
     }
 
     /// Adds `count` votes, of which the last has `sequence` and `step`. Returns how many are not stale.
@@ -236,8 +251,8 @@ impl Graph {
             end_step,
             delay: vote.get_delay(),
             has_certain_step: vote.has_certain_step(),
-            is_from_step: is_from_step && voter.uses_steps,
-            is_named: recipient.missing_voters.binary_search(&pair.0).is_ok(),
+            is_from_step: is_from_step && voter.is_step_voter,
+            is_named: recipient.voters.binary_search(&pair.0).is_ok(),
             is_discardable: false,
         }));
         count
@@ -245,7 +260,6 @@ impl Graph {
 
     /// Call once, after all actors and queues are added.
     pub fn analyze_actors(&mut self, application: &Application) {
-        let voters: Vec<_> = self.vertices.iter().map(|it| it.missing_voters.clone()).collect();
         self.queues.sort_unstable_by_key(|queue| (queue.recipient, queue.voter));
         for queues in self.queues.chunk_by(|left, right| left.recipient == right.recipient) {
             let vertex = &mut self.vertices[queues[0].recipient as usize];
@@ -260,8 +274,20 @@ impl Graph {
             queue.is_discardable = (recipient.is_pruned && queue.has_certain_step)
                 || (!recipient.uses_steps && application.is_reduction(voter.id.group));
         }
+        for index in 0..self.vertices.len() {
+            if !self.vertices[index].is_step_voter {
+                let causes = self.trace_causes(index as u32, application);
+                let vertex = &mut self.vertices[index];
+                if causes.may_have_input() && !causes.step_actors.is_empty() {
+                    self.ambiguous_vote_count =
+                        self.ambiguous_vote_count.wrapping_add(vertex.vote_count);
+                }
+                (vertex.relays_input, vertex.causes) = (causes.is_only_input(), causes);
+            }
+        }
         let may_send = self.find_possible_senders(|_| false);
         let may_resume = self.find_possible_senders(|_| true);
+        let may_tick = self.find_possible_senders(|vertex| !vertex.relays_input);
         let is_behind_voters = |vertex: &Vertex| {
             let mut voters = vertex.missing_voters.iter();
             voters.any(|voter| self.vertices[*voter as usize].position > vertex.next_step)
@@ -271,25 +297,8 @@ impl Graph {
             true if !vertex.is_clock && !is_behind[index] => Condition::All(&vertex.missing_voters),
             _ => Condition::Constant(vertex.is_clock),
         });
-        let input_groups = self.find_input_groups();
-        let relays_input = self.find_least_set(|_, vertex| match vertex {
-            _ if vertex.is_input_source() => Condition::Constant(true),
-            Vertex {
-                uses_steps: false, source: Some(VoteSource::ActorMessages(group)), ..
-            } if input_groups.contains(group) => Condition::Constant(true),
-            Vertex { uses_steps: true, .. }
-            | Vertex { has_timer: true, .. }
-            | Vertex { source: Some(VoteSource::Timer), .. } => Condition::Constant(false),
-            _ if vertex.has_unknown_sender() => Condition::Constant(false),
-            _ => Condition::All(&vertex.senders),
-        });
-        let may_tick = self.find_possible_senders(|index| !relays_input[index]);
-        let is_finite = self.find_least_set(|index, vertex| match vertex.uses_steps {
-            true if may_send[index] => Condition::Any(&voters[index]),
-            false if vertex.is_clock || vertex.has_unknown_sender() => Condition::Constant(false),
-            false if !vertex.is_input_source() => Condition::All(&vertex.senders),
-            _ => Condition::Constant(true),
-        });
+        let is_finite = self.find_finite_voters(&may_send, |_| false);
+        let may_be_finite = self.find_finite_voters(&may_send, Causes::may_have_input);
         for (index, vertex) in self.vertices.iter_mut().enumerate() {
             let is_completed_by = |set: &[bool]| {
                 vertex.has_voters && vertex.missing_voters.iter().all(|voter| set[*voter as usize])
@@ -299,24 +308,51 @@ impl Graph {
                 (may_set_voters || is_completed_by(&may_send), is_completed_by(&will_vote));
             vertex.can_catch_up &= !is_behind[index];
             (vertex.may_resume, vertex.is_finite) = (may_resume[index], is_finite[index]);
-            vertex.may_tick = may_tick[index];
-            // Format version 2 does not say whether a timer has sent the votes.
-            vertex.relays_input = relays_input[index] && vertex.source.is_some();
+            (vertex.may_tick, vertex.may_be_finite) = (may_tick[index], may_be_finite[index]);
         }
-        self.compute_base_steps(&voters);
+        self.compute_base_steps();
     }
 
-    /// Returns, by index, who may send again if clocks do, and the timers of the `is_active` indexes.
-    fn find_possible_senders(&self, is_active: impl Fn(usize) -> bool) -> Vec<bool> {
-        self.find_least_set(|index, vertex| match vertex {
-            _ if vertex.has_messages || vertex.is_clock => Condition::Constant(true),
-            Vertex { has_timer: true, uses_steps: false, .. } if is_active(index) => {
-                Condition::Constant(true)
+    /// Returns, by index, who may vote again if clocks do, and the timers of `is_active` actors.
+    fn find_possible_senders(&self, is_active: impl Fn(&Vertex) -> bool) -> Vec<bool> {
+        let has_due_turn = |vertex: &Vertex| {
+            vertex.has_messages || (vertex.has_timer && !vertex.is_step_voter && is_active(vertex))
+        };
+        let may_receive = |vertex: &Vertex| match vertex.source {
+            None => is_active(vertex) && self.timer_recipient_groups.contains(&vertex.id.group),
+            Some(_) => {
+                let mut timer_actors = self.iter_vertices(&vertex.causes.timer_actors);
+                self.is_clock_relay(vertex)
+                    || self.iter_vertices(&vertex.causes.senders).any(has_due_turn)
+                    || timer_actors.any(|actor| actor.has_timer && is_active(actor))
             }
+        };
+        self.find_least_set(|_, vertex| match vertex {
+            _ if vertex.is_clock || has_due_turn(vertex) => Condition::Constant(true),
             Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
-            _ if vertex.uses_steps || vertex.is_input_source() => Condition::Constant(false),
-            _ => Condition::Any(&vertex.senders),
+            _ if !vertex.is_step_voter && may_receive(vertex) => Condition::Constant(true),
+            _ => Condition::Any(&vertex.causes.step_actors),
         })
+    }
+
+    /// Returns, by index, who can vote only finitely often if the `is_sensor` relays can.
+    fn find_finite_voters(&self, may_send: &[bool], is_sensor: fn(&Causes) -> bool) -> Vec<bool> {
+        self.find_least_set(|index, vertex| match vertex.is_step_voter {
+            true if may_send[index] => Condition::Any(&vertex.voters),
+            false if vertex.is_clock || self.is_clock_relay(vertex) => Condition::Constant(false),
+            false if !is_sensor(&vertex.causes) => Condition::All(&vertex.causes.step_actors),
+            _ => Condition::Constant(true),
+        })
+    }
+
+    /// Whether a timer that is still set causes the votes of `vertex`, and no input does.
+    fn is_clock_relay(&self, vertex: &Vertex) -> bool {
+        !vertex.causes.may_have_input()
+            && self.iter_vertices(&vertex.causes.timer_actors).any(|actor| actor.is_clock)
+    }
+
+    fn iter_vertices(&self, indexes: &[u32]) -> impl Iterator<Item = &Vertex> {
+        indexes.iter().map(|index| &self.vertices[*index as usize])
     }
 
     /// Follows the missing votes of the `waiting` actors. Returns the step limit that lets their
@@ -328,17 +364,12 @@ impl Graph {
             if vertex.is_ready || vertex.is_clock {
                 step_limit = step_limit.max(vertex.position.saturating_add(step_count));
             } else {
-                awaits_relay |= !vertex.uses_steps && !vertex.may_step;
+                awaits_relay |= !vertex.is_step_voter && !vertex.may_step;
             }
         }
-        // The cut does not show who sends to a relay that has no pair, or what a timer will send.
-        awaits_relay |= self.list_awaited_voters(stuck).iter().any(|vertex| {
-            let may_receive = match vertex.senders[..] {
-                [] => !vertex.relays_input,
-                _ => vertex.may_resume,
-            };
-            !vertex.uses_steps && may_receive
-        });
+        // The cut shows neither all senders of a relay, nor what a timer will send.
+        awaits_relay |= (self.list_awaited_voters(stuck).iter())
+            .any(|vertex| !vertex.is_step_voter && vertex.may_get_messages());
         (step_limit, awaits_relay)
     }
 
@@ -353,23 +384,6 @@ impl Graph {
             }
         }
         vertices
-    }
-
-    /// Returns the groups whose actors only pass on the messages of clients. Unlike a pair, this
-    /// evidence is never reclaimed.
-    fn find_input_groups(&self) -> FxHashSet<GroupId> {
-        let mut groups = FxHashSet::default();
-        loop {
-            let is_input = |source: &VoteSource| match source {
-                VoteSource::ActorMessages(group) => groups.contains(group),
-                _ => *source == VoteSource::ClientMessages,
-            };
-            let mut others = self.group_sources.iter().filter(|(id, _)| !groups.contains(*id));
-            match others.find(|(_, sources)| sources.iter().all(is_input)) {
-                Some((&group, _)) => groups.insert(group),
-                None => return groups,
-            };
-        }
     }
 
     /// Returns, by index, the least set that has every vertex whose condition it satisfies.

@@ -16,20 +16,20 @@ type Origin = [u64; 2];
 const UNKNOWN_ORIGIN: Origin = [u64::MAX; 2];
 
 impl Graph {
-    /// Sets each `Vertex::base_step`. `voters` has all voters, by index.
-    pub(super) fn compute_base_steps(&mut self, voters: &[Vec<u32>]) {
+    /// Sets each `Vertex::base_step`.
+    pub(super) fn compute_base_steps(&mut self) {
         // For each actor, the recipients that are level with it or ahead by at most its lead.
         let mut dependents = vec![Vec::new(); self.vertices.len()];
         let (mut steps, mut input_steps, mut relay_pairs) = (Vec::new(), Vec::new(), Vec::new());
         for (index, vertex) in self.vertices.iter().enumerate() {
             let (mut has_sensor, mut has_relay) = (false, false);
-            for voter_index in voters[index].iter().map(|it| *it as usize) {
+            for voter_index in vertex.voters.iter().map(|it| *it as usize) {
                 let voter = &self.vertices[voter_index];
                 has_sensor |= voter.relays_input;
                 let lead = vertex.next_step.checked_sub(voter.next_step);
-                if voter.has_stepped && lead.is_some_and(|lead| lead <= voter.max_lead) {
+                if voter.has_step_votes() && lead.is_some_and(|lead| lead <= voter.max_lead) {
                     dependents[voter_index].push(index as u32);
-                } else if !voter.uses_steps && voter.is_relay() {
+                } else if !voter.is_step_voter && voter.is_relay() {
                     has_relay = true;
                     relay_pairs.push((voter_index, index));
                 }
@@ -42,7 +42,9 @@ impl Graph {
         let mut origins = vec![UNKNOWN_ORIGIN; self.vertices.len()];
         for _ in 0..MAX_RELAY_DEPTH {
             propagate_minimum(&mut steps, &dependents);
-            for (index, vertex) in self.vertices.iter().enumerate().filter(|it| it.1.has_stepped) {
+            for (index, vertex) in
+                self.vertices.iter().enumerate().filter(|it| it.1.has_step_votes())
+            {
                 origins[index] = [vertex.next_step, steps[index].max(input_steps[index].0)];
             }
             if !self.update_relay_origins(&mut origins) {
@@ -60,32 +62,22 @@ impl Graph {
         }
     }
 
-    /// Gives each relay the origin of its senders, or of their group if their pairs have been
-    /// reclaimed. Returns whether any origin has changed.
+    /// Gives each relay that only answers steps their origin. Returns whether any origin has changed.
     fn update_relay_origins(&self, origins: &mut [Origin]) -> bool {
         let merge = |left: Origin, right: Origin| [0, 1].map(|index| left[index].max(right[index]));
-        // By group, and by whether the actors have stepped.
         let mut group_origins = FxHashMap::<_, Origin>::default();
         for (vertex, origin) in self.vertices.iter().zip(&*origins) {
-            if vertex.send_source.is_some() {
-                let entry = group_origins.entry((vertex.id.group, vertex.has_stepped)).or_default();
+            if vertex.send_sources.iter().any(|entry| entry.source == VoteSource::Step) {
+                let entry = group_origins.entry(vertex.id.group).or_default();
                 *entry = merge(*entry, *origin);
             }
         }
         let mut has_changed = false;
-        for (index, vertex) in self.vertices.iter().enumerate().filter(|it| !it.1.has_stepped) {
-            let Some(VoteSource::ActorMessages(group)) = vertex.source.or(vertex.send_source)
-            else {
-                continue;
-            };
-            let origin = (vertex.senders.iter().map(|sender| *sender as usize))
-                .filter(|sender| self.vertices[*sender].id.group == group)
-                .map(|sender| origins[sender])
-                .reduce(merge)
-                .or_else(|| {
-                    [true, false].iter().find_map(|it| group_origins.get(&(group, *it)).copied())
-                })
-                .unwrap_or(UNKNOWN_ORIGIN);
+        let all_causes = self.vertices.iter().map(|vertex| &vertex.causes).enumerate();
+        for (index, causes) in all_causes.filter(|(_, causes)| causes.is_only_feedback()) {
+            let origin = (causes.step_actors.iter().map(|actor| origins[*actor as usize]))
+                .chain(causes.iter_step_groups().map(|group| group_origins[&group]))
+                .fold(Origin::default(), merge);
             has_changed |= std::mem::replace(&mut origins[index], origin) != origin;
         }
         has_changed

@@ -1,0 +1,38 @@
+# What the finish cannot distinguish
+
+Model testers found these cases. In each, two programs give the finish the same evidence and need different results.
+
+## A countdown in a `wake_when_room` timer
+
+```python
+def handle_timer(self, context, timer):  # A client's message has set `self.count` and the timer.
+    context.send(SENSOR, "frame")
+    self.count -= 1
+    if self.count or IS_ENDLESS:
+        context.wake_when_room(1, SENSOR)
+```
+
+With `IS_ENDLESS` this is an endless producer, which the finish must stop with status 0. Without it, the finish should wait for all
+frames. Until `count` reaches 0, both have equal states, timers, messages and counters, and `count` can have any size. So no bounded
+wait serves both, and an error would fail the endless producer. Only `finish_when` can tell them apart.
+`test_input_that_waits_for_room_in_a_state_is_handled[copies-600]` stays an expected failure.
+
+## A heartbeat at or before a relay
+
+```python
+def handle_timer(self, context, timer):
+    context.send(LOGGER, "alive")
+    self.count += 1
+    if IS_CLOCK and self.count % 100 == 0:
+        context.send_empty_vote(Cell, [0])
+    context.set_timer(0, 0.2)
+```
+
+If a queued vote waits for this actor, the finish runs the timer for `launch.client_timeout`. Without `IS_CLOCK` that wait is useless.
+Omitting it for a timer that has only sent elsewhere would, with `IS_CLOCK`, make the last step depend on timing. So the wait stays.
+
+## A feedback relay that has not voted since format version 2
+
+That version does not record what has caused a vote. Two queued answers of a relay to a cell's actions look like two frames of a
+sensor to which that cell sends gains. If their steps cannot run, the launch fails with an error, as it did under that version's
+release. One more vote of the relay after the upgrade ends the doubt.
