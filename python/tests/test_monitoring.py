@@ -114,6 +114,29 @@ def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
         )
 
 
+@pytest.mark.parametrize("are_others_killed", [True, False])
+def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
+    are_others_killed: bool, tmp_path: Path
+) -> None:
+    with LocalCluster(app, data_directory=tmp_path) as cluster:
+        wait_until_healthy(cluster)
+        cluster.wait_until(lambda: len(list(tmp_path.rglob("events.json"))) == 3)
+        for machine in range(3):
+            cluster.pause(machine)
+        cluster.kill(2)
+        kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
+        time.sleep(downtime)
+        resume_machine = cluster.restart if are_others_killed else cluster.unpause
+        for machine in range(2):
+            resume_machine(machine)
+        failure_count = 3 if are_others_killed else 1
+        wait_for_events(cluster, "shards paused for", failure_count)
+        cluster.restart(2)
+        wait_for_events(
+            cluster, "shards paused for", failure_count, downtime - 1, kill_time + TOLERANCE_SECONDS
+        )
+
+
 def test_paused_node_is_a_failure_and_no_stall() -> None:
     with LocalCluster(app, 4) as cluster:
         wait_until_healthy(cluster)

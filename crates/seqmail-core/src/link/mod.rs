@@ -71,6 +71,9 @@ pub(crate) struct Link {
     last_sent_at: Instant,
     /// Since when the peer has owed an echo. It survives reconnects.
     pub unanswered_since: Option<Instant>,
+    /// The send time of a recent frame that the peer has confirmed, so the peer ran after it. An
+    /// arrival time shows no such thing, since a frame can wait in the socket while this node is paused.
+    pub last_alive_at: Option<Instant>,
     pub echo_delay: EchoDelay,
     /// The last dial found the peer's process gone.
     pub has_exited: bool,
@@ -339,6 +342,8 @@ impl Links {
         }
         established.is_echo_owed |= header.is_echo_requested;
         let had_echo = established.progress.has_echo();
+        link.last_alive_at =
+            established.progress.find_confirmed_send_time(header).or(link.last_alive_at);
         if established.progress.handle_header(header) {
             link.record_progress(now, is_partner && had_echo);
             link.dial_count = 0;

@@ -38,6 +38,11 @@ impl Progress {
         FrameHeader { echo: self.arrival_count, received_bytes: self.received_bytes, ..header }
     }
 
+    /// Returns the send time of the sampled frame, if `header` confirms it. Call before `handle_header`.
+    pub fn find_confirmed_send_time(&self, header: &FrameHeader) -> Option<Instant> {
+        self.sample.filter(|(end, _)| *end <= header.received_bytes).map(|(_, sent_at)| sent_at)
+    }
+
     /// Returns whether the peer has received anything since its previous header.
     pub fn handle_header(&mut self, header: &FrameHeader) -> bool {
         self.confirmed_bytes = header.received_bytes;

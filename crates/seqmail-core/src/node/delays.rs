@@ -11,6 +11,8 @@ use crate::shard::{DelayContext, DownstreamProgress, Room};
 
 /// A node is normally evicted well within this multiple of `Timeouts::failure`.
 const UNREACHABLE_FACTOR: u32 = 4;
+/// The precision of a failure's time in the history.
+const MIN_SILENCE_TOLERANCE: Duration = Duration::from_secs(2);
 
 impl Node {
     /// Returns `Counters::turn_count` without visiting any actor.
@@ -21,6 +23,15 @@ impl Node {
     /// Returns for how long `peer` has owed this node an echo, if it does.
     pub fn get_peer_silence(&self, peer: NodeId) -> Option<Duration> {
         Some(self.now - self.links.get_link(peer)?.unanswered_since?)
+    }
+
+    /// Returns the silence of `peer` only if this node has observed its start. After this node's own
+    /// start or pause, `get_peer_silence` is a lower bound.
+    pub fn get_complete_peer_silence(&self, peer: NodeId) -> Option<Duration> {
+        let max_silence = self.now - self.links.get_link(peer)?.last_alive_at?;
+        let tolerance = self.config.timeouts.failure.max(MIN_SILENCE_TOLERANCE);
+        self.get_peer_silence(peer)
+            .filter(|silence| max_silence.saturating_sub(*silence) <= tolerance)
     }
 
     /// Returns the worst delay of each cause, highest rank first. Visits every actor.
