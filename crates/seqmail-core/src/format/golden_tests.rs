@@ -181,6 +181,16 @@ impl Listing {
                 }],
                 cleared: vec![],
             }),
+            PeerMessage::Pacing(PacingMessage::Query),
+        ]);
+        self.add_enum(&[
+            PacingMessage::Query,
+            PacingMessage::Reply(vec![(3, PacingProperty::VoteTimer)]),
+        ]);
+        self.add_enum(&[
+            PacingProperty::StepRate,
+            PacingProperty::VoteTimer,
+            PacingProperty::BlockedVoteTimer,
         ]);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },

@@ -55,7 +55,9 @@ impl Node {
         let application = &*self.application;
         let shards = (self.shards.iter())
             .filter_map(|local| Some((local.host.as_deref()?, &local.replica.copy.log)));
-        let downstream = &DownstreamProgress::build(now.monotonic, shards, application);
+        let properties = self.collect_pacing_properties();
+        let downstream =
+            &DownstreamProgress::build(now.monotonic, shards, &properties, application);
         for local in self.shards.iter() {
             let Some(host) = &local.host else { continue };
             let log = &local.replica.copy.log;
@@ -67,6 +69,7 @@ impl Node {
                     room,
                     application,
                     downstream,
+                    has_vote_backlog: &self.source_pacing.has_vote_backlog,
                 },
                 log,
                 &mut add_delay,

@@ -22,6 +22,7 @@ mod replicas;
 mod schedule;
 mod shards;
 mod snapshots;
+mod source_pacing;
 mod table;
 mod timer_admission;
 mod turn_summary;
@@ -134,6 +135,7 @@ pub struct Node {
     /// A copy of the table's.
     run: RunState,
     run_changed_at: Instant,
+    source_pacing: source_pacing::SourcePacing,
     description: RunDescription,
     client_queues: client_pacing::ClientQueues,
     snapshots: BTreeMap<ConnectionId, ClientSnapshots>,
@@ -214,6 +216,7 @@ impl Node {
             client_context: TurnContext::default(),
             run: RunState::default(),
             run_changed_at: now.monotonic,
+            source_pacing: Default::default(),
             description: RunDescription::default(),
             client_queues: BTreeMap::new(),
             snapshots: BTreeMap::new(),

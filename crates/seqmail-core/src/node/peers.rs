@@ -169,6 +169,7 @@ impl Node {
             PeerMessage::Replication { shard, epoch, message } => {
                 self.handle_replication_message(peer, shard, epoch, message, body)?
             }
+            PeerMessage::Pacing(message) => self.handle_pacing_message(peer, message),
             PeerMessage::Table(message) => {
                 self.tables.handle_message(peer, message, &mut self.links, &mut self.storage);
             }

@@ -23,6 +23,8 @@ pub(crate) struct DelayContext<'a> {
     pub application: &'a Application,
     pub downstream: &'a DownstreamProgress,
     pub stall_timeout: Duration,
+    /// Set for a backlog of votes that is late if a clock has sent them.
+    pub has_vote_backlog: &'a std::cell::Cell<bool>,
 }
 
 impl ShardHost {
@@ -83,6 +85,13 @@ impl ShardHost {
         {
             visit(DelayCause::Mailbox { actor: actor.id }, age, Duration::ZERO);
         }
+        if let Some(age) = self.find_clock_vote_age(context, cell, actor) {
+            visit(
+                DelayCause::Mailbox { actor: actor.id },
+                age.saturating_sub(running_time),
+                Duration::ZERO,
+            );
+        }
         if let Some(step) = step.filter(|_| !actor.voters.is_empty())
             && let period @ 1.. = actor.get_step_period()
         {
@@ -117,19 +126,44 @@ impl ShardHost {
         }
     }
 
-    /// A vote is late only if the steps have no declared rate, and fall ever further behind it.
+    /// Returns the age of the oldest vote of a clock that is several steps ahead of the actor.
+    fn find_clock_vote_age(
+        &self,
+        context: DelayContext<'_>,
+        cell: &Cell,
+        actor: &ActorImage,
+    ) -> Option<Duration> {
+        let step = cell.step.as_deref().filter(|step| is_paced_by_votes(step, actor))?;
+        let (envelopes, overdue_time) = (&cell.mailbox.envelopes, get_overdue_time(step, actor));
+        let get_age =
+            |section: usize| context.now.monotonic - self.inbox.sections[section].received_at;
+        let mut backlog = (envelopes.iter().skip(cell.mailbox.handled_count as usize))
+            .take_while(|envelope| get_age(envelope.section as usize) > overdue_time)
+            .filter(|envelope| {
+                actor.inbound.get_pending_count(envelope.pair_index as usize)
+                    > step.get_pair_allowance()
+            })
+            .peekable();
+        backlog.peek()?;
+        context.has_vote_backlog.set(true);
+        let oldest = backlog.find(|envelope| {
+            context.downstream.is_clock(actor.inbound.get_peer(envelope.pair_index as usize).group)
+        })?;
+        let newest = envelopes.iter().rfind(|envelope| envelope.pair_index == oldest.pair_index)?;
+        // The votes of a single turn were sent ahead.
+        Some(get_age(oldest.section as usize))
+            .filter(|age| *age > get_age(newest.section as usize) + overdue_time)
+    }
+
+    /// Any voter's vote is late if the steps have no declared rate, and fall ever further behind it.
     fn find_oldest_arrival(
         &self,
         now: Instant,
         cell: &Cell,
         actor: &ActorImage,
     ) -> Option<Instant> {
-        let has_late_votes = |step: &StepState| {
-            !actor.voters.is_empty()
-                && actor.get_step_period() == 0
-                && !step.is_waiting_for_room
-                && step.backlog_trend.is_growing(now)
-        };
+        let has_late_votes =
+            |step: &StepState| is_paced_by_votes(step, actor) && step.backlog_trend.is_growing(now);
         let mut unhandled = cell.mailbox.envelopes.iter().skip(cell.mailbox.handled_count as usize);
         let envelope = match cell.step.as_deref().filter(|step| !has_late_votes(step)) {
             Some(step) if !step.has_ordinary_message() => None,
@@ -138,6 +172,10 @@ impl ShardHost {
         };
         Some(self.inbox.sections[envelope?.section as usize].received_at)
     }
+}
+
+fn is_paced_by_votes(step: &StepState, actor: &ActorImage) -> bool {
+    !actor.voters.is_empty() && actor.get_step_period() == 0 && !step.is_waiting_for_room
 }
 
 pub(super) fn get_overdue_time(step: &StepState, actor: &ActorImage) -> Duration {

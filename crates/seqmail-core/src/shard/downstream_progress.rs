@@ -7,8 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use super::ShardHost;
 use super::delays::get_overdue_time;
+use super::{PacingProperties, ShardHost};
+use crate::format::peer::PacingProperty;
 use crate::id::GroupId;
 use crate::image::{ActorImage, ShardLog};
 use crate::time::Instant;
@@ -20,16 +21,18 @@ pub(crate) struct DownstreamProgress {
     idle_times: BTreeMap<GroupId, BTreeMap<u64, Duration>>,
     /// The groups whose votes reach an actor with a step rate.
     rate_limited_groups: BTreeSet<GroupId>,
+    /// The groups that vote on a timer's schedule, and the reductions that pass their votes on.
+    clock_groups: BTreeSet<GroupId>,
 }
 
 impl DownstreamProgress {
     pub fn build<'a>(
         now: Instant,
         shards: impl Iterator<Item = (&'a ShardHost, &'a ShardLog)>,
+        properties: &PacingProperties,
         application: &Application,
     ) -> Self {
         let mut upstream_groups = BTreeMap::new();
-        let mut rate_limited_groups = BTreeSet::new();
         let mut groups = BTreeMap::<_, BTreeMap<_, _>>::new();
         for (host, log) in shards {
             for (cell, actor) in host.cells.iter().zip(&log.image.actors) {
@@ -41,7 +44,6 @@ impl DownstreamProgress {
                 for group in
                     &*upstream.or_insert_with_key(|id| find_upstream_groups(*id, application))
                 {
-                    rate_limited_groups.extend((actor.get_step_period() > 0).then_some(*group));
                     let entry = groups.entry(*group).or_default().entry(actor.estimate_next_step());
                     entry.and_modify(|least| *least = idle_time.min(*least)).or_insert(idle_time);
                 }
@@ -54,7 +56,15 @@ impl DownstreamProgress {
                 *idle_time = least;
             }
         }
-        Self { idle_times: groups, rate_limited_groups }
+        Self {
+            idle_times: groups,
+            rate_limited_groups: find_rate_limited_groups(properties, application),
+            clock_groups: find_clock_groups(properties, application),
+        }
+    }
+
+    pub(super) fn is_clock(&self, group: GroupId) -> bool {
+        self.clock_groups.contains(&group) && !self.is_rate_limited(group)
     }
 
     pub(super) fn is_rate_limited(&self, group: GroupId) -> bool {
@@ -77,6 +87,28 @@ impl DownstreamProgress {
         let least = idle_times.range(..=actor.estimate_next_step()).next_back();
         least.map_or(wait_time, |(_, idle_time)| wait_time.min(*idle_time))
     }
+}
+
+pub(crate) fn find_rate_limited_groups(
+    properties: &PacingProperties,
+    application: &Application,
+) -> BTreeSet<GroupId> {
+    let rates = properties.iter().filter(|(_, property)| *property == PacingProperty::StepRate);
+    rates.flat_map(|(group, _)| find_upstream_groups(*group, application)).collect()
+}
+
+fn find_clock_groups(
+    properties: &PacingProperties,
+    application: &Application,
+) -> BTreeSet<GroupId> {
+    let is_clock = |group: &GroupId| {
+        properties.contains(&(*group, PacingProperty::VoteTimer))
+            && !properties.contains(&(*group, PacingProperty::BlockedVoteTimer))
+    };
+    let groups = application.groups.iter().filter(|(id, group)| {
+        is_clock(id) || (group.is_reduction && group.voter_groups.iter().any(is_clock))
+    });
+    groups.map(|(id, _)| *id).collect()
 }
 
 /// Returns the other groups whose votes reach `group`, directly or through other step actors.

@@ -27,6 +27,7 @@ mod routes;
 mod scheduler;
 mod send_sources;
 mod slow_batches;
+mod source_pacing;
 mod stale_votes;
 mod step_cohorts;
 mod step_lag;
@@ -46,9 +47,10 @@ use rustc_hash::FxHashMap;
 
 use self::blockers::Blockers;
 pub(crate) use self::delays::DelayContext;
-pub(crate) use self::downstream_progress::DownstreamProgress;
+pub(crate) use self::downstream_progress::{DownstreamProgress, find_rate_limited_groups};
 pub(crate) use self::pacing::Room;
 pub(crate) use self::requests::NameOwner;
+pub(crate) use self::source_pacing::PacingProperties;
 pub(crate) use self::step_cohorts::CohortId;
 pub(crate) use self::window::WindowBudget;
 

@@ -138,10 +138,4 @@ mod tests {
         assert!(!list_growth_states(4).contains(&false));
         assert_eq!(list_growth_states(u64::MAX).last(), Some(&false));
     }
-
-    #[test]
-    #[should_panic(expected = "very slow growth is missed")]
-    fn backlog_grows_at_any_rate() {
-        assert!(!list_growth_states(30).contains(&false), "very slow growth is missed");
-    }
 }

@@ -211,6 +211,37 @@ fn a_model_that_falls_behind_its_clock_is_behind() {
     });
 }
 
+#[test]
+fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
+    for step_millis in [170, 198, 200, 202] {
+        let build_config = |seed| {
+            let mut config = build_five_machines(seed);
+            config.workload.step_graph = build_graph(&[&[1], &[]], 400);
+            config.workload.step_graph.vertices[0].step_time = millis(step_millis);
+            config.workload.step_graph.vertices[1].step_time = millis(200);
+            config
+        };
+        assert_scenario(build_config, |world| {
+            world.create_cluster()?;
+            let actor = get_vertex(world, 0);
+            let fault = Fault::SlowActor(actor, seconds(1));
+            world.start_steps();
+            world.run_for(seconds(1))?;
+            world.inject(fault.clone())?;
+            world.run_for(seconds(15))?;
+            world.lift(&fault)?;
+            for _ in 0..40 {
+                world.run_for(seconds(1))?;
+                let delays = list_late_delays(world);
+                let [delay] = delays[..] else { panic!("{step_millis} ms: {delays:?}") };
+                assert_eq!(delay.cause, DelayCause::Mailbox { actor });
+                assert!(delay.duration > seconds(3), "{step_millis} ms: {delay:?}");
+            }
+            world.check_convergence()
+        });
+    }
+}
+
 fn assert_no_late_delay(world: &mut World, second_count: u64) -> Result<(), Violation> {
     let step_count = sum_counters(world).step_count;
     for _ in 0..second_count * 3 {
@@ -325,7 +356,7 @@ fn check_paced_source(recipient_count: usize) {
         world.create_cluster()?;
         world.start_steps();
         world.run_for(seconds(3))?;
-        assert_no_late_delay(world, 10)?;
+        assert_no_late_delay(world, 25)?;
         world.check_convergence()
     });
 }
