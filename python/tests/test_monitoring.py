@@ -116,11 +116,26 @@ def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
 
 @pytest.mark.parametrize("are_others_killed", [True, False])
 def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
-    are_others_killed: bool, tmp_path: Path
+    are_others_killed: bool,
 ) -> None:
-    with LocalCluster(app, data_directory=tmp_path) as cluster:
+    def count_failures() -> int:
+        events = get_history(cluster)["events"]
+        return sum(
+            "shards paused for" in event["text"] and "machine-2" in event["machines"]
+            for event in events
+        )
+
+    with LocalCluster(app) as cluster:
         wait_until_healthy(cluster)
-        cluster.wait_until(lambda: len(list(tmp_path.rglob("events.json"))) == 3)
+        # After this eviction, the other two have the controller's log and form a quorum.
+        cluster.kill(2)
+        cluster.wait_until(lambda: count_failures() > 0, allow_failures=True)
+        cluster.restart(2)
+        wait_for_events(cluster, "restarted")
+        wait_until_healthy(cluster)
+        earlier_count = count_failures()
+        # The history is saved once a second.
+        time.sleep(TOLERANCE_SECONDS)
         for machine in range(3):
             cluster.pause(machine)
         cluster.kill(2)
@@ -130,7 +145,7 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
         for machine in range(2):
             resume_machine(machine)
         failure_count = 3 if are_others_killed else 1
-        wait_for_events(cluster, "shards paused for", failure_count)
+        cluster.wait_until(lambda: count_failures() > earlier_count, allow_failures=True)
         cluster.restart(2)
         wait_for_events(
             cluster, "shards paused for", failure_count, downtime - 1, kill_time + TOLERANCE_SECONDS

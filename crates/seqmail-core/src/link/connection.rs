@@ -392,6 +392,7 @@ impl Links {
         }
         let link = self.get_link_mut(peer);
         link.has_exited = false;
+        link.last_alive_at = Some(now);
         link.table_version = hello.table_version;
         link.established = Some(Established {
             connection,

@@ -71,8 +71,8 @@ pub(crate) struct Link {
     last_sent_at: Instant,
     /// Since when the peer has owed an echo. It survives reconnects.
     pub unanswered_since: Option<Instant>,
-    /// The send time of a recent frame that the peer has confirmed, so the peer ran after it. An
-    /// arrival time shows no such thing, since a frame can wait in the socket while this node is paused.
+    /// The time of the handshake, or the send time of a later frame that the peer has confirmed.
+    /// Arrival times are not used, since a frame can wait in the socket while this node is paused.
     pub last_alive_at: Option<Instant>,
     pub echo_delay: EchoDelay,
     /// The last dial found the peer's process gone.
