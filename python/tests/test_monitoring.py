@@ -54,6 +54,33 @@ class Source:
         context.send_vote(Source, [0, 1], bytes(100_000))
 
 
+@app.actor(3)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_timer(0, 0, paced=True)
+
+    def handle_timer(self, context: Context, timer: seqmail.Timer) -> None:
+        context.send_vote(Reader, [0], bytes(100_000))
+        context.set_timer_at(0, timer.due + 0.001, paced=True)
+
+
+@app.actor(4, voter_groups=[3])
+class Reader:
+    """Has a step rate, and never sets its voters."""
+
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, message: None) -> None:
+        context.set_step_rate(100)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        pass
+
+
 def get_history(cluster: LocalCluster) -> Any:
     return json.loads(
         cluster.wait_until(
@@ -182,6 +209,15 @@ def test_step_actor_that_waits_for_room_without_end_is_reported() -> None:
     with LocalCluster(app) as cluster:
         cluster.connect().send(Address(Source, 0), None)
         cluster.wait_until(lambda: "no room for the sends" in cluster.run_command("status").stdout)
+
+
+def test_step_rate_of_an_actor_without_voters_hides_no_blocked_source() -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        for key in range(CELL_COUNT):
+            client.send(Address(Reader, key), None)
+        client.send(Address(Sensor, 0), None)
+        cluster.wait_until(lambda: "a timer of Sensor/0" in cluster.run_command("status").stdout)
 
 
 def test_old_disk_does_not_backdate_a_failure(tmp_path: Path) -> None:
