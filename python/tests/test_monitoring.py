@@ -148,32 +148,32 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
     def count_failures() -> int:
         events = get_history(cluster)["events"]
         return sum(
-            "shards paused for" in event["text"] and "machine-2" in event["machines"]
+            "shards paused for" in event["text"] and "machine-3" in event["machines"]
             for event in events
         )
 
-    with LocalCluster(app) as cluster:
+    with LocalCluster(app, 4) as cluster:
         wait_until_healthy(cluster)
-        # After this eviction, the other two have the controller's log and form a quorum.
-        cluster.kill(2)
+        # After this eviction, the others have the controller's log and form a quorum.
+        cluster.kill(3)
         cluster.wait_until(lambda: count_failures() > 0, allow_failures=True)
-        cluster.restart(2)
+        cluster.restart(3)
         wait_for_events(cluster, "restarted")
         wait_until_healthy(cluster)
         earlier_count = count_failures()
         # The history is saved once a second.
         time.sleep(TOLERANCE_SECONDS)
-        for machine in range(3):
+        for machine in range(4):
             cluster.pause(machine)
-        cluster.kill(2)
+        cluster.kill(3)
         kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
         time.sleep(downtime)
         resume_machine = cluster.restart if are_others_killed else cluster.unpause
-        for machine in range(2):
+        for machine in range(3):
             resume_machine(machine)
-        failure_count = 3 if are_others_killed else 1
+        failure_count = 4 if are_others_killed else 1
         cluster.wait_until(lambda: count_failures() > earlier_count, allow_failures=True)
-        cluster.restart(2)
+        cluster.restart(3)
         wait_for_events(
             cluster, "shards paused for", failure_count, downtime - 1, kill_time + TOLERANCE_SECONDS
         )
