@@ -130,9 +130,9 @@ def test_ambiguous_edge_list_is_refused(
     [
         EDGES,
         [(720575940600000001, 720575940600000002)],
-        list(nx.complete_graph(range(1, 8)).edges),
+        list(nx.complete_graph(range(10, 18)).edges),
     ],
-    ids=["other keys", "64-bit ids", "keys from 1"],
+    ids=["other keys", "64-bit ids", "keys from 10"],
 )
 def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path, edges: list[Any]) -> None:
     text = pd.DataFrame(edges).to_csv(sep=" ", index=False)
@@ -149,6 +149,8 @@ def test_pandas_header_between_spaces_is_not_an_edge(tmp_path: Path, edges: list
         *(nx.cycle_graph(9), nx.star_graph(5), nx.balanced_tree(2, 3)),
         *(nx.karate_club_graph(), nx.Graph([(0, 1), (2, 3), (4, 5)])),
         nx.DiGraph([(0, 1), (1, 2), (2, 3), (3, 1)]),
+        nx.convert_node_labels_to_integers(nx.les_miserables_graph()),
+        nx.disjoint_union(nx.path_graph(2), nx.cycle_graph(9)),
     ],
 )
 def test_first_edge_from_0_to_1_has_the_bytes_of_a_pandas_header(

@@ -52,11 +52,14 @@ impl FirstEdge {
     /// Whether the other edges fit a graph that has the edge from 0 to 1.
     fn is_numbered_from_zero(&self) -> bool {
         match self.min_other_key {
-            None | Some(0) => true,
-            // Key 0 is a leaf, which is usual in a path or a tree, and not in a dense graph.
-            Some(1) => self.other_count / 2 <= self.max_other_key,
-            // The edge is isolated, which is usual only in a list of disjoint pairs.
-            Some(min_key) => (min_key, self.max_other_key) == (2, 2 * self.other_count + 1),
+            None | Some(0 | 1) => true,
+            // The edge is isolated, which is doubtful unless the keys from 2 can all be connected,
+            // or all be in disjoint pairs.
+            Some(min_key) => {
+                min_key == 2
+                    && (self.max_other_key <= self.other_count + 2
+                        || self.max_other_key == 2 * self.other_count + 1)
+            }
         }
     }
 }
