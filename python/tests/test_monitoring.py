@@ -141,7 +141,10 @@ def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
         )
 
 
-def test_machine_that_returns_last_has_the_failure_time_of_the_outage() -> None:
+@pytest.mark.parametrize("are_others_killed", [True, False])
+def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
+    are_others_killed: bool,
+) -> None:
     def count_failures() -> int:
         events = get_history(cluster)["events"]
         return sum(
@@ -165,12 +168,14 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage() -> None:
         cluster.kill(3)
         kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
         time.sleep(downtime)
+        resume_machine = cluster.restart if are_others_killed else cluster.unpause
         for machine in range(3):
-            cluster.unpause(machine)
+            resume_machine(machine)
+        failure_count = 4 if are_others_killed else 1
         cluster.wait_until(lambda: count_failures() > earlier_count, allow_failures=True)
         cluster.restart(3)
         wait_for_events(
-            cluster, "shards paused for", 1, downtime - 1, kill_time + TOLERANCE_SECONDS
+            cluster, "shards paused for", failure_count, downtime - 1, kill_time + TOLERANCE_SECONDS
         )
 
 
