@@ -7,6 +7,7 @@ import inspect
 import itertools
 import numbers
 import sys
+import threading
 import weakref
 from pathlib import PurePath
 from types import FrameType, FunctionType, MethodType
@@ -21,8 +22,8 @@ _MAX_TUPLE_DEPTH = 3
 _MAX_STRING_LENGTH = 1024
 _MAX_FIELD_COUNT = 32
 
-# By the object's id. A shared object then describes all calls alike, whatever changes it later.
-_initial_fields: dict[int, list[str]] = {}
+# By an object's id: the thread whose calls it has described, or `None` after a second one.
+_owner_threads: dict[int, int | None] = {}
 
 
 def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str, list[list[str]]]:
@@ -38,7 +39,7 @@ def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str, l
     )
     name, values = _inspect_function(function)
     if not is_worker:
-        return site, name, "", "", [[], [], [], []]
+        return site, name, "", "", [[], []]
     arguments: dict[str, Any] = {}
     bound_values = {str(index): value for index, value in enumerate(values)}
     for frame in frames:
@@ -50,40 +51,35 @@ def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str, l
     scalars = _list_scalars(values) or _list_scalars(_list_attributes(values))
     thread = frames[-1].f_code.co_qualname if frames else "worker"
     features = [
-        [f"{key}={text}" for key, value in source.items() for text in list_features(value)]
-        for source, list_features in [
-            (bound_values, _describe_scalar),
-            (bound_values, _describe_fields),
-            (arguments, _describe_scalar),
-            (arguments, _describe_initial_fields),
-        ]
+        [f"{key}={text}" for key, value in source.items() for text in _list_features(value)]
+        for source in (bound_values, arguments)
     ]
     return site, name, thread, " ".join([thread, name, *scalars]), features
 
 
-def _describe_scalar(value: Any) -> list[str]:
-    return [f"{index}:{text}" for index, text in enumerate(_list_scalars([value]))]
-
-
-def _describe_fields(value: Any) -> list[str]:
-    if type(value) is not dict:
-        return _describe_initial_fields(value)
-    fields = list(itertools.islice(value.copy().items(), _MAX_FIELD_COUNT))
+def _list_features(value: Any) -> list[str]:
+    fields = itertools.islice(_copy_own_fields(value).items(), _MAX_FIELD_COUNT)
     return [
-        f"{name}.{text}"
-        for name, field in fields
+        f"{name}.{index}:{text}"
+        for name, field in [("", value), *fields]
         if isinstance(name, str)
-        for text in _describe_scalar(field)
+        for index, text in enumerate(_list_scalars([field]))
     ]
 
 
-def _describe_initial_fields(value: Any) -> list[str]:
-    if id(value) not in _initial_fields:
-        with contextlib.suppress(AttributeError, TypeError):
-            fields = _describe_fields(dict(object.__getattribute__(value, "__dict__")))
-            weakref.finalize(value, _initial_fields.pop, id(value), None)
-            _initial_fields.setdefault(id(value), fields)
-    return _initial_fields.get(id(value), [])
+def _copy_own_fields(value: Any) -> dict[Any, Any]:
+    """An object that threads share has none, since its counters say nothing about one task."""
+    if type(value) is dict:
+        return value.copy()
+    thread_id = threading.get_ident()
+    with contextlib.suppress(AttributeError, TypeError):
+        fields = dict(object.__getattribute__(value, "__dict__"))
+        if id(value) not in _owner_threads:
+            weakref.finalize(value, _owner_threads.pop, id(value), None)
+        if _owner_threads.setdefault(id(value), thread_id) == thread_id:
+            return fields
+        _owner_threads[id(value)] = None
+    return {}
 
 
 def _inspect_function(function: Any) -> tuple[str, list[Any]]:

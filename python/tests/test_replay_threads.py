@@ -21,6 +21,7 @@ if TYPE_CHECKING:
     from launch_support import Workspace
 
 app = seqmail.App("replay-threads")
+POOL = ThreadPoolExecutor(1)
 
 
 @app.actor(group=1)
@@ -267,6 +268,61 @@ def record_beside_a_varying_value(run: Run, variant: str) -> None:
     run.send(Address(Cell, 0), sorted(values.items()))
 
 
+def record_on_other_workers(run: Run, variant: str) -> None:
+    """The jobs start in the same order in each driver."""
+
+    class Probe:
+        key = 0
+
+        def measure_gain(self) -> str:
+            return secrets.token_hex(8 + self.key)
+
+    def record_gain(probe: Probe, device: int) -> str:
+        key = probe.key
+        if variant == "object":
+            return run.record(probe.measure_gain)
+        return run.record(lambda: secrets.token_hex(8 + key + device))
+
+    probes, gains = [Probe(), Probe()], []
+    for key, device in enumerate([0, 1, 1, 0] if is_resumed() else [0, 1, 0, 1]):
+        probes[device].key = key
+        gains.append(POOL.submit(record_gain, probes[device], device).result())
+    run.send(Address(Cell, 0), gains)
+
+
+def record_around_a_timed_wait(run: Run) -> None:
+    values = []
+    for index in range(4):
+        values.append(run.record(secrets.token_hex))
+        if index == 2 - is_resumed():
+            run.wait_until(lambda: True)
+    run.send(Address(Cell, 0), values)
+
+
+def wait_after_another_task(run: Run) -> None:
+    """The open wait follows a message to an actor that gets further input from another task."""
+    is_polled = threading.Event()
+
+    def is_due(key: int) -> bool:
+        is_polled.set()
+        return key == 1 or was_resumed
+
+    def wait_for_cell(key: int, deadline: float) -> None:
+        run.wait_until(lambda: is_due(key))
+
+    was_resumed, deadline = is_resumed(), time.time() + 3600
+    POOL.submit(run.send, Address(Cell, 1), 0).result()
+    POOL.submit(wait_for_cell, 0 if was_resumed else 1, deadline).result()
+    if not was_resumed:
+        is_polled.clear()
+        POOL.submit(wait_for_cell, 0, deadline)
+        is_polled.wait()
+    run.send(Address(Cell, 1), 1)
+    interrupt_first_launch(run)
+    POOL.submit(run.send, Address(Cell, 0), 0).result()
+    assert is_polled.is_set(), "the open wait has been skipped"
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     name, *arguments = json.loads(Path("hook.json").read_text())
@@ -326,8 +382,14 @@ def test_ended_wait_of_a_task_with_varying_arguments_is_skipped(
     workspace.launch_run("run", 0)
 
 
-def test_wait_of_a_new_pool_task_is_not_skipped(tmp_path: Path) -> None:
-    interrupt_hook(tmp_path, wait_in_a_new_task).launch_run("run", 0)
+@pytest.mark.parametrize("hook", [wait_in_a_new_task, wait_after_another_task])
+def test_wait_of_a_new_pool_task_is_not_skipped(tmp_path: Path, hook: Callable[..., None]) -> None:
+    interrupt_hook(tmp_path, hook).launch_run("run", 0)
+
+
+@pytest.mark.parametrize("variant", ["object", "device"])
+def test_record_follows_its_job_to_another_worker(tmp_path: Path, variant: str) -> None:
+    interrupt_hook(tmp_path, record_on_other_workers, variant).launch_run("run", 0)
 
 
 def test_replay_waits_for_a_slow_worker(tmp_path: Path) -> None:
@@ -337,7 +399,10 @@ def test_replay_waits_for_a_slow_worker(tmp_path: Path) -> None:
     assert workspace.count_accepted("run") == 3
 
 
-@pytest.mark.parametrize("hook", [report_progress_after_a_pool, report_progress_between_waits])
+@pytest.mark.parametrize(
+    "hook",
+    [report_progress_after_a_pool, report_progress_between_waits, record_around_a_timed_wait],
+)
 def test_timed_report_does_not_block_a_resumption(
     tmp_path: Path, hook: Callable[..., None]
 ) -> None:

@@ -209,6 +209,10 @@ impl EarlierFiles {
                 let total = self.wait_counts.entry(key).or_default();
                 total.started_count = total.started_count.max(counts.started_count);
                 total.has_several_threads |= counts.has_several_threads;
+                // A wait that has ended only in an abandoned launch starts again.
+                if scan.provisional_calls.is_none() {
+                    total.ended_count = total.ended_count.min(counts.ended_count);
+                }
                 scan.ended_wait_counts.push((key, counts.ended_count));
             }
             Entry::Sender { is_worker } => {

@@ -56,10 +56,10 @@ pub enum Entry<'a> {
     MaxSendInterval(Duration),
 }
 
-/// The sorted digests of the values that describe a worker's call, in lists of falling priority.
+/// The sorted digests of the values that describe a worker's function, and of those of its task.
 pub type Features = [Vec<u64>; FEATURE_LIST_COUNT];
 
-pub const FEATURE_LIST_COUNT: usize = 4;
+pub const FEATURE_LIST_COUNT: usize = 2;
 
 /// The digests of what decides a hook's calls.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -31,15 +31,17 @@ pub struct CallMatcher {
 struct Candidate {
     call: EarlierCall,
     features: Option<Box<Features>>,
+    /// If not, its task digest may stand for a worker, and not for a job.
+    has_unique_task: bool,
     /// Returned to a similar call. An exact match can still take it.
     is_borrowed: bool,
     /// The same for a call of another thread, which must not affect the matches of its own.
     is_borrowed_by_other_thread: bool,
 }
 
-/// How many of the call's features the candidate lacks, whether its task has another description,
-/// and its similarity. The lowest rank is the best.
-type Rank = ([usize; FEATURE_LIST_COUNT], bool, Similarity);
+/// The number of feature lists from the first that the candidate does not fit, whether it is another
+/// task's, and its similarity. The lowest rank is the best, and then the earliest start.
+type Rank = (usize, bool, Similarity);
 
 /// Best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -85,6 +87,9 @@ impl CallMatcher {
             matcher.known_features.extend(features.iter().flat_map(|lists| lists.concat()));
             candidates.push_back(Candidate { features, ..Candidate::new(call) });
         }
+        for candidate in matcher.candidates.values_mut().flatten() {
+            candidate.has_unique_task = matcher.task_counts[&get_task(candidate.call.key)] == 1;
+        }
         matcher.has_other_order = !set_digests.is_empty() && !set_digests.contains(&set_digest);
         matcher.displaced_keys.retain(|_| matcher.has_other_order);
         matcher
@@ -107,17 +112,16 @@ impl CallMatcher {
         for (index, candidate) in candidates.iter().enumerate() {
             let Some(rank) = candidate.compute_rank(key, &features, self.code) else { continue };
             best = best.filter(|(other, _)| *other <= rank).or(Some((rank, index)));
-            let (missing_counts, is_other_task, similarity) = rank;
+            let (mismatch_count, is_other_task, similarity) = rank;
             let is_final = matches!(
                 similarity,
                 Similarity::Exact | Similarity::SameWaitCount | Similarity::SameOrder
             );
-            if is_final && missing_counts == [0; FEATURE_LIST_COUNT] && !(is_other_task && has_task)
-            {
+            if is_final && mismatch_count == 0 && !(is_other_task && has_task) {
                 break;
             }
         }
-        let Some((rank @ (_, is_other_task, similarity), index)) = best else {
+        let Some((rank @ (.., similarity), index)) = best else {
             self.unmatched_keys.extend((!is_observer).then_some(key));
             // In version 2, a progress report may have taken the value of this read.
             let (call, reuse_count) = self.last_matches.get_mut(&key.argument_digest)?;
@@ -142,9 +146,8 @@ impl CallMatcher {
         if similarity == Similarity::SameOrder {
             self.last_matches.insert(key.argument_digest, (call, 0));
         }
-        // Unchanged code repeats a call less often only by the clock, so no input depends on it.
-        let is_timed =
-            is_observer || (similarity == Similarity::SameSite && (is_read || !is_other_task));
+        // Unchanged code repeats a read less often only by the clock, so no input depends on it.
+        let is_timed = is_observer || (similarity == Similarity::SameSite && is_read);
         if similarity == Similarity::SameOrder || (similarity != Similarity::Exact && !is_timed) {
             let checksum = self.inexact_matches.entry((key, features, rank));
             checksum.or_insert(Some(call.checksum)).take_if(|value| *value != call.checksum);
@@ -171,19 +174,25 @@ impl CallMatcher {
 
 impl Candidate {
     fn new(call: EarlierCall) -> Self {
-        Self { call, features: None, is_borrowed: false, is_borrowed_by_other_thread: false }
+        Self {
+            call,
+            features: None,
+            has_unique_task: false,
+            is_borrowed: false,
+            is_borrowed_by_other_thread: false,
+        }
     }
 
     fn compute_rank(&self, key: CallKey, features: &Features, own_code: u64) -> Option<Rank> {
-        let missing_counts = std::array::from_fn(|index| {
-            let recorded = self.features.as_ref().map_or(&[][..], |lists| &lists[index]);
-            features[index].iter().filter(|digest| recorded.binary_search(digest).is_err()).count()
-        });
-        Some((
-            missing_counts,
-            self.call.key.task_digest != key.task_digest,
-            self.compare_key(key, own_code)?,
-        ))
+        // A partial match says nothing: it may be the same worker's, with another job.
+        let is_match = |index: &usize| {
+            let recorded = self.features.as_ref().map_or(&[][..], |lists| &lists[*index]);
+            features[*index].iter().all(|digest| recorded.binary_search(digest).is_ok())
+        };
+        let mismatch_count = (0..FEATURE_LIST_COUNT).skip_while(is_match).count();
+        let is_same_task = self.call.key.task_digest == key.task_digest
+            && (mismatch_count == 0 || self.has_unique_task);
+        Some((mismatch_count, !is_same_task, self.compare_key(key, own_code)?))
     }
 
     fn compare_key(&self, key: CallKey, own_code: u64) -> Option<Similarity> {
@@ -201,7 +210,8 @@ impl Candidate {
             Some(Similarity::SameWaitCount)
         } else if code != own_code {
             Some(Similarity::SameArguments)
-        } else if is_same_site && is_same_wait_count {
+        } else if is_same_site && (is_same_wait_count || self.features.is_some()) {
+            // A call with features has its whole stack as its site, and the waits may be timed.
             Some(Similarity::Exact)
         } else if self.is_borrowed {
             None

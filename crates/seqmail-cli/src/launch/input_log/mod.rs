@@ -31,7 +31,7 @@ use self::file::{
     read_value,
 };
 use self::replay::Replay;
-use self::waits::{Stall, WaitCounter, WaitId, WaitStatus};
+use self::waits::{Stall, WaitCounter, WaitStatus};
 use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory, list_numbers};
 
@@ -101,7 +101,7 @@ pub enum CallKind {
 pub struct LiveCall {
     position: Position,
     key: CallKey,
-    features: Features,
+    features: Option<Features>,
     start_index: u64,
 }
 
@@ -109,8 +109,14 @@ pub struct LiveCall {
 pub struct LiveWait {
     /// Its own key, and in a worker thread that of its function.
     keys: Vec<u64>,
-    /// If its status is `Unknown`.
-    id: Option<WaitId>,
+    status: WaitStatus,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WaitSkip {
+    Certain,
+    /// It was right if the thread's next message is one that an earlier driver has sent.
+    Provisional,
 }
 
 /// Tells a read, a record or a wait of the input hook from its others, equally in every driver.
@@ -124,9 +130,9 @@ pub struct CallDescription {
     pub thread: String,
     /// What a worker thread is working on, such as its arguments. Empty in the hook's own.
     pub task: String,
-    /// The values that tell a worker's call from those of other tasks, in lists of falling priority.
+    /// If `site` is a stack: the values that describe a worker's function, and those of its task.
     /// Unlike with `task`, some may differ in each driver.
-    pub features: [Vec<String>; FEATURE_LIST_COUNT],
+    pub features: Option<[Vec<String>; FEATURE_LIST_COUNT]>,
 }
 
 /// The encoded value, or the encoded error.
@@ -262,13 +268,17 @@ impl InputLog {
             thread_digest: compute_digest(description.thread.as_bytes()),
             task_digest: compute_digest(description.task.as_bytes()),
         };
-        let features = description.features.each_ref().map(|list| {
+        let list_digests = |list: &Vec<String>| {
             let mut digests: Vec<_> =
                 list.iter().map(|text| compute_digest(text.as_bytes())).collect();
             digests.sort_unstable();
             digests
-        });
-        let call = self.check_replay(|replay| replay.find_call(key, features.clone(), kind))?;
+        };
+        let features =
+            description.features.as_ref().map(|lists| lists.each_ref().map(list_digests));
+        let call = self.check_replay(|replay| {
+            replay.find_call(key, features.clone().unwrap_or_default(), kind)
+        })?;
         let Some(call) = call.flatten() else {
             let start_index = self.live_call_count;
             self.live_call_count += 1;
@@ -289,7 +299,7 @@ impl InputLog {
         let (Ok(value) | Err(value)) = result;
         self.value_bytes = self.value_bytes.saturating_add(value.len() + VALUE_OVERHEAD_BYTES);
         if self.value_bytes <= MAX_VALUE_BYTES {
-            if features != Features::default() {
+            if let Some(features) = features {
                 Entry::Features(features).append_to(&mut self.unsynced);
             }
             let is_failure = result.is_err();
@@ -324,41 +334,52 @@ impl InputLog {
                 self.wait_counter.end_wait(key);
             }
             return None;
-        } else if self.is_worker_thread() {
-            for (key, counts) in counts {
+        } else if self.is_worker_thread() && status != WaitStatus::PresumedEnded {
+            // A start without an end would tell the next driver that the task's wait is open.
+            for (key, counts) in counts.into_iter().skip(usize::from(status != WaitStatus::Open)) {
                 Entry::WaitCounts(key, counts).append_to(&mut self.unsynced);
             }
         }
-        let id = if let WaitStatus::Unknown(id) = status { Some(id) } else { None };
-        Some(LiveWait { keys, id })
+        Some(LiveWait { keys, status })
     }
 
-    /// Call it after each poll of the condition, and it returns whether `wait` has ended.
-    /// `idle_time` is for how long no thread has repeated accepted input.
-    pub fn poll_wait(
+    /// Ends `wait` without its condition, if the replay needs that. `idle_time` is for how long no
+    /// thread has repeated accepted input, or `None` before the condition's first poll.
+    pub fn skip_wait(
         &mut self,
         wait: &LiveWait,
-        is_met: bool,
-        idle_time: Duration,
+        idle_time: Option<Duration>,
         timeout: Duration,
-    ) -> bool {
-        let has_ended = is_met
-            || self.replay.as_mut().zip(wait.id).is_some_and(|(replay, id)| {
-                let stall = replay.assess_stall(idle_time, timeout);
-                replay.skip_unknown_wait(id, self.wait_counter.get_counts(id.0), stall)
-            });
-        if has_ended {
-            self.remove_wait(wait);
-            self.record_wait(wait);
+    ) -> Option<WaitSkip> {
+        let (replay, function_key) = (self.replay.as_mut()?, *wait.keys.get(1)?);
+        let counts = self.wait_counter.get_counts(function_key);
+        let is_skipped = match wait.status {
+            WaitStatus::Unknown(id) => {
+                let stall = replay.assess_stall(idle_time?, timeout);
+                replay.wait_matcher.skip_unknown_wait(id, counts, stall)
+            }
+            status => status == WaitStatus::PresumedEnded,
+        };
+        let is_certain =
+            is_skipped.then(|| replay.wait_matcher.have_all_ended(function_key, counts))?;
+        self.remove_wait(wait);
+        for &key in &wait.keys {
+            self.wait_counter.end_wait(key);
         }
-        has_ended
+        Some(if is_certain { WaitSkip::Certain } else { WaitSkip::Provisional })
     }
 
     /// Call it if the condition has failed.
     pub fn remove_wait(&mut self, wait: &LiveWait) {
-        if let Some((replay, id)) = self.replay.as_mut().zip(wait.id) {
-            replay.remove_unknown_wait(id);
+        if let (Some(replay), WaitStatus::Unknown(id)) = (&mut self.replay, wait.status) {
+            replay.wait_matcher.remove_unknown_wait(id);
         }
+    }
+
+    /// Whether an earlier driver has sent the next message to `recipient`.
+    pub fn is_next_message_repeated(&self, recipient: ActorId) -> bool {
+        let count = self.prefixes.get(&recipient).map_or(0, |prefix| prefix.count) + 1;
+        self.replay.as_ref().is_some_and(|replay| replay.has_message(recipient, count))
     }
 
     pub fn count_wait(&mut self) {
@@ -369,9 +390,14 @@ impl InputLog {
         thread::current().id() != self.main_thread
     }
 
-    fn record_wait(&mut self, wait: &LiveWait) {
-        for &key in &wait.keys {
-            self.wait_counter.end_wait(key).append_to(&mut self.unsynced);
+    /// Call it once the condition of a `wait_until` holds.
+    pub fn record_wait(&mut self, wait: &LiveWait) {
+        self.remove_wait(wait);
+        for (index, &key) in wait.keys.iter().enumerate() {
+            let entry = self.wait_counter.end_wait(key);
+            if index > 0 || wait.status == WaitStatus::Open || self.replay.is_none() {
+                entry.append_to(&mut self.unsynced);
+            }
         }
         if let Some(counts) = self.unawaited_counts.remove(&thread::current().id()) {
             Entry::Wait(self.position, counts.into_iter().collect()).append_to(&mut self.unsynced);

@@ -14,7 +14,7 @@ use seqmail::ActorId;
 use super::earlier::{EarlierCall, EarlierFiles};
 use super::file::{CallKey, Features, HookVersion, Position, Prefix, WaitCounts};
 use super::matching::CallMatcher;
-use super::waits::{Stall, WaitId, WaitMatcher, WaitStatus};
+use super::waits::{Stall, WaitMatcher, WaitStatus};
 use super::{CallKind, Hook};
 
 pub struct Replay {
@@ -30,7 +30,7 @@ pub struct Replay {
     has_unverified_input: bool,
     position: Position,
     matcher: CallMatcher,
-    wait_matcher: WaitMatcher,
+    pub wait_matcher: WaitMatcher,
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
@@ -42,8 +42,6 @@ pub struct Replay {
     displaced_functions: HashSet<FunctionKey>,
     /// The functions of the calls that had no recorded value, and ran.
     live_functions: HashSet<FunctionKey>,
-    /// The threads that have skipped a wait of status `Unknown`, and repeated no message since.
-    unconfirmed_threads: HashSet<ThreadId>,
 }
 
 /// The digests of a call's function and thread.
@@ -51,8 +49,7 @@ type FunctionKey = (u64, u64);
 
 #[derive(Default)]
 struct ThreadState {
-    /// Those to which it has repeated some, and not all, of the accepted messages.
-    recipients: HashSet<ActorId>,
+    last_repeated_recipient: Option<ActorId>,
     has_deferred_message: bool,
     has_inserted_message: bool,
     /// Whether an earlier wait has ended after all the messages that it has repeated since its last
@@ -86,7 +83,6 @@ impl Replay {
             has_other_order: false,
             displaced_functions: HashSet::new(),
             live_functions: HashSet::new(),
-            unconfirmed_threads: HashSet::new(),
         };
         replay.load_calls();
         (!replay.is_complete()).then_some(replay)
@@ -118,24 +114,14 @@ impl Replay {
             self.remaining_payload_digest_count -= u64::from(count <= input.payload_digest_count);
             self.main_thread_recipient_count -= usize::from(count == input.main_thread_count);
             self.remaining_version_1_count -= u64::from(count <= input.version_1_count);
-            self.unconfirmed_threads.remove(&thread::current().id());
-            if count == input.accepted_count {
-                self.remaining_counts.remove(&recipient);
-                thread.recipients.remove(&recipient);
-            } else {
-                self.remaining_counts.insert(recipient, input.accepted_count - count);
-                thread.recipients.insert(recipient);
-            }
+            thread.last_repeated_recipient = Some(recipient);
+            match input.accepted_count - count {
+                0 => self.remaining_counts.remove(&recipient),
+                remaining_count => self.remaining_counts.insert(recipient, remaining_count),
+            };
         } else {
             thread.has_deferred_message = true;
             if input.is_none_or(|input| count > input.overtaken_count) {
-                ensure!(
-                    !self.unconfirmed_threads.contains(&thread::current().id()),
-                    "the new message {count} to actor {recipient} follows a run.wait_until that \
-                     cannot be told from those of other threads, and its condition has not held \
-                     within launch.client_timeout. Nothing new has been sent: raise that timeout, \
-                     or restore the number of threads"
-                );
                 thread.has_inserted_message = true;
                 self.inserted_message.get_or_insert((recipient, count));
             }
@@ -220,21 +206,17 @@ impl Replay {
         {
             (is_awaited != Some(false)).into()
         } else {
-            let has_remaining_input = self.threads.get(&id).is_some_and(|thread| {
-                thread.recipients.iter().any(|id| self.remaining_counts.contains_key(id))
-            });
+            let has_remaining_input =
+                (self.threads.get(&id).and_then(|thread| thread.last_repeated_recipient))
+                    .is_some_and(|recipient| self.remaining_counts.contains_key(&recipient));
             self.wait_matcher.match_wait(counts, is_awaited, has_remaining_input)
         }
     }
 
-    pub fn skip_unknown_wait(&mut self, id: WaitId, counts: WaitCounts, stall: Stall) -> bool {
-        let is_skipped = self.wait_matcher.skip_unknown_wait(id, counts, stall);
-        self.unconfirmed_threads.extend(is_skipped.then(|| thread::current().id()));
-        is_skipped
-    }
-
-    pub fn remove_unknown_wait(&mut self, id: WaitId) {
-        self.wait_matcher.remove_unknown_wait(id);
+    /// Whether an earlier driver has sent message `count` before its last accepted one.
+    pub fn has_message(&self, recipient: ActorId, count: u64) -> bool {
+        let input = self.earlier.recipients.get(&recipient);
+        input.is_some_and(|input| count <= input.accepted_count.max(input.overtaken_count))
     }
 
     pub fn assess_stall(&self, idle_time: Duration, timeout: Duration) -> Stall {

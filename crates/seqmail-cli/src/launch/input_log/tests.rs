@@ -127,3 +127,47 @@ fn run_without_digests_is_adopted_once_and_replays_no_read() {
     run_hook(directory, 2, &["a", "b", "c"]).unwrap();
     assert!(run_hook(directory, 3, &["a", "x", "c"]).is_err());
 }
+
+/// Starts a wait of `task` in a worker thread.
+fn start_worker_wait(log: &mut InputLog, task: &str) -> Option<LiveWait> {
+    let description = CallDescription { task: task.to_owned(), ..Default::default() };
+    let wait = thread::scope(|scope| scope.spawn(|| log.start_wait(&description)).join().unwrap());
+    log.sync_file().unwrap();
+    wait
+}
+
+/// Writes a log with an ended wait between two messages.
+fn record_ended_wait(directory: &Path, task: &str) {
+    let mut log = open_log(directory, 0, false).unwrap();
+    log.record_message(RECIPIENT, "a").unwrap();
+    let wait = start_worker_wait(&mut log, task).unwrap();
+    log.record_wait(&wait);
+    log.record_message(RECIPIENT, "b").unwrap();
+    log.sync_file().unwrap();
+}
+
+#[test]
+fn unknown_wait_stays_unknown_after_an_interruption() {
+    let directory = tempdir().unwrap();
+    record_ended_wait(directory.path(), "original");
+    for _ in 0..2 {
+        let mut log = open_log(directory.path(), 2, false).unwrap();
+        let wait = start_worker_wait(&mut log, "edited").unwrap();
+        assert!(matches!(wait.status, WaitStatus::Unknown(_)));
+    }
+}
+
+#[test]
+fn wait_that_has_ended_only_in_an_abandoned_launch_is_open() {
+    let directory = tempdir().unwrap();
+    record_ended_wait(directory.path(), "task");
+    let mut log = open_log(directory.path(), 1, false).unwrap();
+    log.verify_message(RECIPIENT, "a").unwrap();
+    start_worker_wait(&mut log, "task");
+    log.record_message(RECIPIENT, "b").unwrap();
+    log.sync_file().unwrap();
+    let mut log = open_log(directory.path(), 2, false).unwrap();
+    assert!(
+        start_worker_wait(&mut log, "task").is_some_and(|wait| wait.status == WaitStatus::Open)
+    );
+}

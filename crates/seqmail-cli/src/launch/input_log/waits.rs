@@ -45,6 +45,8 @@ impl WaitCounter {
 pub enum WaitStatus {
     Ended,
     Open,
+    /// It has ended, unless the thread has gone on to another task.
+    PresumedEnded,
     /// It may be a new task's, or one that has ended. Its condition is polled, which is right in
     /// both cases, and it is skipped only if the replay cannot go on otherwise.
     Unknown(WaitId),
@@ -88,7 +90,7 @@ impl WaitMatcher {
     /// `counts` has each key of the wait, with this driver's counts that include it. `is_awaited`
     /// says whether a wait has ended after the messages that the thread has repeated since its
     /// previous wait, if there are any. In a pool, that may have been another task's wait, unless
-    /// the thread's recipients have further accepted input (`has_remaining_input`).
+    /// the thread's last recipient has further accepted input (`has_remaining_input`).
     pub fn match_wait(
         &mut self,
         counts: &[(u64, WaitCounts)],
@@ -101,7 +103,9 @@ impl WaitMatcher {
             (Some(task), ..) if task.ended_count == 0 => return WaitStatus::Open,
             (Some(task), Some(false), _) if task.started_count > 1 => return WaitStatus::Open,
             (Some(task), ..) if !task.has_several_threads => {
-                return (is_awaited == Some(true) || own.started_count <= task.ended_count).into();
+                let has_ended = is_awaited == Some(true) || own.started_count <= task.ended_count;
+                let is_doubtful = has_ended && is_awaited == Some(false) && counts.len() > 1;
+                return if is_doubtful { WaitStatus::PresumedEnded } else { has_ended.into() };
             }
             (None, Some(false), _) => return WaitStatus::Open,
             (.., None) => return (is_awaited == Some(true)).into(),
@@ -114,7 +118,7 @@ impl WaitMatcher {
             WaitStatus::Open
         } else if has_remaining_input && (is_awaited == Some(true) || self.has_ended_wait(key, own))
         {
-            WaitStatus::Ended
+            WaitStatus::PresumedEnded
         } else {
             self.unknown_waits.insert((key, own.started_count));
             WaitStatus::Unknown((key, own.started_count))
@@ -134,6 +138,13 @@ impl WaitMatcher {
         let is_skipped = is_due && self.unknown_waits.range((key, 0)..).next() == Some(&id);
         self.stalled_keys.extend(is_skipped.then_some(key));
         is_skipped
+    }
+
+    /// Whether every wait with this key has ended, also each one that this driver has reached.
+    pub fn have_all_ended(&self, function_key: u64, own: WaitCounts) -> bool {
+        self.earlier.get(&function_key).is_some_and(|earlier| {
+            earlier.started_count.max(own.started_count) <= earlier.ended_count
+        })
     }
 
     pub fn remove_unknown_wait(&mut self, id: WaitId) {

@@ -5,13 +5,14 @@ mod failure;
 mod inbox;
 mod input;
 mod recorder;
+mod waits;
 
 use std::borrow::Borrow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, mpsc};
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Result;
 use seqmail::{Actor, ActorId, Address, App, Client, ClusterFile, Payload, Received, ReplyTo};
@@ -21,7 +22,7 @@ use serde::de::DeserializeOwned;
 use self::failure::{decode_failure, encode_failure};
 use self::inbox::Inbox;
 use self::input::Input;
-use self::recorder::{HAS_SENT, Recorder, check_not_skippable, describe_rust_call, run_skippable};
+use self::recorder::{HAS_SENT, Recorder, check_not_skippable, describe_rust_call};
 use super::input_log::{CallDescription, CallKind, Hook, InputLog, MessageContent, compute_digest};
 use super::outage::retry_storage_errors;
 use super::output_log::OutputStore;
@@ -139,6 +140,7 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
+        self.repeat_skipped_waits(recipient)?;
         HAS_SENT.set(true);
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
@@ -271,43 +273,7 @@ impl Run {
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
     /// holds. Returns at once if an earlier run of the hook has sent input after this point.
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
-        self.wait_with_description(describe_rust_call(&condition), condition)
-    }
-
-    /// Like [`Run::wait_until`], with the `describe_call` of [`Run::record_result`].
-    pub fn wait_with_description(
-        &self,
-        describe_call: impl FnOnce(bool) -> CallDescription,
-        mut condition: impl FnMut() -> Result<bool>,
-    ) -> Result<()> {
-        self.wait_for_replay("run.wait_until", true)?;
-        self.lock_input().flush_sends()?;
-        let recorder = &self.shared.recorder;
-        let is_worker = recorder.update_log(|log| log.is_worker_thread());
-        let start_wait = |description| recorder.update_log(|log| log.start_wait(&description));
-        let wait = match is_worker.map(describe_call).and_then(start_wait) {
-            Some(Some(wait)) => wait,
-            None if !self.has_earlier_input() => return run_skippable(|| poll_until(condition)),
-            _ => return Ok(()),
-        };
-        if is_worker == Some(true) {
-            recorder.sync_log()?;
-        }
-        let timeout = self.config.get_launch_settings().client_timeout.0;
-        let (mut progress, mut progress_time) = (None, Instant::now());
-        let mut poll_wait = |log: &mut InputLog, is_met| {
-            if log.get_replay_progress() != progress {
-                (progress, progress_time) = (log.get_replay_progress(), Instant::now());
-            }
-            log.poll_wait(&wait, is_met, progress_time.elapsed(), timeout)
-        };
-        poll_until(|| {
-            // After another thread's error, the input that the condition needs will never be sent.
-            recorder.update_log(|log| log.check_error()).transpose()?;
-            let is_met = run_skippable(&mut condition)?;
-            Ok(recorder.update_log(|log| poll_wait(log, is_met)).unwrap_or(is_met))
-        })
-        .inspect_err(|_| _ = recorder.update_log(|log| log.remove_wait(&wait)))
+        self.wait_with_description(describe_rust_call(&condition), condition, None)
     }
 
     /// Waits until all input is accepted. No more can be sent.
