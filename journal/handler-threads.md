@@ -73,8 +73,8 @@ module in Python takes about 9 ms a step, so that case is a real one.
 
 ## Known limits
 
-- Each actor's *first* slow turn stalls the loop. A thousand actors that block for the first time
-  together delay the turns queued behind them by several seconds. I/O continues between them.
+- Each actor's *first* slow turn stalls the loop. Actors that block for the first time together
+  [share those stalls](bug-blocked-turns-delay-healthy-ones.md). I/O continues between them.
 - While more than 16 threads beyond the core count are in such first turns and compute, healthy actors
   wait too.
 - Turns that compute for more than 2 s escape rule 2, so their thread count can grow to the limit.

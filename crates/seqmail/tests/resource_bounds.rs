@@ -170,10 +170,10 @@ fn actors_that_block_together_do_not_delay_a_healthy_one() {
         .filter(|it| table.shard_map.get_shard((*it).into()).0 == 0);
     let (_gate, start) = (GATE.write().unwrap(), Instant::now());
     let _sends: Vec<_> =
-        (&mut workers).take(400).map(|it| client.start_send(it, &Command::Block)).collect();
+        (&mut workers).take(1800).map(|it| client.start_send(it, &Command::Block)).collect();
     client.request(workers.next().unwrap(), Command::Get).unwrap();
     let delay = start.elapsed();
-    assert!(delay < Duration::from_millis(250), "the healthy turn has waited {delay:?}");
+    assert!(delay < Duration::from_millis(100), "the healthy turn has waited {delay:?}");
 }
 
 #[test]

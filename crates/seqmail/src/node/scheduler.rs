@@ -1,7 +1,8 @@
 //! Decides how many threads run, and what each of them does. It has no threads or clock of its own.
 //!
 //! Normally one thread runs the loop: I/O passes and turns, alternately. The turns of an actor that
-//! has stalled the loop run on other threads until one of them is quick again.
+//! has stalled the loop run on other threads until one of them is quick again. Actors often block
+//! together, so after a turn has blocked, the next few also start on threads of their own.
 //!
 //! While that thread is saturated, it only does the I/O, and other threads each borrow a shard.
 //!
@@ -35,6 +36,12 @@ const MIN_PARALLEL_TURN_DURATION: Duration = Duration::from_micros(50);
 /// the first turns of many CPU-bound actors would leave no CPU time for heartbeats.
 const MAX_EXCESS_COMPUTING_COUNT: usize = 16;
 
+/// Each turn that blocks unexpectedly has this many further turns offloaded from the loop.
+const OFFLOADS_PER_STALL: usize = 3;
+
+/// The most offloaded turns that have neither ended nor stalled. All of them might compute.
+const MAX_OFFLOADED_COUNT: usize = 32;
+
 /// Past this, slow actors are forgotten, so that those that never run again do not accumulate.
 const MAX_SLOW_ACTOR_COUNT: usize = 1 << 16;
 
@@ -52,7 +59,11 @@ pub(super) struct Scheduler {
     /// Indexed by worker.
     roles: Vec<Option<Role>>,
     /// The dispatched and running tasks of each role.
-    role_counts: [usize; 6],
+    role_counts: [usize; 7],
+    /// This many more turns start outside the loop.
+    pending_offload_count: usize,
+    /// Whether a turn has ended since the last one blocked unexpectedly.
+    has_turn_ended: bool,
     slow_actors: SlowActors,
     /// Started turns of slow actors that wait for a thread, for each workload.
     deferred_turns: [VecDeque<Box<TurnBatch>>; 2],
@@ -62,6 +73,7 @@ pub(super) enum Task {
     Loop,
     Loans,
     SlowTurn(Box<TurnBatch>, Workload),
+    OffloadedTurn(Box<TurnBatch>),
 }
 
 /// Why a turn is slow.
@@ -76,6 +88,8 @@ pub(super) enum Workload {
 enum Role {
     Loop,
     Loans,
+    /// Runs one turn of an actor that is not known to be slow.
+    Offloaded,
     Blocking,
     Computing,
     /// Computing for so long that it may never return, so other turns do not wait for its core.
@@ -160,10 +174,22 @@ impl Scheduler {
             .is_some()
     }
 
+    /// Like `try_defer_turns`, for a batch that follows a blocked turn. Call `wake_workers` after it.
+    #[inline]
+    pub fn try_offload_turns(&mut self, batch: &mut TurnBatch) -> bool {
+        if self.pending_offload_count == 0 {
+            return false;
+        }
+        self.pending_offload_count -= 1;
+        self.dispatch(Task::OffloadedTurn(Box::new(std::mem::take(batch))));
+        true
+    }
+
     /// Whether turns should run under loans. Longer turns run in parallel even within one shard.
     #[inline]
     pub fn should_lend(&self) -> bool {
         self.is_saturated
+            && self.pending_offload_count == 0
             && !self.has_long_turns
             && !self.has_global_lock
             && self.allows_loop_turns()
@@ -210,6 +236,7 @@ impl Scheduler {
         mean_turn_duration: Duration,
         has_ready_turn: bool,
     ) -> bool {
+        self.has_turn_ended = true;
         if self.roles[worker] != Some(Role::Loop) {
             self.record_slow_actor(worker, actor);
             return false;
@@ -227,6 +254,10 @@ impl Scheduler {
     }
 
     pub fn handle_slow_turn_end(&mut self, worker: usize, actor: ActorId, duration: Duration) {
+        self.has_turn_ended = true;
+        if self.roles[worker] == Some(Role::Offloaded) {
+            return;
+        }
         if duration < SLICE_DURATION {
             Arc::make_mut(&mut self.slow_actors).remove(&actor);
         } else {
@@ -240,7 +271,26 @@ impl Scheduler {
         let is_contending = self.has_global_lock
             && self.get_count(Role::Computing)
                 > usize::from(self.roles[worker] == Some(Role::Computing));
-        self.set_role(worker, Some(if is_contending { Role::Computing } else { workload.into() }));
+        let role = if is_contending { Role::Computing } else { workload.into() };
+        let is_unexpected =
+            matches!(self.roles[worker], Some(Role::Loop | Role::Loans | Role::Offloaded));
+        self.set_role(worker, Some(role));
+        if is_unexpected && role == Role::Blocking {
+            self.add_offloads();
+        }
+    }
+
+    pub fn list_computing_workers(&self) -> Vec<usize> {
+        let is_computing =
+            |worker: &usize| matches!(self.roles[*worker], Some(Role::Computing | Role::Overdue));
+        (0..self.roles.len()).filter(is_computing).collect()
+    }
+
+    /// All of `list_computing_workers` have been asleep for several periods, as has `worker`.
+    pub fn handle_sleep(&mut self, worker: usize) {
+        if self.roles[worker] == Some(Role::Computing) {
+            self.set_role(worker, Some(Role::Blocking));
+        }
     }
 
     /// `worker` has been stalled for seconds.
@@ -260,10 +310,23 @@ impl Scheduler {
             has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
-            role_counts: [0; 6],
+            role_counts: [0; 7],
+            pending_offload_count: 0,
+            has_turn_ended: true,
             slow_actors: SlowActors::default(),
             deferred_turns: Default::default(),
         }
+    }
+
+    fn add_offloads(&mut self) {
+        // A wait for a global lock also looks like blocking, and more threads would lengthen it.
+        let max_count = match (self.has_global_lock, std::mem::take(&mut self.has_turn_ended)) {
+            (false, _) => MAX_OFFLOADED_COUNT,
+            (true, false) => OFFLOADS_PER_STALL,
+            (true, true) => 0,
+        };
+        self.pending_offload_count = (self.pending_offload_count + OFFLOADS_PER_STALL)
+            .min(max_count.saturating_sub(self.get_count(Role::Offloaded)));
     }
 
     fn record_slow_actor(&mut self, worker: usize, actor: ActorId) {
@@ -304,7 +367,7 @@ impl Scheduler {
         self.role_counts[task.get_role() as usize] += 1;
         match task {
             Task::Loop => self.tasks.push_front(task),
-            Task::Loans | Task::SlowTurn(..) => self.tasks.push_back(task),
+            Task::Loans | Task::SlowTurn(..) | Task::OffloadedTurn(_) => self.tasks.push_back(task),
         }
     }
 
@@ -327,6 +390,7 @@ impl Task {
             Self::Loop => Role::Loop,
             Self::Loans => Role::Loans,
             Self::SlowTurn(_, workload) => (*workload).into(),
+            Self::OffloadedTurn(_) => Role::Offloaded,
         }
     }
 }
@@ -467,6 +531,9 @@ mod tests {
             scheduler.handle_stall(worker, workload);
         }
         assert!(!scheduler.allows_loop_turns());
+        assert_eq!(scheduler.list_computing_workers(), [1, 2]);
+        scheduler.handle_sleep(1);
+        assert!(scheduler.allows_loop_turns());
     }
 
     #[test]
@@ -483,6 +550,46 @@ mod tests {
         }
         assert_eq!(scheduler.get_busy_count(), MAX_WORKER_COUNT - RESERVED_WORKER_COUNT);
         assert!(scheduler.allows_loop_turns());
+    }
+
+    /// Returns the passes of the watchdog after which the turn behind the blocked ones starts.
+    fn count_watchdog_passes(mut scheduler: Scheduler, blocked_count: usize) -> usize {
+        let (mut started_count, mut pass_count) = (0, 0);
+        loop {
+            if scheduler.has_global_lock() {
+                scheduler.dispatch_loop();
+            }
+            while scheduler.try_offload_turns(&mut TurnBatch::default()) {}
+            let workers = started_count..started_count + scheduler.tasks.len();
+            assert!(scheduler.allows_loop_turns() && workers.len() <= 1 + MAX_OFFLOADED_COUNT);
+            if workers.end > blocked_count {
+                return pass_count;
+            }
+            (started_count, pass_count) = (workers.end, pass_count + 1);
+            workers.clone().for_each(|worker| drop(scheduler.take_task(worker)));
+            workers.for_each(|worker| scheduler.handle_stall(worker, Workload::Blocking));
+        }
+    }
+
+    #[test]
+    fn actors_that_block_together_share_the_passes_of_the_watchdog() {
+        assert!(count_watchdog_passes(Scheduler::new(2), 400) <= 15);
+        assert!(count_watchdog_passes(Scheduler::with_global_lock(), 400) <= 102);
+    }
+
+    #[test]
+    fn offloaded_turn_that_does_not_stall_returns_to_the_loop() {
+        let mut scheduler = start_scheduler(2);
+        scheduler.handle_stall(0, Workload::Blocking);
+        take_loop_task(&mut scheduler, 1);
+        for _ in 0..OFFLOADS_PER_STALL {
+            assert!(scheduler.try_offload_turns(&mut TurnBatch::default()));
+            assert!(matches!(scheduler.take_task(2), Some(Task::OffloadedTurn(_))));
+            scheduler.handle_slow_turn_end(2, ACTOR, SLICE_DURATION);
+            scheduler.end_task(2);
+        }
+        assert!(!scheduler.try_offload_turns(&mut TurnBatch::default()));
+        assert_eq!(scheduler.get_workload(ACTOR), None);
     }
 
     fn check_hung_turns(hung_count: usize) {

@@ -1,5 +1,6 @@
 //! Where a slice gets its turns: from the node, under its lock, or from a shard that it has lent.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use seqmail_core::node::ShardLoan;
@@ -24,7 +25,7 @@ pub(super) trait TurnSource {
 }
 
 pub(super) struct NodeSource<'a> {
-    runtime: &'a Runtime,
+    runtime: &'a Arc<Runtime>,
     state: Option<StateGuard<'a>>,
 }
 
@@ -35,7 +36,7 @@ pub(super) struct LoanSource<'a> {
 }
 
 impl<'a> NodeSource<'a> {
-    pub fn new(runtime: &'a Runtime, state: StateGuard<'a>) -> Self {
+    pub fn new(runtime: &'a Arc<Runtime>, state: StateGuard<'a>) -> Self {
         Self { runtime, state: Some(state) }
     }
 
@@ -49,7 +50,12 @@ impl TurnSource for NodeSource<'_> {
     fn start_turns(&mut self, batch: &mut TurnBatch) -> Result<bool, Stopped> {
         let state = self.state.as_mut().ok_or(Stopped)?;
         while state.scheduler.allows_loop_turns() && state.core.start_turns(batch) {
-            if !state.scheduler.try_defer_turns(batch) {
+            if state.scheduler.try_defer_turns(batch) {
+                continue;
+            }
+            if state.scheduler.try_offload_turns(batch) {
+                self.runtime.wake_workers(state);
+            } else {
                 self.state = None;
                 return Ok(true);
             }

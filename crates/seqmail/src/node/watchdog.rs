@@ -23,6 +23,9 @@ const PERIOD: Duration = Duration::from_millis(4);
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
 const OVERDUE_PERIOD_COUNT: u32 = 500;
 
+/// Turns that count as computing are blocked once none of them was runnable in this many periods.
+const SLEEP_PERIOD_COUNT: u32 = 4;
+
 /// Timing a turn takes two clock readings. A prime does not stay in phase with a periodic load.
 const TIMED_SLICE_STRIDE: u64 = 31;
 
@@ -121,12 +124,13 @@ pub(super) fn run_watchdog(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
 }
 
 fn watch_workers(runtime: &Arc<Runtime>) -> Result<(), Stopped> {
-    let mut samples = Vec::new();
+    let (mut samples, mut sleep_count) = (Vec::new(), 0);
     while !runtime.is_stopping() {
         samples.resize(runtime.used_monitor_count.load(Relaxed), Sample::default());
         for (index, sample) in samples.iter_mut().enumerate() {
             check_worker(runtime, index, sample)?;
         }
+        check_computing_workers(runtime, &samples, &mut sleep_count)?;
         if try_fall_asleep(runtime, &samples)? {
             runtime.wait_for_watchdog_timer()?;
             runtime.lock_state()?.watchdog = WatchdogState::Awake;
@@ -171,6 +175,38 @@ fn check_worker(runtime: &Arc<Runtime>, index: usize, sample: &mut Sample) -> Re
         runtime.wake_workers(&mut state);
         runtime.interrupt_poll(&mut state);
     }
+    Ok(())
+}
+
+/// A turn that was runnable at its stall may block later, and must then not hold up other turns.
+fn check_computing_workers(
+    runtime: &Arc<Runtime>,
+    samples: &[Sample],
+    sleep_count: &mut u32,
+) -> Result<(), Stopped> {
+    let is_stalled = |sample: &Sample| (1..OVERDUE_PERIOD_COUNT).contains(&sample.period_count);
+    let workers = match samples.iter().any(is_stalled) {
+        true => runtime.lock_state()?.scheduler.list_computing_workers(),
+        false => Vec::new(),
+    };
+    let is_asleep =
+        |index: &usize| runtime.monitors[*index].sample_workload() == Workload::Blocking;
+    *sleep_count =
+        if !workers.is_empty() && workers.iter().all(is_asleep) { *sleep_count + 1 } else { 0 };
+    if *sleep_count < SLEEP_PERIOD_COUNT {
+        return Ok(());
+    }
+    *sleep_count = 0;
+    let mut state = runtime.lock_state()?;
+    for (index, sample) in samples.iter().enumerate() {
+        if sample.period_count >= SLEEP_PERIOD_COUNT
+            && runtime.monitors[index].slice_number.load(Relaxed) == sample.slice_number
+        {
+            state.scheduler.handle_sleep(index);
+        }
+    }
+    runtime.wake_workers(&mut state);
+    runtime.interrupt_poll(&mut state);
     Ok(())
 }
 

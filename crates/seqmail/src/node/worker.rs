@@ -35,7 +35,9 @@ pub(super) fn run_worker(runtime: &Arc<Runtime>, index: usize) -> Result<(), Sto
         state = match task {
             Task::Loop => worker.run_loop(state)?,
             Task::Loans => worker.run_loans(state)?,
-            Task::SlowTurn(batch, _) => worker.run_slow_turn(state, batch)?,
+            Task::SlowTurn(batch, _) | Task::OffloadedTurn(batch) => {
+                worker.run_slow_turn(state, batch)?
+            }
         };
         state.scheduler.end_task(index);
         runtime.interrupt_poll(&mut state);
