@@ -1,5 +1,6 @@
 """Only an exception that a refusal has caused makes a turn wait for room."""
 
+from pathlib import Path
 from typing import Any
 
 import seqmail
@@ -24,6 +25,45 @@ class Reporter:
         except seqmail.BackloggedError:
             self.drop_counts["absent"] += 1
         context.set_timer(0, 0.1)
+
+
+@app.actor(2)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, marker: Path) -> None:
+        try:
+            context.send_vote(Cell, [0], bytes(20_000))
+        except seqmail.RefusedError as error:
+            marker.touch()
+            raise RuntimeError(f"cannot vote: {error}") from None
+
+
+@app.actor(3, voter_groups=[2])
+class Cell:
+    def __init__(self, key: int) -> None:
+        self.step_count = 0
+
+    def handle(self, context: Context, sender: Address, message: Any) -> None:
+        context.set_voters({Sensor: [0]})
+
+    def handle_step(self, context: Context, votes: Any) -> None:
+        self.step_count += 1
+
+
+def test_relay_that_replaces_a_refusal_waits_for_room(tmp_path: Path) -> None:
+    with LocalCluster(app) as cluster:
+        client, sensor, marker = cluster.connect(), Address(Sensor, 0), tmp_path / "refused"
+
+        def send_until_blocked() -> bool:
+            client.send(sensor, marker)
+            return marker.exists()
+
+        cluster.wait_until(send_until_blocked)
+        client.send(cell := Address(Cell, 0), None)
+        frame_count = client.get_accepted_count(sensor)
+        cluster.wait_until(lambda: getattr(client.read(cell), "step_count", 0) == frame_count)
 
 
 def test_error_in_an_except_clause_suspends_the_actor() -> None:

@@ -146,6 +146,16 @@ impl ShardHost {
             .peekable();
         backlog.peek()?;
         context.has_vote_backlog.set(true);
+        // A step that keeps up with one clock cannot take the early votes of another.
+        let is_current_clock = |index: &u32| {
+            let group = actor.inbound.get_peer(*index as usize).group;
+            group != actor.id.group
+                && context.downstream.is_clock(group)
+                && actor.inbound.get_pending_count(*index as usize) <= step.get_pair_allowance()
+        };
+        if actor.voters.iter().any(is_current_clock) {
+            return None;
+        }
         let oldest = backlog.find(|envelope| {
             context.downstream.is_clock(actor.inbound.get_peer(envelope.pair_index as usize).group)
         })?;

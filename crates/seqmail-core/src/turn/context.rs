@@ -149,10 +149,12 @@ impl TurnContext {
         count_refusals(&mut self.refusal_counts, error, count);
     }
 
-    /// Declares that no refusal so far is the cause of the turn's failure.
+    /// Declares that no refusal so far is the cause of the turn's failure. Any failure after a
+    /// refused vote still makes the actor a relay.
     pub fn clear_refusals(&mut self) {
-        self.backlogged_recipients.clear();
-        self.numbering.has_backlogged_vote = false;
+        if !self.numbering.has_backlogged_vote {
+            self.backlogged_recipients.clear();
+        }
     }
 
     /// Sets or replaces a timer. It fires once, at `due` or later.

@@ -242,6 +242,30 @@ fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
     }
 }
 
+#[test]
+fn model_that_keeps_up_with_its_later_clock_is_not_behind() {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        config.workload.step_graph = build_graph(&[&[1, 2], &[], &[]], 400);
+        for clock in &mut config.workload.step_graph.vertices[1..] {
+            clock.step_time = millis(200);
+        }
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let fault = Fault::SlowActor(get_vertex(world, 2), seconds(3));
+        world.start_steps();
+        world.run_for(seconds(1))?;
+        world.inject(fault.clone())?;
+        world.run_for(seconds(2))?;
+        world.lift(&fault)?;
+        world.run_for(seconds(30))?;
+        assert_no_late_delay(world, 10)?;
+        world.check_convergence()
+    });
+}
+
 fn assert_no_late_delay(world: &mut World, second_count: u64) -> Result<(), Violation> {
     let step_count = sum_counters(world).step_count;
     for _ in 0..second_count * 3 {
