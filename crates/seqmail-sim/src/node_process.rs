@@ -318,10 +318,14 @@ impl Run {
     }
 
     fn check_table(&mut self, environment: &mut Environment) -> Result<(), Violation> {
-        let Some(table) = self.node.get_table().filter(|_| !self.is_leftover) else {
-            return Ok(());
-        };
+        let Some(table) = self.node.get_table() else { return Ok(()) };
         let previous = std::mem::replace(&mut self.checked_table_version, table.version);
+        if self.is_leftover {
+            // Its own log can still apply a change that had committed.
+            let is_foreign = environment.get_creation_id() != Some(table.creation_id);
+            ensure!(is_foreign, Placement, "a node of an earlier creation has the current table");
+            return Ok(());
+        }
         ensure!(
             previous <= table.version,
             Placement,

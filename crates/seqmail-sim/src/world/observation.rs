@@ -2,10 +2,10 @@
 
 use bytes::Bytes;
 use seqmail_core::format::peer::{PeerMessage, decode_frame};
-use seqmail_core::id::{ActorId, ShardId};
+use seqmail_core::id::{ActorId, CreationId, ShardId};
 use seqmail_core::status::ShardStatus;
 
-use super::World;
+use super::{Environment, World};
 use crate::checker::history::{Attempt, PairTotals};
 use crate::network::{HostId, Traffic};
 use crate::payload::{MessageId, find_markers};
@@ -87,6 +87,12 @@ impl World {
 
     pub fn get_disk_bytes(&self, node_index: usize) -> usize {
         self.nodes[node_index].disk.get_allocated_bytes()
+    }
+}
+
+impl Environment {
+    pub fn get_creation_id(&self) -> Option<CreationId> {
+        self.tables.get_newest().map(|table| table.creation_id)
     }
 }
 
