@@ -37,6 +37,12 @@ fn survivor_of_two_learns_of_the_new_disk_from_its_own_dial() {
     assert_seeds_pass(1, |_| run_seed(2_089_764));
 }
 
+/// In these seeds, most addresses run an earlier creation before the administrator's first change.
+#[test]
+fn administrator_keeps_the_creation_that_it_has_made() {
+    assert_seeds_pass(2, |index| run_history_seed([70_200_521, 70_200_741][index as usize]));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..12 {

@@ -316,6 +316,12 @@ impl Links {
         self.hello.creation_id
     }
 
+    /// Binds the client to `creation_id`, which it has created, whatever later surveys would find.
+    pub fn pin_creation(&mut self, creation_id: CreationId) {
+        self.hello.creation_id = Some(creation_id);
+        (self.is_creation_chosen, self.is_creation_final) = (true, true);
+    }
+
     /// Whether the client has met a creation, and must not use its table yet.
     pub fn is_surveying(&self) -> bool {
         self.hello.creation_id.is_some() && !self.is_creation_chosen

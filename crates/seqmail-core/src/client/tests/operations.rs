@@ -236,6 +236,24 @@ fn interrupted_creation_is_finished_with_the_same_table() {
 }
 
 #[test]
+fn creator_rejects_another_creation_that_most_addresses_have() {
+    let mut script = Script::new(None);
+    let operation_id = script.client.create_cluster();
+    script.answer_creations();
+    script.answer_statuses(3);
+    assert!(matches!(script.take_result(operation_id), Some(Ok(Reply::Done))));
+    let expected_id = script.get_table().creation_id;
+
+    let leftover_table = Table { creation_id: CreationId(1), ..script.build_genesis() };
+    script.nodes[..2].iter_mut().for_each(|node| node.table = Some(leftover_table.clone()));
+    script.connections.clone().into_keys().for_each(|connection| script.reset(connection));
+    script.client.watch_table();
+    script.advance(10_000);
+    assert_eq!(script.client.get_table().unwrap().creation_id, expected_id);
+    assert!(script.client.get_node_failure("host0:1").unwrap().is_mismatch());
+}
+
+#[test]
 fn creation_never_replaces_a_cluster() {
     for table_version in [1, 9] {
         let mut script = Script::new(None);
