@@ -12,4 +12,4 @@
 
 **Cost.** 5 s for each start on a nearly full disk.
 
-**Test.** `start_is_delayed_while_no_segment_fits`.
+**Tests.** `start_is_delayed_while_no_segment_fits`, and `node_delays_its_start_while_no_segment_fits` on a real process.

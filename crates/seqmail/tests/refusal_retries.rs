@@ -91,7 +91,8 @@ impl Actor for Producer {
     }
 }
 
-/// No sweep for idle pairs happens, so no wait for room expires.
+/// No sweep for idle pairs happens, so no wait for room expires. No link is reset and no shard moves
+/// within `TIMEOUT`, since either would lift the monitor's pause for a moment.
 fn start_cluster_with_full_monitor() -> (TestCluster, Client) {
     let limits = Limits {
         shard_outbox_bytes: OUTBOX_BYTES,
@@ -103,6 +104,9 @@ fn start_cluster_with_full_monitor() -> (TestCluster, Client) {
         let mut options = cluster.build_options(index);
         options.timeouts.park_delay = Duration::from_millis(50);
         options.timeouts.idle_pair = Duration::from_secs(86_400);
+        options.timeouts.failure = TIMEOUT;
+        options.timeouts.rebalance_delay = Duration::from_secs(86_400);
+        options.timeouts.overload = Duration::MAX;
         cluster.nodes[index] = Some(Node::start(&cluster.app, &cluster.file, options).unwrap());
     }
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
@@ -141,37 +145,29 @@ fn retry_neither_waits_for_nor_sends_to_a_recipient_whose_refusal_was_caught() {
     let (cluster, client) = start_cluster_with_full_monitor();
     let worker = cluster.connect(WORKER);
     let read_output_count = || client.read(PRODUCER).unwrap().unwrap().monitor_output_count;
+    let output_count = read_output_count();
     for build_command in COMMAND_BUILDERS {
-        // A link reset lifts the monitor's pause for a moment, so one series may have outputs.
-        wait_until("a series of bursts has no output for the monitor", || {
-            let output_count = read_output_count();
-            for _ in 0..BURST_COUNT {
-                run_command(&client, &build_command(Task::Burst));
-                for _ in 0..2 {
-                    worker.start_acknowledge(worker.receive().unwrap().number).unwrap();
-                }
+        for _ in 0..BURST_COUNT {
+            run_command(&client, &build_command(Task::Burst));
+            for _ in 0..2 {
+                worker.start_acknowledge(worker.receive().unwrap().number).unwrap();
             }
-            (read_output_count() == output_count).then_some(())
-        });
+        }
+        assert_eq!(read_output_count(), output_count);
     }
 }
 
 #[test]
 fn dry_run_keeps_the_refusals_that_the_handler_catches() {
     for build_command in COMMAND_BUILDERS {
-        // A link reset lifts the monitor's pause for a moment, so one turn may exceed its limit.
-        wait_until("a drain finishes without a suspension", || {
-            let (_cluster, client) = start_cluster_with_full_monitor();
-            let read_finished_count = || client.read(PRODUCER).unwrap().unwrap().finished_count;
-            let finished_count = read_finished_count();
-            client.send(PRODUCER, &build_command(Task::Drain)).unwrap();
-            wait_until("the drain has ended", || {
-                let is_suspended =
-                    client.inspect(PRODUCER).unwrap()?.activity == Activity::Suspended;
-                (is_suspended || read_finished_count() > finished_count).then_some(())
-            });
-            (read_finished_count() > finished_count).then_some(())
+        let (_cluster, client) = start_cluster_with_full_monitor();
+        let initial = client.read(PRODUCER).unwrap().unwrap();
+        client.send(PRODUCER, &build_command(Task::Drain)).unwrap();
+        let state = wait_until("the drain has finished", || {
+            assert_eq!(read_faults(&client).next(), None);
+            client.read(PRODUCER).unwrap().filter(|it| it.finished_count > initial.finished_count)
         });
+        assert_eq!(state.monitor_output_count, initial.monitor_output_count);
     }
 }
 

@@ -240,14 +240,25 @@ fn actor_that_resumes_after_a_long_pause_without_voters_takes_every_vote() {
 }
 
 #[test]
+fn recipient_that_is_created_late_takes_every_result() {
+    let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
+    check_results_are_kept(&client);
+}
+
+#[test]
 fn recipient_that_starts_late_takes_every_result() {
     let (_cluster, client) = start_cluster_with_timeout(Timeouts::default().unused_votes);
     client.send(READER, &(Some(0), Some(READER.into()))).unwrap();
+    check_results_are_kept(&client);
+}
+
+/// Runs all steps of a reduction before the reader sets its voters.
+fn check_results_are_kept(client: &Client) {
     client.start_reduction(&ReductionPlan::new::<Broadcast>([0], [0], 0).unwrap()).unwrap();
     client.send(SOURCE, &true).unwrap();
-    wait_for_source(&client, STEP_COUNT);
+    wait_for_source(client, STEP_COUNT);
     client.send(READER, &(None, Some(Broadcast::get_voter(0)))).unwrap();
-    check_reader(&client, 0);
+    check_reader(client, 0);
 }
 
 /// The message that creates the reader could come from the source's last step.

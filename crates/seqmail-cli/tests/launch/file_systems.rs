@@ -1,10 +1,11 @@
-//! Journals on a shared file system are refused. The program gets a mount table that lists its
-//! directories as Lustre, in a private mount namespace.
+//! Journals on a shared file system are refused, and a full one delays the start. In a private mount
+//! namespace, the program gets a mount table that lists its directories as Lustre, or a small tmpfs.
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use nix::sys::stat::{major, minor};
 
@@ -40,24 +41,46 @@ pub fn node_refuses_a_shared_file_system_unless_it_is_allowed() {
     node.wait_for_output("node started");
 }
 
-fn build_workspace() -> Option<Workspace> {
+pub fn node_delays_its_start_while_no_segment_fits() {
+    let mount_command = "mkdir -p data && mount -t tmpfs -o size=16m tmpfs data";
+    let Some(workspace) = build_workspace_with_mount(mount_command) else { return };
+    let [address, other] = [(); 2].map(|()| seqmail::testing::allocate_address());
+    let command = format!("init --cluster cluster.toml --nodes {address},{other}");
+    workspace.start_command(&command).expect_exit(0, "Wrote");
+    let start = Instant::now();
+    let node = workspace.start_command(&format!(
+        "node --cluster cluster.toml --address {address} --data-dir data \
+         --limit journal_segment_bytes=32MiB"
+    ));
+    node.wait_for_output("data has no space for a journal segment");
+    node.wait_for_output("node started");
+    assert!(start.elapsed() >= Duration::from_secs(5));
+}
+
+/// Returns a workspace whose commands each run in a mount namespace, after `mount_command`.
+fn build_workspace_with_mount(mount_command: &str) -> Option<Workspace> {
     let probe = Command::new("unshare").args(["--map-root-user", "--mount", "true"]).status();
     if !probe.is_ok_and(|status| status.success()) {
         eprintln!("skipped: this user cannot create a mount namespace");
         return None;
     }
     let workspace = Workspace::new();
+    let script = format!(
+        "#!/bin/sh\nexec unshare --map-root-user --mount sh -c \
+         '{mount_command} && exec \"$@\"' sh '{}' \"$@\"\n",
+        std::env::current_exe().unwrap().display()
+    );
+    workspace.install_program(script.as_bytes());
+    Some(workspace)
+}
+
+fn build_workspace() -> Option<Workspace> {
+    let workspace = build_workspace_with_mount("mount --bind mounts /proc/$$/mountinfo")?;
     let format_line = |path: &Path| {
         let device = path.metadata().unwrap().dev();
         format!("1 0 {}:{} / / rw - lustre server:/scratch rw\n", major(device), minor(device))
     };
     let paths = [workspace.get_path(""), std::env::temp_dir(), "/var/tmp".into()];
     fs::write(workspace.get_path("mounts"), paths.map(|path| format_line(&path)).concat()).unwrap();
-    let script = format!(
-        "#!/bin/sh\nexec unshare --map-root-user --mount sh -c \
-         'mount --bind mounts /proc/$$/mountinfo && exec \"$@\"' sh '{}' \"$@\"\n",
-        std::env::current_exe().unwrap().display()
-    );
-    workspace.install_program(script.as_bytes());
     Some(workspace)
 }

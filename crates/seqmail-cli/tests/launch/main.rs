@@ -38,6 +38,7 @@ fn main() -> ExitCode {
         failures::failing_hook_ends_every_launcher_with_its_message,
         file_systems::launch_refuses_a_shared_file_system_unless_it_is_allowed,
         file_systems::node_refuses_a_shared_file_system_unless_it_is_allowed,
+        file_systems::node_delays_its_start_while_no_segment_fits,
         refusals::local_run_finishes_and_is_never_repeated,
         refusals::error_of_one_host_reaches_hosts_that_start_later,
         refusals::missing_host_is_named,
