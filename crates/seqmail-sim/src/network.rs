@@ -121,6 +121,11 @@ impl Network {
         }
     }
 
+    /// Later dials of `address` reach `host`. Open connections are unaffected.
+    pub fn route_address(&mut self, address: &str, host: HostId) {
+        self.addresses.insert(address.to_owned(), host);
+    }
+
     /// Adds a stopped host. Only a host with an `address` can be dialed.
     pub fn add_host(&mut self, address: Option<&str>) -> HostId {
         let host = HostId(self.hosts.len());

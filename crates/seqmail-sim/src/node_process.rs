@@ -71,7 +71,7 @@ struct RunningBatch {
 
 impl NodeProcess {
     pub fn new(index: usize, machine_index: usize, environment: &mut Environment) -> Self {
-        let address = format!("node{index}:7000");
+        let address = Self::format_address(index);
         let Environment { config, network, rng, node_machines, .. } = environment;
         node_machines.push(machine_index);
         Self {
@@ -94,6 +94,10 @@ impl NodeProcess {
             stored_crashes: Vec::new(),
             run: None,
         }
+    }
+
+    pub fn format_address(index: usize) -> String {
+        format!("node{index}:7000")
     }
 
     /// A node of an earlier creation counts as down, as it does for a client.

@@ -71,11 +71,6 @@ impl Election {
         self.votes.entry(sender.node_id).or_insert(sender);
     }
 
-    /// Returns whether this run of `sender` has a vote in the last campaign.
-    pub fn has_voted(&self, sender: Sender) -> bool {
-        self.votes.get(&sender.node_id).is_some_and(|vote| vote.incarnation == sender.incarnation)
-    }
-
     fn restart(&mut self, now: Instant, lease: Option<Lease>, poll_delay: Duration) {
         self.deadline = now + poll_delay;
         self.poll_interval = Duration::ZERO;

@@ -16,6 +16,8 @@ const MAX_COUNTER: u64 = 1 << 62;
 pub struct Envelope {
     pub incarnation: Incarnation,
     pub is_recovering: bool,
+    /// A committed command has admitted the sender's process.
+    pub is_admitted: bool,
     pub body: Body,
 }
 

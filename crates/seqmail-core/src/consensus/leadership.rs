@@ -4,6 +4,9 @@
 //! restart. The barrier's quorum overlaps every other quorum in a member besides this one. So the
 //! log up to the barrier has every entry that the member may have forgotten, and no candidate that
 //! it may have voted for can still win.
+//!
+//! The earlier process may still run, if the member is a copy of its disk. The barrier therefore also
+//! follows the commit of the member's admission, after which the barrier's quorum rejects that process.
 
 use std::collections::BTreeMap;
 
@@ -18,8 +21,10 @@ use crate::time::Instant;
 
 pub struct Leadership {
     term: u64,
-    /// The first entry of `term`: the barrier of this leader and of the runs that voted for it.
+    /// The first entry of `term`.
     first_index: u64,
+    /// The barrier of this leader's own recovery.
+    barrier_index: Option<u64>,
     elected_at: Instant,
     heartbeat_deadline: Instant,
     followers: BTreeMap<NodeId, Follower>,
@@ -29,7 +34,8 @@ pub struct Leadership {
 struct Follower {
     incarnation: Incarnation,
     is_recovering: bool,
-    barrier_index: u64,
+    is_admitted: bool,
+    barrier_index: Option<u64>,
     responded_at: Option<Instant>,
     snapshot_sent_at: Option<Instant>,
 }
@@ -79,6 +85,7 @@ impl<S: StateMachine> Consensus<S> {
             self.leadership = Some(Leadership {
                 term,
                 first_index: self.get_last_position().index,
+                barrier_index: None,
                 elected_at: self.now,
                 heartbeat_deadline: self.now + self.timeouts.heartbeat,
                 followers: BTreeMap::new(),
@@ -134,7 +141,7 @@ impl<S: StateMachine> Consensus<S> {
 
     /// On a leader, commits what a quorum holds.
     pub(super) fn update_commit_index(&mut self) {
-        let Some(Leadership { term, first_index, .. }) = self.leadership else { return };
+        let Some(Leadership { term, barrier_index, .. }) = self.leadership else { return };
         if self.node.raft.raft_log.committed < self.get_last_position().index {
             let get_progress = |voter| (self.get_match_index(voter), self.get_support(voter));
             let index = self.build_quorum().find_replicated_index(get_progress);
@@ -146,7 +153,7 @@ impl<S: StateMachine> Consensus<S> {
                 self.node.raft.bcast_append();
             }
         }
-        self.is_recovering &= !self.holds_committed_entry(self.node_id, first_index);
+        self.is_recovering &= !self.holds_committed_entry(self.node_id, barrier_index);
         self.confirm_recoveries(None);
     }
 
@@ -162,8 +169,33 @@ impl<S: StateMachine> Consensus<S> {
         let leadership = self.leadership.as_mut().expect("only a leader has followers");
         let follower = leadership.followers.get_mut(&sender.node_id).expect("registered above");
         follower.is_recovering &= sender.is_recovering;
+        follower.is_admitted |= sender.is_admitted;
         follower.responded_at = Some(self.now);
         true
+    }
+
+    /// Appends one barrier for the admitted members that lack theirs. Returns whether it did.
+    pub(super) fn append_recovery_barrier(&mut self) -> bool {
+        let next_index = self.get_last_position().index + 1;
+        let committed_index = self.node.raft.raft_log.committed;
+        // Until then, the commit index that accompanies the barrier may not cover an admission.
+        let Some(leadership) =
+            self.leadership.as_mut().filter(|term| term.first_index <= committed_index)
+        else {
+            return false;
+        };
+        let own = (self.is_recovering && self.is_admitted).then_some(&mut leadership.barrier_index);
+        let barriers = (leadership.followers.values_mut())
+            .filter(|follower| follower.is_recovering && follower.is_admitted)
+            .map(|follower| &mut follower.barrier_index);
+        let mut is_needed = false;
+        for barrier_index in barriers.chain(own).filter(|index| index.is_none()) {
+            (*barrier_index, is_needed) = (Some(next_index), true);
+        }
+        if is_needed {
+            self.append_payload(&Payload::Barrier);
+        }
+        is_needed
     }
 
     /// Ends the recovery of each follower that holds its barrier, once that has committed. `sender`
@@ -215,14 +247,13 @@ impl<S: StateMachine> Consensus<S> {
                 *progress = Progress::new(next_index, MAX_INFLIGHT_APPENDS);
             }
         }
-        let mut barrier_index = self.leadership.as_ref().map_or(0, |term| term.first_index);
-        if sender.is_recovering && !self.election.has_voted(sender) {
-            self.append_payload(&Payload::Barrier);
-            barrier_index = self.get_last_position().index;
-        }
+        // A member that a poll has confirmed can return to recovery.
+        let barrier_index =
+            self.leadership.as_ref().map(|term| term.first_index).filter(|_| !sender.is_recovering);
         let follower = Follower {
             incarnation: sender.incarnation,
             is_recovering: sender.is_recovering,
+            is_admitted: sender.is_admitted,
             barrier_index,
             responded_at: None,
             snapshot_sent_at: None,
@@ -232,8 +263,9 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
-    fn holds_committed_entry(&self, member: NodeId, index: u64) -> bool {
-        index <= self.get_match_index(member).min(self.node.raft.raft_log.committed)
+    fn holds_committed_entry(&self, member: NodeId, index: Option<u64>) -> bool {
+        let committed_index = self.node.raft.raft_log.committed;
+        index.is_some_and(|index| index <= self.get_match_index(member).min(committed_index))
     }
 
     fn get_support(&self, member: NodeId) -> Support {

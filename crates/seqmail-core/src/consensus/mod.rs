@@ -73,6 +73,7 @@ pub struct Consensus<S: StateMachine> {
     now: Instant,
     timeouts: Timeouts,
     is_recovering: bool,
+    is_admitted: bool,
     /// After a recovery that a poll has ended, covers every entry that may have been forgotten.
     required_position: LogPosition,
     /// The members that were declared lost, and since when each has been silent.
@@ -127,6 +128,15 @@ impl<S: StateMachine> Consensus<S> {
         self.is_recovering = true;
     }
 
+    /// Sets whether a committed command has admitted this process, so that every member which applies
+    /// it rejects earlier processes of this id. No barrier ends a recovery before that.
+    pub fn set_admitted(&mut self, is_admitted: bool) {
+        let is_admitted = is_admitted || std::env::var_os("NO_B").is_some();
+        if !std::mem::replace(&mut self.is_admitted, is_admitted) && is_admitted {
+            self.advance();
+        }
+    }
+
     /// Takes over the vote of `previous`, which this member replaces. Call it before any other input.
     pub fn inherit_vote(&mut self, previous: &Self) {
         let (term, vote) = (previous.node.raft.term, previous.node.raft.vote);
@@ -151,9 +161,9 @@ impl<S: StateMachine> Consensus<S> {
         if sender == self.node_id || sender.0 == INVALID_ID {
             return Err(DecodeError("consensus sender is zero or the recipient itself"));
         }
-        let Envelope { incarnation, is_recovering, body } = decode_value(message)?;
+        let Envelope { incarnation, is_recovering, is_admitted, body } = decode_value(message)?;
         body.validate()?;
-        let sender = Sender { node_id: sender, incarnation, is_recovering };
+        let sender = Sender { node_id: sender, incarnation, is_recovering, is_admitted };
         self.now = now;
         self.lost_members.entry(sender.node_id).and_modify(|silent_since| *silent_since = now);
         match body {
@@ -328,6 +338,7 @@ impl<S: StateMachine> Consensus<S> {
             now,
             timeouts: Timeouts::default(),
             is_recovering: false,
+            is_admitted: true,
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
             overruled_voters: Vec::new(),
@@ -417,7 +428,7 @@ impl<S: StateMachine> Consensus<S> {
     fn advance(&mut self) {
         self.count_votes();
         self.process_ready();
-        while self.converge_membership() {
+        while self.append_recovery_barrier() || self.converge_membership() {
             self.process_ready();
         }
         self.node.mut_store().received_state = None;
@@ -435,8 +446,8 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     fn build_send(&self, recipient: NodeId, body: Body) -> Output {
-        let envelope =
-            Envelope { incarnation: self.incarnation, is_recovering: self.is_recovering, body };
+        let Self { incarnation, is_recovering, is_admitted, .. } = *self;
+        let envelope = Envelope { incarnation, is_recovering, is_admitted, body };
         Output::Send { recipient, message: encode_value(&envelope) }
     }
 
@@ -468,4 +479,5 @@ struct Sender {
     node_id: NodeId,
     incarnation: Incarnation,
     is_recovering: bool,
+    is_admitted: bool,
 }

@@ -166,6 +166,7 @@ impl Controller {
             // A founder that restarted before its state was durable looks like an old disk.
             if !is_joined {
                 consensus.start_recovery();
+                consensus.set_admitted(false);
             }
             (self.consensus, self.unsynced) = (Some(consensus), VecDeque::new());
         }
@@ -278,6 +279,7 @@ impl Controller {
             consensus.handle_persisted();
         }
         consensus.handle_time(now);
+        consensus.set_admitted(links.get_last_join_version() > 0);
         self.process_outputs(now, config, tables, links, storage);
         self.propose_generation(config, tables);
         self.propose_change(now, config, links, storage);
@@ -413,6 +415,7 @@ fn recover_consensus(
     let mut consensus =
         Consensus::recover(config.node_id, entries, config.incarnation.0 ^ seed, now)?;
     consensus.set_timeouts(config.controller_timeouts);
+    consensus.set_admitted(false);
     Ok(consensus)
 }
 

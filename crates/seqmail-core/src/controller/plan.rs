@@ -53,7 +53,7 @@ pub(super) fn plan_table(
         let Some(request) = &report.join else { continue };
         let member = table.members.get(&request.hello.node_id);
         if request.hello.node_id != NodeId(0)
-            && !member.is_some_and(|it| it.supersedes(&request.hello, request.last_join_version))
+            && member.is_none_or(|member| member.join_version == request.expected_join_version)
             && request.fork_version == table.recovery.fork_version
             && check_lost_records(table, &mut next, request)
         {

@@ -120,11 +120,15 @@ impl Reporter {
             let is_ready = self.eviction_count == 0
                 || !self.lost_records.is_empty()
                 || (is_table_durable && self.may_rejoin(now, table, !suspects.is_empty(), config));
-            join = (is_ready && !table.is_excluded(config.node_id)).then(|| JoinRequest {
-                hello: NodeHello { table_version: 0, ..links.get_node_hello().clone() },
+            let hello = NodeHello { table_version: 0, ..links.get_node_hello().clone() };
+            let member = table.members.get(&config.node_id);
+            let is_rejected = table.is_excluded(config.node_id)
+                || member.is_some_and(|it| it.supersedes(&hello, links.get_last_join_version()));
+            join = (is_ready && !is_rejected).then(|| JoinRequest {
+                hello,
                 fork_version: table.recovery.fork_version,
                 lost_records: self.lost_records.clone(),
-                last_join_version: links.get_last_join_version(),
+                expected_join_version: member.map_or(0, |member| member.join_version),
             });
             suspects.clear();
         }

@@ -145,7 +145,7 @@ impl Listing {
             node_id: NODE,
             incarnation: INCARNATION,
             join: build_hello().node.map(|hello| JoinRequest {
-                last_join_version: 9,
+                expected_join_version: 9,
                 hello,
                 fork_version: 2,
                 lost_records: vec![LOST_RECORDS],
@@ -277,7 +277,7 @@ impl Listing {
         let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
         let snapshot = raft::Snapshot { position: last, membership, state: BODY };
         let body = Body::RecoveryComplete { member: Incarnation(7) };
-        let envelope = raft::Envelope { incarnation: INCARNATION, is_recovering: true, body };
+        let envelope = raft::Envelope { incarnation: INCARNATION, is_recovering: true, is_admitted: false, body };
         self.add_value("Envelope", &envelope);
         self.add_enum(&[
             Body::Raft { term: 7, message: RaftMessage::HeartbeatResponse },

@@ -275,8 +275,9 @@ pub struct JoinRequest {
     /// That of the table against which the node has looked for `lost_records`.
     pub fork_version: u64,
     pub lost_records: Vec<LostRecords>,
-    /// As in the handshake. A member with an old table may forward a superseded process's request.
-    pub last_join_version: u64,
+    /// The `join_version` of the node's id in its own table, or 0. The request is void after a later
+    /// admission, so a dead process's delayed request cannot supersede its successor.
+    pub expected_join_version: u64,
 }
 
 /// A node's answer while the table has unconfirmed replicas.

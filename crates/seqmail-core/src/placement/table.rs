@@ -240,11 +240,10 @@ impl Table {
 }
 
 impl Member {
-    /// Whether a copy of the data directory has been admitted elsewhere since the process of `hello`
+    /// Whether a copy of the data directory has been admitted since the process of `hello`
     /// was. That process lacks the copy's votes and commits, yet counts as having kept running.
     pub(crate) fn supersedes(&self, hello: &NodeHello, last_join_version: u64) -> bool {
-        (self.address != hello.address || self.machine != hello.machine)
-            && (1..self.join_version).contains(&last_join_version)
+        self.incarnation != hello.incarnation && (1..self.join_version).contains(&last_join_version)
     }
 }
 

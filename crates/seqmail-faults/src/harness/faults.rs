@@ -390,15 +390,24 @@ fn list_nodes(testbed: &Testbed, machine: usize) -> Vec<NodeId> {
 
 fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
     for node_id in list_nodes(testbed, machine) {
+        let mut known_version = testbed.table.version;
         testbed.wait_until(|testbed| match testbed.client.drain(node_id) {
             // A node that is down and has no replica may be removed from the table.
             Ok(()) | Err(ClientError::UnknownNode(_)) => Ok(None),
             // The machine of a second fault may not have joined again.
-            Err(
-                error @ (ClientError::Timeout { .. }
-                | ClientError::TooFewMachines { .. }
-                | ClientError::DrainConflict(_)),
-            ) => Ok(Some(error.to_string())),
+            Err(error @ (ClientError::Timeout { .. } | ClientError::TooFewMachines { .. })) => {
+                Ok(Some(error.to_string()))
+            }
+            // Nothing cancels a drain here. The controller must have refused it for too few machines,
+            // one of which has joined since. Each admission excuses one conflict.
+            Err(error @ ClientError::DrainConflict(_)) => {
+                let table = testbed.client.get_status()?.table.context("no node has a table")?;
+                let has_new_admission = table.members.iter().any(|(id, member)| {
+                    member.join_version > known_version && testbed.find_machine(*id) != Some(machine)
+                });
+                known_version = table.version;
+                if has_new_admission { Ok(Some(error.to_string())) } else { Err(error.into()) }
+            }
             Err(error) => Err(error.into()),
         })?;
     }

@@ -118,11 +118,13 @@ impl RecoveryModel {
         lost_records.retain(|_| !self.has_defect(Defect::AdmissionWithoutCheck));
         let hello = build_hello(index, node.id, node.incarnation);
         let table = if self.has_defect(Defect::AdmissionOnOldTable) { &state.table } else { table };
+        // A superset of the real admissions, which also need the last one in the node's own table.
+        let member = state.table.members.get(&node.get_id());
         let join = JoinRequest {
             hello,
             fork_version: table.recovery.fork_version,
             lost_records,
-            last_join_version: 0,
+            expected_join_version: member.map_or(0, |member| member.join_version),
         };
         Some(ControlReport { join: Some(join), ..build_empty_report(state, index) })
     }

@@ -12,6 +12,7 @@ use super::{Environment, World};
 use crate::checker::Violation;
 use crate::disk::{Disk, DiskCondition, DiskImage};
 use crate::network::{HostId, HostState};
+use crate::node_process::NodeProcess;
 
 /// A condition that lasts from [`World::inject`] to [`World::lift`]. Faults overlap freely.
 #[derive(Clone, Debug, PartialEq)]
@@ -105,6 +106,15 @@ impl World {
         self.record_fault(format_args!("old disk {} in node {node_index}", image.node_id));
         let disk = self.get_idle_disk(node_index);
         (disk.image, disk.was_changed) = (image, true);
+    }
+
+    /// Routes the initial address of node `owner_index` to the node, which announces it from its next
+    /// start, as a cloned virtual machine does.
+    pub fn assign_address(&mut self, node_index: usize, owner_index: usize) {
+        self.record_fault(format_args!("address of node {owner_index} at node {node_index}"));
+        let node = &mut self.nodes[node_index];
+        node.address = NodeProcess::format_address(owner_index);
+        self.environment.network.route_address(&node.address, node.host);
     }
 
     /// Like `restore_disk`, for a disk that has lost no write, and so must not be reported as old.
