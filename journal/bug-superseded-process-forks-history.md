@@ -7,13 +7,10 @@ leader, and 15 of 24 reads lacked a confirmed request.
 
 **Cause.** A process that has kept running is trusted to have all votes and records of its node id. That is false once a copy has acted under that id.
 
-**Fix.** The handshake and the join request carry the version that last admitted the process. If the table has a later admission of that id at
-another address or machine, peers close the connection and the controller ignores the request. A restart makes it an ordinary old disk.
+**Fix.** The handshake carries the version that last admitted the process. If the table has a later admission of that id, peers close the
+connection and the process does not ask to join. A restart makes it an ordinary old disk.
 
-**Rejected.** Comparing incarnations alone: a dead process's delayed join request can be admitted after its successor's, which would then stay out.
-
-**Limit.** A copy under both the same address and the same machine name is not recognized. Neither is one by a member that is cut off between
-the copy's confirmation as a voter and its admission.
+The first version of the fix had the gaps of `bug-copy-at-same-address-forks-history.md` and `bug-unadmitted-original-forks-history.md`.
 
 **Cost.** One number in the handshake. The superseded process needs a restart, which only its peers' logs say.
 

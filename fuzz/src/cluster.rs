@@ -303,6 +303,7 @@ impl Cluster {
                     is_joined: false,
                     expected_node_id: None,
                     last_join_version: 0,
+                    seed_addresses: Vec::new(),
                 };
                 let hello = own_hello.accept_peer(&frame);
                 let traffic = match &hello {

@@ -101,6 +101,7 @@ impl ClientCore {
                     is_joined: false,
                     expected_node_id: None,
                     last_join_version: 0,
+                    seed_addresses: Vec::new(),
                 },
                 now,
             ),

@@ -131,7 +131,6 @@ impl<S: StateMachine> Consensus<S> {
     /// Sets whether a committed command has admitted this process, so that every member which applies
     /// it rejects earlier processes of this id. No barrier ends a recovery before that.
     pub fn set_admitted(&mut self, is_admitted: bool) {
-        let is_admitted = is_admitted || std::env::var_os("NO_B").is_some();
         if !std::mem::replace(&mut self.is_admitted, is_admitted) && is_admitted {
             self.advance();
         }

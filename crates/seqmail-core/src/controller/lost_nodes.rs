@@ -4,8 +4,11 @@
 //! restarted may run on an old copy, which shows a voter that was replaced or retired long ago. The
 //! cluster has then moved to other machines, of which at least one has a newer table. So a loss counts
 //! only after a [`VersionSurvey`] has found no such machine.
+//!
+//! A member that has kept running may have been declared lost or copied while it was cut off. A new disk
+//! therefore always starts a survey, which includes the addresses of that disk's cluster file.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::version_survey::{VersionSurvey, is_survey_required, list_surveyed_addresses};
 use crate::config::NodeConfig;
@@ -22,6 +25,8 @@ pub(super) struct LostNodes {
     /// Declared or replaced, until the table shows them as lost or they return. A new disk's link
     /// may come and go before it is admitted.
     declared: BTreeSet<NodeId>,
+    /// For each replaced member, the addresses in the cluster file of its new disk.
+    seed_addresses: BTreeMap<NodeId, Vec<String>>,
     /// The lost voters for whose addresses the survey does not wait.
     settled_voters: Vec<NodeId>,
     pub survey: VersionSurvey,
@@ -34,10 +39,12 @@ impl LostNodes {
 
     /// Declares the members that the node of `hello` replaces.
     pub fn declare_replaced(&mut self, table: &Table, hello: &NodeHello) {
-        if table.is_lost(hello.node_id) {
-            let replaced = table.members.iter().filter(|(_, member)| is_replaced_by(member, hello));
-            self.declared.extend(replaced.map(|(node_id, _)| *node_id));
-        }
+        self.declared.extend(iter_replaced_members(table, hello));
+    }
+
+    pub fn record_seed_addresses(&mut self, table: &Table, hello: &NodeHello, addresses: &[String]) {
+        let replaced = iter_replaced_members(table, hello);
+        self.seed_addresses.extend(replaced.map(|node_id| (node_id, addresses.to_vec())));
     }
 
     /// Whether an operator has nothing left to do about the voter.
@@ -75,13 +82,20 @@ impl LostNodes {
         let is_follower = consensus.get_leader().is_some() && !consensus.is_leader();
         // Only the leader knows that no other member has applied a pending promotion.
         let may_lack_voter = !consensus.is_leader() && voters.len() > consensus.get_voters().len();
-        let is_required = may_lack_voter
+        let may_be_outdated = may_lack_voter
             || is_survey_required(config.node_id, consensus.is_recovering(), &quorum);
+        self.seed_addresses.retain(|node_id, _| !table.is_lost(*node_id));
+        let announced = lost_voters.iter().filter_map(|voter| self.seed_addresses.get(voter));
+        let announced_addresses: Vec<_> = announced.flatten().collect();
+        let is_required = may_be_outdated || !announced_addresses.is_empty();
         if is_required && !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
             for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
                 self.survey.declare_address(&member.address);
             }
-            let addresses = list_surveyed_addresses(table, &voters, &config.seed_addresses);
+            // The file of a member that has kept running may list machines that were retired since.
+            let own_addresses = if may_be_outdated { &config.seed_addresses[..] } else { &[] };
+            let mut addresses = list_surveyed_addresses(table, &voters, own_addresses);
+            addresses.extend(announced_addresses);
             self.survey.advance(now, addresses, config, links);
         } else if consensus.get_leader().is_some() {
             self.survey = VersionSurvey::default();
@@ -99,6 +113,11 @@ impl LostNodes {
         let is_usable = !is_required || (!is_follower && silent_addresses.is_empty());
         if is_usable { lost_voters } else { Vec::new() }
     }
+}
+
+fn iter_replaced_members(table: &Table, hello: &NodeHello) -> impl Iterator<Item = NodeId> {
+    let members = table.is_lost(hello.node_id).then_some(&table.members).into_iter().flatten();
+    members.filter(|(_, member)| is_replaced_by(member, hello)).map(|(node_id, _)| *node_id)
 }
 
 /// Whether a node that the table does not list, or lists as lost, runs where `member` did, whose disk

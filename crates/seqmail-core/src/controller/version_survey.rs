@@ -28,7 +28,7 @@ pub(super) struct VersionSurvey {
 }
 
 /// Only a member that has kept running, and that every quorum needs, knows by itself that nothing has
-/// committed without it. `quorum` has no lost voters.
+/// committed without it, unless it was declared lost or copied. `quorum` has no lost voters.
 pub fn is_survey_required(node_id: NodeId, is_recovering: bool, quorum: &Quorum) -> bool {
     let get_support = |voter| if voter == node_id { Support::Absent } else { Support::Confirmed };
     is_recovering || quorum.is_reached(get_support)

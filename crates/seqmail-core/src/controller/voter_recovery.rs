@@ -37,6 +37,17 @@ impl Controller {
         }
     }
 
+    pub fn handle_seed_addresses(
+        &mut self,
+        tables: &TableCopy,
+        hello: &NodeHello,
+        addresses: &[String],
+    ) {
+        if let Some(table) = tables.table.as_ref().filter(|_| self.consensus.is_some()) {
+            self.lost_nodes.record_seed_addresses(table, hello, addresses);
+        }
+    }
+
     /// Keeps the member from campaigning behind `version`, unless the node rejects that table.
     pub fn observe_version(&mut self, version: u64, tables: &TableCopy) {
         let Some(consensus) = &mut self.consensus else { return };

@@ -460,6 +460,7 @@ fn build_hello() -> Hello {
         is_joined: false,
         expected_node_id: Some(OTHER_NODE),
         last_join_version: 9,
+        seed_addresses: vec!["h:1".into()],
     }
 }
 

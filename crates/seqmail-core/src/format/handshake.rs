@@ -25,6 +25,8 @@ pub struct Hello {
     pub is_joined: bool,
     /// The table version that last admitted the sender's process, or 0.
     pub last_join_version: u64,
+    /// The addresses of the sender's cluster file, from a node that none of its tables has listed yet.
+    pub seed_addresses: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

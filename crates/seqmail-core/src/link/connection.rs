@@ -176,6 +176,18 @@ impl Links {
             State::DialingControl { peer, .. } => (true, Some(peer), true),
         };
         let hello = self.hello.accept_peer(frame);
+        if let Ok(Hello { node: Some(node), seed_addresses, .. }) = &hello
+            && table.is_some()
+            && !seed_addresses.is_empty()
+        {
+            let node = Box::new(node.clone());
+            self.events.push_back(LinkEvent::SeedAddressesReceived(node, seed_addresses.clone()));
+        }
+        if let State::Handshaking { address: Some(address), .. } = state
+            && let Ok(Hello { node: Some(node), .. }) = &hello
+        {
+            self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
+        }
         if let Ok(Hello { node: Some(node), last_join_version, .. }) = &hello
             && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))
             && member.supersedes(node, *last_join_version)
@@ -187,11 +199,6 @@ impl Links {
             );
             self.close_connection(connection);
             return None;
-        }
-        if let State::Handshaking { address: Some(address), .. } = state
-            && let Ok(Hello { node: Some(node), .. }) = &hello
-        {
-            self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
         }
         if let Ok(Hello { node: Some(node), .. }) = &hello
             && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))

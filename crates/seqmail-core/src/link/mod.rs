@@ -47,6 +47,8 @@ pub(crate) enum LinkEvent {
     PeerExited(NodeId),
     /// A node has answered a dial of the address. If it is not the expected one, no frame follows.
     DialAnswered(String, Box<NodeHello>),
+    /// The handshake of a new disk has listed the addresses of its cluster file.
+    SeedAddressesReceived(Box<NodeHello>, Vec<String>),
     ClientClosed(ConnectionId),
 }
 
@@ -204,6 +206,10 @@ impl Links {
     pub fn set_join_version(&mut self, join_version: u64) {
         self.join_version = join_version;
         self.hello.last_join_version = self.hello.last_join_version.max(join_version);
+    }
+
+    pub fn clear_seed_addresses(&mut self) {
+        self.hello.seed_addresses.clear();
     }
 
     pub fn get_last_join_version(&self) -> u64 {

@@ -35,6 +35,7 @@ pub(crate) fn build_hello(node_id: NodeId, expected_node_id: Option<NodeId>) -> 
         is_joined: false,
         expected_node_id,
         last_join_version: 0,
+        seed_addresses: Vec::new(),
     }
 }
 

@@ -7,7 +7,7 @@ use super::Node;
 use crate::format::peer::{ClockMessage, PeerMessage};
 use crate::id::{NodeId, ShardId};
 use crate::image::{ClockSample, ShardLog, TOLERANCE_MICROS};
-use crate::placement::Table;
+use crate::placement::{Assignment, Table};
 use crate::time::{Instant, Now};
 
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
@@ -23,6 +23,9 @@ pub(super) struct PeerClocks {
     /// For each shard that this node did not run when its clock jumped: the offset that the shard had
     /// recorded for the node, and the true one.
     outdated_offsets: BTreeMap<ShardId, (i64, i64)>,
+    /// The replicas that had a copy of each shard before this node began to take it over. The
+    /// offset 0 of any other replica is not a measurement.
+    previous_replicas: BTreeMap<ShardId, Vec<NodeId>>,
 }
 
 #[derive(Default)]
@@ -35,6 +38,17 @@ impl PeerClocks {
     /// Also call it when a link is reset, which can lose the peer's `ClockMessage::Stepped`.
     pub fn discard_sample(&mut self, peer: NodeId) {
         self.peers.remove(&peer);
+    }
+
+    /// Call it for each table, except while this node takes the shard over.
+    pub fn update_previous_replicas(&mut self, shard: ShardId, assignment: &Assignment) {
+        let previous = self.previous_replicas.entry(shard).or_default();
+        let has_had_copy = |node_id: &NodeId| {
+            previous.contains(node_id)
+                || assignment.complete.contains(node_id)
+                || (assignment.standby == Some(*node_id) && assignment.is_standby_ready)
+        };
+        *previous = assignment.iter_replicas().filter(has_had_copy).collect();
     }
 
     /// Corrects the offset of the new primary `node_id` if its clock has jumped ahead unrecorded.
@@ -52,6 +66,8 @@ impl PeerClocks {
             log.set_clock_offset(node_id, offset);
         }
         let replicas = table.assignments[shard.to_index()].iter_replicas();
+        let previous = self.previous_replicas.get(&shard);
+        let replicas = replicas.filter(|peer| previous.is_none_or(|ids| ids.contains(peer)));
         let samples = replicas.filter_map(|peer| Some((peer, self.peers.get(&peer)?.sample?)));
         log.check_own_clock(node_id, samples);
     }

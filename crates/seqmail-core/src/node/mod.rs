@@ -171,6 +171,7 @@ impl Node {
             is_joined: false,
             expected_node_id: None,
             last_join_version: 0,
+            seed_addresses: config.seed_addresses.clone(),
         };
         let config = Arc::new(config);
         let evidence = Evidence::recover(&recovered, &storage)?;
@@ -406,6 +407,9 @@ impl Node {
                 }
                 LinkEvent::DialAnswered(address, hello) => {
                     self.controller.handle_dial_answer(&self.tables, address, &hello)
+                }
+                LinkEvent::SeedAddressesReceived(hello, addresses) => {
+                    self.controller.handle_seed_addresses(&self.tables, &hello, &addresses)
                 }
                 LinkEvent::ClientClosed(connection) => {
                     self.client_queues.remove(&connection);

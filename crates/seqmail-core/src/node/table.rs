@@ -56,6 +56,9 @@ impl Node {
             .set_join_version(member.filter(|_| is_joined).map_or(0, |member| member.join_version));
         self.links.get_node_hello().table_version = table.version;
         self.links.set_creation_id(table.creation_id);
+        if !table.is_lost(node_id) {
+            self.links.clear_seed_addresses();
+        }
         let mut partners = find_partners(table, is_joined.then_some(node_id));
         self.links.set_partners(partners.remove(&node_id).unwrap_or_default());
         self.reporter.handle_table(self.now, table, is_joined);
@@ -89,6 +92,11 @@ impl Node {
             {
                 host.stop(&mut self.links);
                 self.outbox.remove_source(shard);
+            }
+            if let Some(entry) = self.tables.table.as_ref().and_then(|it| it.get_assignment(shard))
+                && (!is_joined || entry.primary != Some(node_id) || local.host.is_some())
+            {
+                self.clocks.update_previous_replicas(shard, entry);
             }
             self.execute_effects(shard);
         }

@@ -180,6 +180,25 @@ fn relative_timers_keep_their_delay_when_shards_move_within_a_machine_whose_cloc
     });
 }
 
+#[test]
+fn relative_timer_keeps_its_delay_when_a_new_backup_has_a_slow_clock() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        let others = (0..5).filter(|machine| !subject.list_replicas().contains(machine));
+        world.inject_all(others.map(|machine| Fault::ClockStep(machine, -5 * MINUTE_MICROS)))?;
+        world.run_for(seconds(6))?;
+        let (actor, recipient) = (subject.actor, world.add_actor(subject.shard));
+        world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+        world.run_for(seconds(5))?;
+        world.inject_all([subject.primary, subject.standby].map(Fault::Kill))?;
+        world.run_for(DELAY - seconds(5) + MAX_ERROR)?;
+        assert_eq!(world.get_primary(actor), subject.backup);
+        assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 1);
+        world.check_convergence()
+    });
+}
+
 /// A known issue: such a jump looks exactly like a long outage.
 #[test]
 #[should_panic(expected = "the timer has fired early")]

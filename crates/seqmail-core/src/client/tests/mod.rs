@@ -203,6 +203,7 @@ impl Script {
                     is_joined: false,
                     expected_node_id: None,
                     last_join_version: 0,
+                    seed_addresses: Vec::new(),
                     cluster_id: CLUSTER_ID,
                     creation_id: node.table.as_ref().map(|table| table.creation_id),
                     application: Some(node.application.clone()),
