@@ -42,7 +42,12 @@ impl LostNodes {
         self.declared.extend(iter_replaced_members(table, hello));
     }
 
-    pub fn record_seed_addresses(&mut self, table: &Table, hello: &NodeHello, addresses: &[String]) {
+    pub fn record_seed_addresses(
+        &mut self,
+        table: &Table,
+        hello: &NodeHello,
+        addresses: &[String],
+    ) {
         let replaced = iter_replaced_members(table, hello);
         self.seed_addresses.extend(replaced.map(|node_id| (node_id, addresses.to_vec())));
     }

@@ -277,7 +277,12 @@ impl Listing {
         let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
         let snapshot = raft::Snapshot { position: last, membership, state: BODY };
         let body = Body::RecoveryComplete { member: Incarnation(7) };
-        let envelope = raft::Envelope { incarnation: INCARNATION, is_recovering: true, is_admitted: false, body };
+        let envelope = raft::Envelope {
+            incarnation: INCARNATION,
+            is_recovering: true,
+            is_admitted: false,
+            body,
+        };
         self.add_value("Envelope", &envelope);
         self.add_enum(&[
             Body::Raft { term: 7, message: RaftMessage::HeartbeatResponse },

@@ -210,6 +210,7 @@ impl Links {
         is_control |= !is_dialer && hello.as_ref().is_ok_and(|hello| hello.is_control);
         let vote = hello.as_ref().ok().and_then(CreationVote::from_hello);
         let expected_node_id = hello.as_ref().ok().and_then(|hello| hello.expected_node_id);
+        let last_join_version = hello.as_ref().map_or(0, |hello| hello.last_join_version);
         match hello.map(|hello| hello.node) {
             // The dialer closes it, so it must not replace a link or pass for one.
             Ok(_) if expected_node_id.is_some_and(|node_id| node_id != self.node_id) => {}
@@ -226,7 +227,11 @@ impl Links {
             Ok(Some(hello)) if hello.node_id != self.node_id => {
                 *state = State::Peer(hello.node_id);
                 let member = table.and_then(|table| table.members.get(&hello.node_id));
-                if member.is_some_and(|member| self.check_duplicate(now, member, &hello)) {
+                // A copy with a later admission than this table's has superseded the member.
+                if member.is_some_and(|member| {
+                    last_join_version <= member.join_version
+                        && self.check_duplicate(now, member, &hello)
+                }) {
                     self.close_connection(connection);
                     return None;
                 }

@@ -403,7 +403,8 @@ fn wait_for_drain(testbed: &mut Testbed, machine: usize) -> Result<()> {
             Err(error @ ClientError::DrainConflict(_)) => {
                 let table = testbed.client.get_status()?.table.context("no node has a table")?;
                 let has_new_admission = table.members.iter().any(|(id, member)| {
-                    member.join_version > known_version && testbed.find_machine(*id) != Some(machine)
+                    member.join_version > known_version
+                        && testbed.find_machine(*id) != Some(machine)
                 });
                 known_version = table.version;
                 if has_new_admission { Ok(Some(error.to_string())) } else { Err(error.into()) }

@@ -137,6 +137,36 @@ fn copy_is_confirmed_only_once_the_other_voters_reject_the_original() {
     );
 }
 
+#[test]
+fn new_disk_joins_the_copy_although_it_meets_the_original_first() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            let blocks = world.isolate_node(0)?;
+            world.run_for(seconds(4))?;
+            world.inject(Fault::Kill(2))?;
+            let copy = world.add_node(0)?;
+            world.restore_disk(copy, world.copy_disk(0));
+            world.inject(world.build_block(&[0, copy], &[0, copy]))?;
+            world.lift(&Fault::Kill(copy))?;
+            world.run_until("the copy is admitted", |world| get_join_version(world, copy) > 1)?;
+            world.run_for(seconds(3))?;
+            let copy_block = world.build_block(&[1, copy], &[1, copy]);
+            world.inject_all([Fault::PowerLoss(1), copy_block])?;
+            world.wipe_disk(1);
+            blocks.iter().try_for_each(|block| world.lift(block))?;
+            world.lift(&Fault::PowerLoss(1))?;
+            assert!(!world.run_for_at_most(seconds(8), |world| is_up(world, 1))?);
+            assert!(world.get_status(1).unwrap().table_version > 0, "node 1 has met no original");
+            world.lift_all()?;
+            world.run_until("the new disk is admitted", |world| is_up(world, 1))?;
+            assert_eq!(world.find_leader(), Some(copy));
+            Ok(())
+        },
+    );
+}
+
 /// A known issue: while a voter's disk hangs, a poll confirms the copy before its admission.
 #[test]
 #[should_panic(expected = "the copy and the original each have a quorum")]

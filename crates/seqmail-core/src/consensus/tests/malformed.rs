@@ -108,7 +108,12 @@ impl Generator<'_> {
             _ => Body::Raft { term, message: self.create_raft_message() },
         };
         let incarnation = Incarnation(self.random.u64(..8) / 7);
-        encode_value(&Envelope { incarnation, is_recovering: self.random.u8(..8) == 0, is_admitted: true, body })
+        encode_value(&Envelope {
+            incarnation,
+            is_recovering: self.random.u8(..8) == 0,
+            is_admitted: true,
+            body,
+        })
     }
 
     fn create_raft_message(&mut self) -> RaftMessage {
