@@ -43,6 +43,12 @@ fn administrator_keeps_the_creation_that_it_has_made() {
     assert_seeds_pass(2, |index| run_history_seed([70_200_521, 70_200_741][index as usize]));
 }
 
+/// In this seed, a replaced disk of two returns, and the survivor commits several tables in one tick.
+#[test]
+fn readmitted_voter_is_not_excluded_repeatedly() {
+    assert_seeds_pass(1, |_| run_history_seed(71_001_027));
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in 0..12 {

@@ -15,6 +15,11 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    /// Makes every later commit count `member` again, until `set_lost_members` lists it anew.
+    pub fn remove_lost_member(&mut self, member: NodeId) {
+        self.lost_members.remove(&member);
+    }
+
     /// Returns the voters that do not answer, if there is no leader and the others are no quorum.
     /// Lost voters are listed only if no other voter is silent.
     pub fn list_awaited_members(&self) -> Vec<NodeId> {

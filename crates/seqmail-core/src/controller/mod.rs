@@ -316,6 +316,14 @@ impl Controller {
                     if !delta.members.is_empty() {
                         self.last_membership_change_at = now;
                     }
+                    // Otherwise a generation could exclude a readmitted voter before each tick.
+                    for (node_id, member) in &delta.members {
+                        if member.as_ref().is_some_and(|member| member.is_up)
+                            && tables.table.as_ref().is_some_and(|table| table.is_lost(*node_id))
+                        {
+                            consensus.remove_lost_member(*node_id);
+                        }
+                    }
                     (self.last_change_at, self.is_plan_due) = (now, true);
                     let has_few_reports = self.reports.len() <= MAX_DIRECT_RECIPIENTS;
                     let affected = list_affected_nodes(&delta).filter(|_| has_few_reports);
