@@ -4,6 +4,7 @@ import contextvars
 import functools
 import gc
 import itertools
+import secrets
 import sys
 import threading
 import weakref
@@ -95,8 +96,9 @@ class _MissStreams(Streams):
                     return False
         if not any(self.entropy_counts.values()) or self.owner:
             return True
-        # A solver may create a generator without a seed, and never use it.
-        with StreamScope(Streams(self.seed, ("repetition",))):
+        # A solver may create a generator without a seed, and never use it. With fixed numbers, a
+        # discrete result that agrees once would agree for every argument.
+        with StreamScope(Streams(self.seed, (secrets.token_hex(),))):
             return result is not None and find_difference("", result, repeat_call()) is None
 
 

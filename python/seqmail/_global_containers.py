@@ -7,9 +7,13 @@ import contextlib
 import itertools
 from typing import Any
 
+import numpy as np
+
 from seqmail._global_scan import Path, resolve_path, scan
 from seqmail._global_watch import are_equivalent
 from seqmail._sets import SetReference
+
+_NUMPY_SCALAR_TYPES = np.number, np.bool_, np.character, np.datetime64
 
 
 class ContainerReference:
@@ -43,4 +47,8 @@ def restore_container(path: Path | None, length: int, saved: Any) -> list[Any]:
 
 
 def _list_items(container: Any) -> list[Any]:
-    return list(itertools.chain(container, container.values() if type(container) is dict else ()))
+    items = itertools.chain(container, container.values() if type(container) is dict else ())
+    return [
+        (item.dtype.str, item.tobytes()) if isinstance(item, _NUMPY_SCALAR_TYPES) else item
+        for item in items
+    ]

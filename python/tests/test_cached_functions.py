@@ -247,6 +247,28 @@ def test_cached_method_may_leave_a_generator_unused(unused_nodes: Iterator[Node]
         assert node.evaluate_expression(Module, f"self.get_value({call!r}, object())") > 0
 
 
+def test_discrete_draw_for_other_objects_is_refused(unused_nodes: Iterator[Node]) -> None:
+    call = "self.get_value('np.random.default_rng().random() < 0.02', object())"
+    error = next(unused_nodes).wait_for_error(
+        Module, f"(lambda self: [{call} for _ in range(3000)])(self)"
+    )
+    assert "Module.get_value draws random numbers" in error
+
+
+@pytest.mark.xfail(strict=True, reason="only equal results show that a generator was not used")
+def test_cached_method_without_a_result_may_leave_a_generator_unused(
+    unused_nodes: Iterator[Node],
+) -> None:
+    call = "np.random.PCG64(0).jumped() and None"
+    node = next(unused_nodes)
+    client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module))
+    client.start_request(address, f"self.get_value({call!r}, object())")
+    node.cluster.wait_until(
+        lambda: client.read(address) or address in client.get_failures(), allow_failures=True
+    )
+    assert address not in client.get_failures()
+
+
 def test_random_property_of_a_global_without_a_path_is_refused(
     unused_nodes: Iterator[Node],
 ) -> None:

@@ -141,9 +141,11 @@ def test_outage_without_a_quorum_has_each_failure_with_its_time_and_pause(
         )
 
 
-@pytest.mark.parametrize("are_others_killed", [True, False])
+@pytest.mark.parametrize(
+    ("is_last_killed", "are_others_killed"), [(True, True), (True, False), (False, False)]
+)
 def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
-    are_others_killed: bool,
+    is_last_killed: bool, are_others_killed: bool
 ) -> None:
     def count_failures() -> int:
         events = get_history(cluster)["events"]
@@ -165,7 +167,8 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
         time.sleep(TOLERANCE_SECONDS)
         for machine in range(4):
             cluster.pause(machine)
-        cluster.kill(3)
+        if is_last_killed:
+            cluster.kill(3)
         kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
         time.sleep(downtime)
         resume_machine = cluster.restart if are_others_killed else cluster.unpause
@@ -173,7 +176,7 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
             resume_machine(machine)
         failure_count = 4 if are_others_killed else 1
         cluster.wait_until(lambda: count_failures() > earlier_count, allow_failures=True)
-        cluster.restart(3)
+        (cluster.restart if is_last_killed else cluster.unpause)(3)
         wait_for_events(
             cluster, "shards paused for", failure_count, downtime - 1, kill_time + TOLERANCE_SECONDS
         )

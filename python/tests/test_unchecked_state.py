@@ -1,6 +1,8 @@
 """State of the process that no snapshot of the globals covers is saved or reported."""
 
 import atexit
+import contextlib
+import functools
 import hashlib
 import os
 import queue
@@ -14,6 +16,7 @@ from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pandas as pd  # noqa: F401
 import pytest
 import scipy.sparse
@@ -35,6 +38,7 @@ DATABASE = sqlite3.connect(":memory:", check_same_thread=False)
 atexit.register(DATABASE.close)
 CONFIG: dict[str, Any] = {
     "layers": [3, 4],
+    "scales": [np.sqrt(2)],
     "offset": (0, 1),
     "labels": {"mug", "cup"},
     "rates": RATES,
@@ -44,6 +48,16 @@ CYCLE.append(CYCLE)
 UNSORTED = scipy.sparse.csr_array(([1.0, 2.0], [1, 0], [0, 2]))
 _IS_CONFIGURED: list[bool] = []
 seqmail.declare_cache("_IS_CONFIGURED")
+
+
+class Parameters:
+    @functools.cached_property
+    def activation(self) -> Any:
+        gain = float(os.environ["GAIN"])
+        return lambda value: gain * value
+
+
+PARAMETERS = Parameters()
 
 
 def configure_process() -> None:
@@ -133,6 +147,24 @@ def test_setting_of_a_waiting_turn_is_hidden_from_others(node: Node, tmp_path: P
     value = node.evaluate_expression(Module, "os.getenv('RATE')", 1000)
     path.unlink()
     assert value is None
+
+
+@KNOWN_ISSUE
+def test_lazy_global_that_needs_a_setting_of_the_actor_loads(node: Node) -> None:
+    cluster, address = node.cluster, seqmail.Address(Module, 0)
+    client = cluster.connect()
+    client.request(
+        address, "os.environ.update(GAIN='4'), self.values.append(PARAMETERS.activation)"
+    )
+    cluster.restart_all()
+    client.set_timeout(1)
+    pending = client.start_request(address, "self.values[-1](1)")
+
+    def has_ended() -> Any:
+        with contextlib.suppress(seqmail.ClientError):
+            return client.get_failures() or pending.wait()
+
+    assert cluster.wait_until(has_ended, allow_failures=True) == 4
 
 
 def test_queue_may_be_a_pool_a_log_or_the_input_of_a_thread(node: Node) -> None:

@@ -30,6 +30,10 @@ pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
             }
         };
         let MemberEvent { change, node_id, downtime, .. } = *member;
+        // A node that has missed an eviction, as its own, takes the return for a quick restart.
+        if change != MemberChange::Failed && absent_nodes.contains_key(&node_id) {
+            (member.recovery, event.is_ongoing) = (None, false);
+        }
         if change == MemberChange::Failed || member.recovery.is_some() {
             let failed =
                 MemberEvent { change: MemberChange::Failed, downtime: None, ..member.clone() };
@@ -76,5 +80,33 @@ fn extend_silence(failure: &mut Event, silent_since: SystemTime) {
         && silence.is_none_or(|measured| estimate.saturating_sub(measured) > DOWNTIME_TOLERANCE)
     {
         *silence = Some(estimate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use seqmail::NodeId;
+    use seqmail::events::Recovery;
+
+    use super::*;
+
+    #[test]
+    fn return_of_an_evicted_node_is_no_second_failure() {
+        let build_event = |change| Event {
+            time: SystemTime::UNIX_EPOCH,
+            location: None,
+            kind: EventKind::Member(MemberEvent {
+                change,
+                node_id: NodeId(1),
+                join_version: 1,
+                table_version: 1,
+                downtime: None,
+                silence: None,
+                recovery: Some(Recovery { shard_count: 1, outage: None, repair_time: None }),
+            }),
+            is_ongoing: false,
+        };
+        let events = [MemberChange::Failed, MemberChange::Restarted].map(build_event);
+        assert_eq!(resolve_failures(&events).len(), 2);
     }
 }

@@ -19,6 +19,8 @@ use super::{DiskChange, Event, EventCursor, EventHistory, EventKind, EventUpdate
 use crate::{NodeId, Table};
 
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer time between two passes of the recorder is a pause of the process.
+const MIN_PAUSE: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 pub(super) struct Timestamp {
@@ -135,8 +137,14 @@ impl Recorder {
         let mut save_at = Instant::now() + SAVE_INTERVAL;
         let (mut sampler, mut is_joined) = (Sampler::default(), false);
         sampler.due_at = Some(save_at);
+        let mut last_pass = Timestamp::now();
         loop {
-            match self.views.recv_timeout(save_at.saturating_duration_since(Instant::now())) {
+            let result = self.views.recv_timeout(save_at.saturating_duration_since(Instant::now()));
+            let previous_pass = mem::replace(&mut last_pass, Timestamp::now());
+            if last_pass.monotonic - previous_pass.monotonic > MIN_PAUSE {
+                self.table_changes.last_pause = Some((previous_pass.wall, last_pass.monotonic));
+            }
+            match result {
                 Ok(view) => self.record_table(view),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return self.save_log(),

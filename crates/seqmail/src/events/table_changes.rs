@@ -10,6 +10,9 @@ use super::{
 };
 use crate::{Assignment, Member, NodeId, RunPhase, ShardHealth, Table};
 
+/// A later rejoin has another cause than the node's last pause.
+const MAX_REJOIN_TIME: Duration = Duration::from_secs(10);
+
 /// What a node passes to its recorder of one table.
 pub(super) struct TableView {
     pub time: Timestamp,
@@ -25,6 +28,8 @@ pub(super) struct TableChanges {
     node_id: NodeId,
     /// When an earlier process on this disk was last a running member.
     last_member_time: Option<SystemTime>,
+    /// The start and the end of this process's last pause.
+    pub last_pause: Option<(SystemTime, Instant)>,
     previous: Option<TableView>,
     recoveries: Vec<OpenRecovery>,
 }
@@ -41,7 +46,7 @@ struct OpenRecovery {
 
 impl TableChanges {
     pub fn new(node_id: NodeId, last_member_time: Option<SystemTime>) -> Self {
-        Self { node_id, last_member_time, previous: None, recoveries: Vec::new() }
+        Self { node_id, last_member_time, last_pause: None, previous: None, recoveries: Vec::new() }
     }
 
     pub fn get_own_membership(&self, view: &TableView) -> Option<Membership> {
@@ -134,8 +139,14 @@ impl TableChanges {
         member: &Member,
         view: &TableView,
     ) -> Event {
-        let is_own_restart = node_id == self.node_id && change == MemberChange::Restarted;
-        let last_member_time = self.last_member_time.filter(|_| is_own_restart);
+        let last_member_time = match change {
+            _ if node_id != self.node_id => None,
+            MemberChange::Restarted => self.last_member_time,
+            MemberChange::Reconnected => (self.last_pause)
+                .filter(|(_, end)| view.time.monotonic <= *end + MAX_REJOIN_TIME)
+                .map(|(start, _)| start),
+            _ => None,
+        };
         let kind = EventKind::Member(MemberEvent {
             change,
             node_id,
