@@ -31,6 +31,12 @@ def handle_timer(self, context, timer):
 If a queued vote waits for this actor, the finish runs the timer for `launch.client_timeout`. Without `IS_CLOCK` that wait is useless.
 Omitting it for a timer that has only sent elsewhere would, with `IS_CLOCK`, make the last step depend on timing. So the wait stays.
 
+## A single frame behind a dispatcher whose timer or steps send to the sensor's type
+
+The frame's vote equals the last tick of a clock that a client's message has configured, or the last answer of a loop. One such vote
+must be allowed to stay, so the launch exits with 0 although the frame's step cannot run. Two or more frames fail it.
+`test_frames_for_steps_that_cannot_run_fail_the_launch[timer-gain single]` is an expected failure.
+
 ## A feedback relay that has not voted since format version 2
 
 That version does not record what has caused a vote. Two queued answers of a relay to a cell's actions look like two frames of a

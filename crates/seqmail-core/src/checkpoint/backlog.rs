@@ -24,8 +24,8 @@ type Pair = (ActorId, ActorId);
 struct TargetSteps {
     /// For each pair, the step after that of its last such vote.
     end_steps: FxHashMap<Pair, u64>,
-    /// `Graph::ambiguous_vote_count`. Any further vote shows that feedback causes such votes.
-    ambiguous_vote_count: u64,
+    /// `Graph::count_ambiguous_votes`. A further vote shows that feedback or a timer causes it.
+    ambiguous_vote_counts: FxHashMap<ActorId, u64>,
 }
 
 /// Takes a cut's records in order.
@@ -133,9 +133,10 @@ impl Backlog {
     fn build_plan(&self, target_steps: &TargetSteps) -> Plan {
         let mut needs_timers = false;
         let (mut work, mut step_limit, mut waiting) = (self.messages.clone(), 0, Vec::new());
+        let is_finite = self.graph.find_finite_voters(&target_steps.ambiguous_vote_counts);
         for queue in &self.graph.queues {
             let (voter, recipient) = self.graph.get_ends(queue);
-            let demand = self.find_demand(queue, target_steps);
+            let demand = self.find_demand(queue, target_steps, is_finite[queue.voter as usize]);
             let Some(demand) = demand.filter(|demand| demand.end_step > recipient.next_step) else {
                 continue;
             };
@@ -161,8 +162,13 @@ impl Backlog {
         }
     }
 
-    /// Returns `None` for votes that may stay queued.
-    fn find_demand(&self, queue: &VoteQueue, target_steps: &TargetSteps) -> Option<Demand> {
+    /// Returns `None` for votes that may stay queued. `is_finite` applies to their voter.
+    fn find_demand(
+        &self,
+        queue: &VoteQueue,
+        target_steps: &TargetSteps,
+        is_finite: bool,
+    ) -> Option<Demand> {
         let (voter, recipient) = self.graph.get_ends(queue);
         let build_demand = |end_step, is_surplus| {
             let is_required = is_surplus || recipient.is_ready;
@@ -173,8 +179,6 @@ impl Backlog {
                 needs_timers: false,
             })
         };
-        let has_no_feedback = self.graph.ambiguous_vote_count == target_steps.ambiguous_vote_count;
-        let is_finite = voter.is_finite || (voter.may_be_finite && has_no_feedback);
         let common_step = queue.end_step.min(voter.next_step);
         let build_alignment = |is_required| Demand {
             end_step: common_step,
@@ -224,7 +228,7 @@ impl Backlog {
     /// Extends `target_steps` to all queued votes of clocks and relays.
     fn update_target_steps(&self, target_steps: &mut TargetSteps) {
         let queues = self.graph.queues.iter().filter(|it| !it.is_from_step && !it.is_discardable);
-        target_steps.ambiguous_vote_count = self.graph.ambiguous_vote_count;
+        target_steps.ambiguous_vote_counts = self.graph.count_ambiguous_votes();
         target_steps.end_steps.extend(queues.map(|queue| {
             let (voter, recipient) = self.graph.get_ends(queue);
             ((voter.id, recipient.id), queue.end_step)

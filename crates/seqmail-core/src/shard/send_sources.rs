@@ -38,7 +38,33 @@ impl ShardHost {
         });
         for group in groups {
             self.record_group_sources(slot, group, &sources, log);
+            if !turn.is_step {
+                self.record_non_step_sends(slot, group, turn, log);
+            }
         }
+    }
+
+    /// Counts the ordinary messages that an actor with a step handler sends outside its steps.
+    fn record_non_step_sends(
+        &self,
+        slot: Slot,
+        recipient_group: GroupId,
+        turn: &Turn,
+        log: &mut ShardLog,
+    ) {
+        let (actor, application) = (&log.image.actors[slot as usize], &self.application);
+        if application.get_voter_groups(actor.id.group).is_empty()
+            || application.is_vote(actor.id.group, recipient_group)
+        {
+            return;
+        }
+        let old_count = (actor.get_vote_history().send_sources.iter())
+            .filter(|entry| entry.recipient_group == recipient_group)
+            .find_map(|entry| entry.get_non_step_send_count());
+        let count = turn.context.recipients.iter().filter(|it| it.group == recipient_group).count();
+        let (source, sender_key) = (VoteSource::Mixed, old_count.unwrap_or(0) + count as u64);
+        let entry = SendSource { recipient_group, source, sender_key, has_other_senders: false };
+        log.record_send_source(slot, entry);
     }
 
     fn record_group_sources(
@@ -55,7 +81,11 @@ impl ShardHost {
         };
         for (source, sender_key) in select_sources(sources, |it| find_entry(log, it).is_some()) {
             let old_entry = find_entry(log, source);
-            let has_other_senders = old_entry.is_some();
+            let is_other_sender = |sender: ActorId| {
+                source == VoteSource::ActorMessages(sender.group) && sender.key != sender_key
+            };
+            let has_other_senders =
+                old_entry.is_some() || self.iter_senders(slot, log).any(is_other_sender);
             let entry = SendSource { recipient_group, source, sender_key, has_other_senders };
             let is_in_turn = |sender| self.iter_senders(slot, log).any(|other| other == sender);
             let is_recorded = old_entry.is_some_and(|it| it.get_sender().is_none_or(is_in_turn));

@@ -13,11 +13,12 @@ pub type SendSources = SmallVec<[SendSource; 1]>;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SendSource {
     pub recipient_group: GroupId,
-    /// Never `VoteSource::Mixed`.
+    /// `VoteSource::Mixed` stands for all turns of a step actor other than its steps.
     pub source: VoteSource,
-    /// For `VoteSource::ActorMessages`, a sender in the last such turn. Otherwise 0.
+    /// For `VoteSource::ActorMessages`, a sender in the last such turn. For `VoteSource::Mixed`,
+    /// how many ordinary messages those turns have sent. Otherwise 0.
     pub sender_key: u64,
-    /// An earlier turn has had another `sender_key`.
+    /// Such a turn has had another sender of the same group.
     pub has_other_senders: bool,
 }
 
@@ -27,6 +28,10 @@ impl SendSource {
             VoteSource::ActorMessages(group) => Some(ActorId { group, key: self.sender_key }),
             _ => None,
         }
+    }
+
+    pub(crate) fn get_non_step_send_count(self) -> Option<u64> {
+        (self.source == VoteSource::Mixed).then_some(self.sender_key)
     }
 
     pub(crate) fn get_key(self) -> (GroupId, VoteSource) {

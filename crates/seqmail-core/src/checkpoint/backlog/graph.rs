@@ -7,7 +7,7 @@ use std::mem;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use self::causes::Causes;
+use self::causes::{Causes, GroupSources};
 use crate::checkpoint::ActorRecord;
 use crate::id::{ActorId, GroupId};
 use crate::turn::{Application, Pacing, SendSources, Vote, VoteSource, VoteStep};
@@ -21,10 +21,8 @@ pub(super) struct Graph {
     pub queues: Vec<VoteQueue>,
     /// How many more messages the actors that wait for room have handled than they have sent.
     pub unforwarded_count: u64,
-    /// How many votes the relays have sent that may get both input and feedback.
-    pub ambiguous_vote_count: u64,
     /// The sources of all sends, by the sender's and the recipient's group.
-    group_sources: FxHashMap<(GroupId, GroupId), FxHashSet<VoteSource>>,
+    group_sources: FxHashMap<(GroupId, GroupId), GroupSources>,
     /// The groups to which an actor that has a timer has sent ordinary messages from one.
     timer_recipient_groups: FxHashSet<GroupId>,
 }
@@ -45,6 +43,8 @@ pub(super) struct Vertex {
     vote_end: u64,
     /// The most votes that it has sent to one recipient.
     vote_count: u64,
+    /// The most of its votes that one recipient has queued.
+    queued_vote_count: u64,
     /// The most steps by which its votes lead `next_step`.
     max_lead: u64,
     /// `next_step` without the steps that only the leads of its direct and indirect voters allow.
@@ -79,15 +79,16 @@ pub(super) struct Vertex {
     pub can_catch_up: bool,
     /// Only clients cause its votes.
     pub relays_input: bool,
-    /// Without new input it can vote only a finite number of times.
-    pub is_finite: bool,
-    /// Likewise, if the relays that may get both input and feedback vote only for input.
-    pub may_be_finite: bool,
+    /// Queued messages, ready steps and the timers that have caused votes may lead to another vote.
+    may_continue: bool,
+    /// Among the causes of its votes is a timer that is set or that a step may set again, or a timer
+    /// or step beyond the end of the trace.
+    may_have_endless_cause: bool,
 }
 
 /// A pair's votes for its recipient's next step and later ones.
 pub(super) struct VoteQueue {
-    voter: u32,
+    pub voter: u32,
     pub recipient: u32,
     pub count: u64,
     /// The step after that of the last vote.
@@ -123,6 +124,12 @@ impl Vertex {
         !self.relays_input || (self.is_relay() && self.may_resume)
     }
 
+    /// Whether only a vote without new input can show that this relay is not a sensor.
+    fn is_ambiguous(&self) -> bool {
+        self.may_have_endless_cause
+            || (self.causes.may_have_input() && !self.causes.step_actors.is_empty())
+    }
+
     fn is_relay(&self) -> bool {
         matches!(self.source, Some(VoteSource::ActorMessages(_) | VoteSource::Mixed))
     }
@@ -148,13 +155,6 @@ impl Graph {
         let (id, history) = (actor.id, actor.vote_history.as_deref());
         let summary = history.map(|history| history.summary).unwrap_or_default();
         let send_sources = history.map(|it| it.send_sources.clone()).unwrap_or_default();
-        for (group, source) in send_sources.iter().map(|entry| entry.get_key()) {
-            self.group_sources.entry((id.group, group)).or_default().insert(source);
-            let may_repeat = source == VoteSource::Timer && !actor.timers.is_empty();
-            if may_repeat && !application.is_vote(id.group, group) {
-                self.timer_recipient_groups.insert(group);
-            }
-        }
         let base_counts = history.iter().flat_map(|history| &history.base_counts);
         let inbound_bases = base_counts.map(|(voter, count)| ((*voter, id), *count));
         // The recipient learns a pair's base from its first vote, which may still be queued.
@@ -180,7 +180,9 @@ impl Graph {
         let vote_count = summary.estimate_clock_step(actor.edge_history.as_deref(), vote_pairs);
         let is_timer_driven = match summary.source {
             Some(source) => source == VoteSource::Timer,
-            None => send_sources.iter().all(|entry| entry.source == VoteSource::Timer),
+            None => send_sources
+                .iter()
+                .all(|it| matches!(it.source, VoteSource::Timer | VoteSource::Mixed)),
         };
         let (has_voters, has_timer) = (!voters.is_empty(), !actor.timers.is_empty());
         let leads = actor.step_progress.iter().flat_map(|progress| &progress.vote_leads);
@@ -211,6 +213,7 @@ impl Graph {
             awaits_room: actor.timers.iter().any(|it| matches!(it.pacing, Pacing::Recipient(_))),
             ..Vertex::default()
         };
+        self.add_sources(&vertex, application);
         if vertex.awaits_room {
             let count = actor.handled_total.saturating_sub(actor.accepted_total);
             self.unforwarded_count = self.unforwarded_count.saturating_add(count);
@@ -273,21 +276,32 @@ impl Graph {
                 [queue.voter, queue.recipient].map(|index| &self.vertices[index as usize]);
             queue.is_discardable = (recipient.is_pruned && queue.has_certain_step)
                 || (!recipient.uses_steps && application.is_reduction(voter.id.group));
+            let queued_count = &mut self.vertices[queue.voter as usize].queued_vote_count;
+            *queued_count = queue.count.max(*queued_count);
         }
+        let max_trace_length = self.compute_max_trace_length();
+        let step_recipient_groups = self.find_step_recipient_groups();
         for index in 0..self.vertices.len() {
             if !self.vertices[index].is_step_voter {
-                let causes = self.trace_causes(index as u32, application);
+                let causes = self.trace_causes(index as u32, max_trace_length, application);
+                let has_timer_cause = self.iter_vertices(&causes.timer_actors).any(|actor| {
+                    actor.has_timer
+                        || actor.has_voters
+                        || step_recipient_groups.contains(&actor.id.group)
+                });
                 let vertex = &mut self.vertices[index];
-                if causes.may_have_input() && !causes.step_actors.is_empty() {
-                    self.ambiguous_vote_count =
-                        self.ambiguous_vote_count.wrapping_add(vertex.vote_count);
-                }
+                vertex.may_have_endless_cause =
+                    has_timer_cause || causes.has_untraced_timer_or_step();
                 (vertex.relays_input, vertex.causes) = (causes.is_only_input(), causes);
             }
         }
-        let may_send = self.find_possible_senders(|_| false);
-        let may_resume = self.find_possible_senders(|_| true);
-        let may_tick = self.find_possible_senders(|vertex| !vertex.relays_input);
+        let may_send = self.find_possible_senders(|_| false, |_| false);
+        let may_resume = self.find_possible_senders(|_| true, |_| false);
+        let may_continue = self.find_possible_senders(
+            |_| false,
+            |index| self.vertices[index].may_have_endless_cause && may_resume[index],
+        );
+        let may_tick = self.find_possible_senders(|vertex| !vertex.relays_input, |_| false);
         let is_behind_voters = |vertex: &Vertex| {
             let mut voters = vertex.missing_voters.iter();
             voters.any(|voter| self.vertices[*voter as usize].position > vertex.next_step)
@@ -297,8 +311,6 @@ impl Graph {
             true if !vertex.is_clock && !is_behind[index] => Condition::All(&vertex.missing_voters),
             _ => Condition::Constant(vertex.is_clock),
         });
-        let is_finite = self.find_finite_voters(&may_send, |_| false);
-        let may_be_finite = self.find_finite_voters(&may_send, Causes::may_have_input);
         for (index, vertex) in self.vertices.iter_mut().enumerate() {
             let is_completed_by = |set: &[bool]| {
                 vertex.has_voters && vertex.missing_voters.iter().all(|voter| set[*voter as usize])
@@ -307,14 +319,19 @@ impl Graph {
             (vertex.may_step, vertex.can_catch_up) =
                 (may_set_voters || is_completed_by(&may_send), is_completed_by(&will_vote));
             vertex.can_catch_up &= !is_behind[index];
-            (vertex.may_resume, vertex.is_finite) = (may_resume[index], is_finite[index]);
-            (vertex.may_tick, vertex.may_be_finite) = (may_tick[index], may_be_finite[index]);
+            (vertex.may_continue, vertex.may_resume, vertex.may_tick) =
+                (may_continue[index], may_resume[index], may_tick[index]);
         }
         self.compute_base_steps();
     }
 
-    /// Returns, by index, who may vote again if clocks do, and the timers of `is_active` actors.
-    fn find_possible_senders(&self, is_active: impl Fn(&Vertex) -> bool) -> Vec<bool> {
+    /// Returns, by index, who may vote again if clocks do, the timers of `is_active` actors, and
+    /// the `is_sender` indexes.
+    fn find_possible_senders(
+        &self,
+        is_active: impl Fn(&Vertex) -> bool,
+        is_sender: impl Fn(usize) -> bool,
+    ) -> Vec<bool> {
         let has_due_turn = |vertex: &Vertex| {
             vertex.has_messages || (vertex.has_timer && !vertex.is_step_voter && is_active(vertex))
         };
@@ -323,25 +340,40 @@ impl Graph {
             Some(_) => {
                 let mut timer_actors = self.iter_vertices(&vertex.causes.timer_actors);
                 self.is_clock_relay(vertex)
+                    || (vertex.causes.has_untraced_source(VoteSource::Timer) && is_active(vertex))
                     || self.iter_vertices(&vertex.causes.senders).any(has_due_turn)
                     || timer_actors.any(|actor| actor.has_timer && is_active(actor))
             }
         };
-        self.find_least_set(|_, vertex| match vertex {
-            _ if vertex.is_clock || has_due_turn(vertex) => Condition::Constant(true),
+        self.find_least_set(|index, vertex| match vertex {
+            _ if is_sender(index) || vertex.is_clock || has_due_turn(vertex) => {
+                Condition::Constant(true)
+            }
             Vertex { has_voters: true, .. } => Condition::All(&vertex.missing_voters),
             _ if !vertex.is_step_voter && may_receive(vertex) => Condition::Constant(true),
             _ => Condition::Any(&vertex.causes.step_actors),
         })
     }
 
-    /// Returns, by index, who can vote only finitely often if the `is_sensor` relays can.
-    fn find_finite_voters(&self, may_send: &[bool], is_sensor: fn(&Causes) -> bool) -> Vec<bool> {
-        self.find_least_set(|index, vertex| match vertex.is_step_voter {
-            true if may_send[index] => Condition::Any(&vertex.voters),
+    /// Returns the vote count of each relay that may or may not be a sensor.
+    pub fn count_ambiguous_votes(&self) -> FxHashMap<ActorId, u64> {
+        let relays = self.vertices.iter().filter(|vertex| vertex.is_ambiguous());
+        relays.map(|vertex| (vertex.id, vertex.vote_count)).collect()
+    }
+
+    /// Returns, by index, who can vote only finitely often without new input. An ambiguous relay is
+    /// a sensor until it exceeds its entry in `vote_counts`, an earlier `count_ambiguous_votes`.
+    pub fn find_finite_voters(&self, vote_counts: &FxHashMap<ActorId, u64>) -> Vec<bool> {
+        let is_sensor = |vertex: &Vertex| {
+            vote_counts.get(&vertex.id).is_some_and(|count| vertex.vote_count <= *count)
+        };
+        self.find_least_set(|_, vertex| match vertex.is_step_voter {
+            true if vertex.may_continue => Condition::Any(&vertex.voters),
             false if vertex.is_clock || self.is_clock_relay(vertex) => Condition::Constant(false),
-            false if !is_sensor(&vertex.causes) => Condition::All(&vertex.causes.step_actors),
-            _ => Condition::Constant(true),
+            false if is_sensor(vertex) => Condition::Constant(true),
+            false if vertex.may_have_endless_cause => Condition::Constant(false),
+            false => Condition::All(&vertex.causes.step_actors),
+            true => Condition::Constant(true),
         })
     }
 

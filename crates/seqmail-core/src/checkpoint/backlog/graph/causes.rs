@@ -5,9 +5,23 @@
 
 use rustc_hash::FxHashSet;
 
-use super::Graph;
+use super::{Graph, Vertex};
 use crate::id::GroupId;
-use crate::turn::{Application, VoteSource};
+use crate::turn::{Application, SendSource, VoteSource};
+
+/// How many senders the traces of one cut may visit in total, unless that leaves a relay fewer than
+/// `MIN_TRACE_LENGTH`. Without a limit, a ring of relays takes quadratic time and memory.
+const MAX_TOTAL_TRACE_LENGTH: usize = 1 << 18;
+const MIN_TRACE_LENGTH: usize = 16;
+
+/// What causes the sends from one group to another.
+#[derive(Default)]
+pub(super) struct GroupSources {
+    /// Each with the result of `Vertex::may_start_loop`.
+    sources: FxHashSet<(VoteSource, bool)>,
+    /// How many messages the actors that also send them from steps have sent from other turns.
+    non_step_send_count: u64,
+}
 
 #[derive(Default)]
 pub(super) struct Causes {
@@ -20,14 +34,28 @@ pub(super) struct Causes {
     has_input: bool,
     /// A sender has no record, since it has been removed or has not sent under format version 3.
     is_incomplete: bool,
-    /// Of a forwarder's senders in one group, only the last is known. The others may have any of
+    /// The trace has reached its maximum length, so `possible_sources` has its remainder too.
+    is_truncated: bool,
+    /// Of an actor's senders in one group, only the last is known. The others may have any of
     /// these sources, each with the group of its actor.
     possible_sources: Vec<(GroupId, VoteSource)>,
 }
 
 impl Causes {
     pub fn is_only_input(&self) -> bool {
-        self.has_input && self.step_actors.is_empty() && self.timer_actors.is_empty()
+        let has_input = self.has_input || self.has_untraced_source(VoteSource::ClientMessages);
+        has_input
+            && self.step_actors.is_empty()
+            && self.timer_actors.is_empty()
+            && !self.has_untraced_timer_or_step()
+    }
+
+    pub fn has_untraced_timer_or_step(&self) -> bool {
+        self.has_untraced_source(VoteSource::Timer) || self.has_untraced_source(VoteSource::Step)
+    }
+
+    pub fn has_untraced_source(&self, source: VoteSource) -> bool {
+        self.is_truncated && self.may_have_source(source)
     }
 
     pub fn may_have_input(&self) -> bool {
@@ -37,7 +65,8 @@ impl Causes {
     pub fn is_only_feedback(&self) -> bool {
         let may_have_timer =
             !self.timer_actors.is_empty() || self.may_have_source(VoteSource::Timer);
-        !self.step_actors.is_empty() && !self.may_have_input() && !may_have_timer
+        let has_step = !self.step_actors.is_empty() || self.has_untraced_source(VoteSource::Step);
+        has_step && !self.may_have_input() && !may_have_timer
     }
 
     /// Returns the groups in which further step actors may be causes.
@@ -50,14 +79,77 @@ impl Causes {
     }
 }
 
+impl Vertex {
+    pub(super) fn iter_sources(&self) -> impl Iterator<Item = SendSource> {
+        self.send_sources.iter().copied().filter(|entry| entry.source != VoteSource::Mixed)
+    }
+
+    fn has_step_sends(&self, group: GroupId) -> bool {
+        self.iter_sources().any(|entry| entry.get_key() == (group, VoteSource::Step))
+    }
+
+    /// Whether the sends of `entry` may only start a loop that the actor's steps continue.
+    fn may_start_loop(&self, entry: SendSource) -> bool {
+        entry.source != VoteSource::Step && self.has_step_sends(entry.recipient_group)
+    }
+
+    fn get_non_step_send_count(&self, group: GroupId) -> u64 {
+        let entries = self.send_sources.iter().filter(|entry| entry.recipient_group == group);
+        entries.filter_map(|entry| entry.get_non_step_send_count()).sum()
+    }
+}
+
 impl Graph {
-    /// Returns the causes of the last vote of the vertex `voter_index`.
-    pub(super) fn trace_causes(&self, voter_index: u32, application: &Application) -> Causes {
+    pub(super) fn add_sources(&mut self, vertex: &Vertex, application: &Application) {
+        for &entry in &vertex.send_sources {
+            let (group, may_start_loop) = (entry.recipient_group, vertex.may_start_loop(entry));
+            let totals = self.group_sources.entry((vertex.id.group, group)).or_default();
+            match entry.get_non_step_send_count() {
+                Some(count) => totals.non_step_send_count += if may_start_loop { count } else { 0 },
+                None => _ = totals.sources.insert((entry.source, may_start_loop)),
+            }
+            let may_repeat = entry.source == VoteSource::Timer && vertex.has_timer;
+            if may_repeat && !application.is_vote(vertex.id.group, group) {
+                self.timer_recipient_groups.insert(group);
+            }
+        }
+    }
+
+    /// Returns the groups to which steps cause any send, directly or not.
+    pub(super) fn find_step_recipient_groups(&self) -> FxHashSet<GroupId> {
+        let has_step_source = |pair: &&(GroupId, GroupId)| {
+            self.trace_group_sources(vec![(**pair, false)])
+                .iter()
+                .any(|it| it.1 == VoteSource::Step)
+        };
+        self.group_sources.keys().filter(has_step_source).map(|pair| pair.1).collect()
+    }
+
+    pub(super) fn compute_max_trace_length(&self) -> usize {
+        let relay_count =
+            self.vertices.iter().filter(|it| it.is_relay() && !it.is_step_voter).count();
+        (MAX_TOTAL_TRACE_LENGTH / relay_count.max(1)).max(MIN_TRACE_LENGTH)
+    }
+
+    /// Returns the causes of the last vote of the vertex `voter_index`. Beyond `max_length` senders
+    /// it follows groups instead of actors.
+    pub(super) fn trace_causes(
+        &self,
+        voter_index: u32,
+        max_length: usize,
+        application: &Application,
+    ) -> Causes {
         let voter = &self.vertices[voter_index as usize];
-        let mut entries: Vec<_> = (voter.send_sources.iter())
-            .filter(|entry| application.is_vote(voter.id.group, entry.recipient_group))
+        let iter_vote_sources = || {
+            voter
+                .iter_sources()
+                .filter(|entry| application.is_vote(voter.id.group, entry.recipient_group))
+        };
+        // Votes with another source would count as answers in `is_loop`.
+        let has_single_source = iter_vote_sources().all(|entry| Some(entry.source) == voter.source);
+        let mut entries: Vec<_> = iter_vote_sources()
             .filter(|entry| [Some(entry.source), Some(VoteSource::Mixed)].contains(&voter.source))
-            .map(|entry| (voter_index, *entry))
+            .map(|entry| (voter_index, entry))
             .collect();
         let (mut causes, mut visited) = (Causes::default(), FxHashSet::default());
         let mut group_pairs = Vec::new();
@@ -67,19 +159,24 @@ impl Graph {
             causes.timer_actors.extend((entry.source == VoteSource::Timer).then_some(index));
             let Some(sender) = entry.get_sender() else { continue };
             let group = self.vertices[index as usize].id.group;
-            if entry.has_other_senders && index != voter_index {
-                group_pairs.push((sender.group, group));
+            let sender_index = self.indexes.get(&sender).copied();
+            let is_loop = sender_index.filter(|_| has_single_source).is_some_and(|it| {
+                self.is_loop(voter, &self.vertices[it as usize], group, entry.has_other_senders)
+            });
+            let is_truncated = visited.len() >= max_length && !visited.contains(&(sender, group));
+            causes.is_truncated |= is_truncated;
+            if entry.has_other_senders || is_truncated {
+                group_pairs.push(((sender.group, group), is_loop));
             }
-            if visited.insert((sender, group)) {
+            if !is_truncated && visited.insert((sender, group)) {
                 let old_length = entries.len();
-                if let Some(&sender_index) = self.indexes.get(&sender) {
+                if let Some(sender_index) = sender_index {
                     causes.senders.push(sender_index);
-                    let sources = self.vertices[sender_index as usize].send_sources.iter();
-                    let sources = sources.filter(|entry| entry.recipient_group == group);
-                    // The other turns of a step actor send the messages that start its loop.
-                    let has_step = sources.clone().any(|entry| entry.source == VoteSource::Step);
-                    let sources = sources.filter(|it| !has_step || it.source == VoteSource::Step);
-                    entries.extend(sources.map(|entry| (sender_index, *entry)));
+                    let vertex = &self.vertices[sender_index as usize];
+                    let sources = (vertex.iter_sources())
+                        .filter(|entry| entry.recipient_group == group)
+                        .filter(|entry| !is_loop || !vertex.may_start_loop(*entry));
+                    entries.extend(sources.map(|entry| (sender_index, entry)));
                 }
                 causes.is_incomplete |= entries.len() == old_length;
             }
@@ -87,17 +184,42 @@ impl Graph {
         Causes { possible_sources: self.trace_group_sources(group_pairs), ..causes }
     }
 
+    /// Whether the counts show that `voter` answers what the steps of `sender` send to `group`. The
+    /// sends of the other turns of `sender` are then the lead of that loop, and not input.
+    fn is_loop(
+        &self,
+        voter: &Vertex,
+        sender: &Vertex,
+        group: GroupId,
+        has_other_senders: bool,
+    ) -> bool {
+        if !sender.has_step_sends(group) {
+            return false;
+        }
+        let own_count = sender.get_non_step_send_count(group);
+        let total_count = match has_other_senders {
+            true => self.group_sources[&(sender.id.group, group)].non_step_send_count,
+            false => own_count,
+        };
+        let min_answer_count = voter.vote_count.saturating_sub(total_count);
+        min_answer_count >= voter.queued_vote_count.max(1)
+            || voter.vote_count.checked_sub(own_count) == Some(sender.next_step)
+    }
+
     /// Returns what causes, directly or not, any send between the groups of one of `group_pairs`.
+    /// Each pair comes with its result of `is_loop`.
     fn trace_group_sources(
         &self,
-        mut group_pairs: Vec<(GroupId, GroupId)>,
+        mut group_pairs: Vec<((GroupId, GroupId), bool)>,
     ) -> Vec<(GroupId, VoteSource)> {
         let (mut sources, mut visited) = (Vec::new(), FxHashSet::default());
-        while let Some(pair) = group_pairs.pop() {
-            let pair_sources = self.group_sources.get(&pair).filter(|_| visited.insert(pair));
-            for &source in pair_sources.into_iter().flatten() {
+        while let Some((pair, is_loop)) = group_pairs.pop() {
+            let pair_sources =
+                self.group_sources.get(&pair).filter(|_| visited.insert((pair, is_loop)));
+            for &(source, may_start_loop) in pair_sources.into_iter().flat_map(|it| &it.sources) {
                 match source {
-                    VoteSource::ActorMessages(group) => group_pairs.push((group, pair.0)),
+                    _ if is_loop && may_start_loop => {}
+                    VoteSource::ActorMessages(group) => group_pairs.push(((group, pair.0), false)),
                     _ => sources.push((pair.0, source)),
                 }
             }
