@@ -42,3 +42,4 @@ must be allowed to stay, so the launch exits with 0 although the frame's step ca
 That version does not record what has caused a vote. Two queued answers of a relay to a cell's actions look like two frames of a
 sensor to which that cell sends gains. If their steps cannot run, the launch fails with an error, as it did under that version's
 release. One more vote of the relay after the upgrade ends the doubt.
+`test_lead_of_a_closed_loop_may_stay_after_an_upgrade` is an expected failure.

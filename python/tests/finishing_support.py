@@ -8,10 +8,12 @@ from pathlib import Path
 import pandas as pd
 
 
-def run_launch(program: str, directory: Path, mode: str, config: str = "") -> tuple[int, str]:
+def run_launch(
+    program: str, directory: Path, mode: str, config: str = "", *arguments: str
+) -> tuple[int, str]:
     (directory / "config.toml").write_text('limits.journal_segment_bytes = "1MiB"\n' + config)
     result = subprocess.run(
-        [sys.executable, program, "launch", "--run-dir=run", "--config=config.toml"],
+        [sys.executable, program, "launch", "--run-dir=run", "--config=config.toml", *arguments],
         cwd=directory,
         env={**os.environ, "FINISHING_MODE": mode},
         stdout=subprocess.PIPE,

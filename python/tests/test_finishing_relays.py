@@ -1,6 +1,7 @@
 """The finish of sensors whose messages come from several of input, timers and steps."""
 
 import os
+import subprocess
 import time
 from pathlib import Path
 
@@ -191,6 +192,21 @@ def test_lead_of_a_closed_loop_may_stay(tmp_path: Path, options: str) -> None:
     status, log = run_launch(__file__, tmp_path, f"short {options}", "launch.client_timeout = 10")
     assert status == 0, log
     assert sorted(read_counts(tmp_path, "Cell")) == [SHORT_FRAME_COUNT, SHORT_FRAME_COUNT + 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="version 2 has no causes of votes")
+def test_lead_of_a_closed_loop_may_stay_after_an_upgrade(tmp_path: Path) -> None:
+    # The run directory of a launch with the options "short loop" under format version 2.
+    archive = Path(__file__).parent / "fixtures/closed-loop-2.tar.gz"
+    options = ["--extract", "--gzip", "--touch", "--no-same-owner", f"--file={archive}"]
+    subprocess.run(["tar", *options], cwd=tmp_path, check=True)
+    arguments = ["--from=old", "--upgrade-from=c2f5a944cfd55b70"]
+    status, log = run_launch(
+        __file__, tmp_path, "short loop", "launch.client_timeout = 5", *arguments
+    )
+    if status != 0 and "accepted messages are unhandled" not in log:
+        pytest.fail(log)
+    assert status == 0, log
 
 
 if __name__ == "__main__":
