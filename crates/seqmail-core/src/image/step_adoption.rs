@@ -47,9 +47,13 @@ fn derive_steps(
     let inbound = actor.inbound.iter_pairs();
     let inbound: BTreeMap<_, _> =
         inbound.filter(|(sender, _)| application.is_vote(sender.group, actor.id.group)).collect();
-    let outbound = actor.outbound.iter_pairs();
+    let (outbound, edges) = (actor.outbound.iter_pairs(), actor.get_edge_history());
+    // The type of such an actor took no votes, so its messages to that type were ordinary.
+    let has_gained_steps = actor.step_progress.is_none() && actor.vote_history.is_some();
     let outbound: Vec<_> = outbound
         .filter(|(recipient, _)| application.is_vote(actor.id.group, recipient.group))
+        .filter(|(recipient, _)| !has_gained_steps || recipient.group != actor.id.group)
+        .map(|(id, sequence)| (id, edges.map_or(sequence, |it| it.count_votes(id, sequence))))
         .collect();
     let mut history = actor.vote_history.as_deref().cloned().unwrap_or_default();
     history.summary.has_set_voters = !actor.voters.is_empty();
