@@ -10,7 +10,8 @@
   - *Voters are pair indexes.* A removal renumbers them. The pair of a current voter is reset to 0, as `set_voters` adds it.
     Reclaimable pairs start above 1, or a handled vote in a parked chunk would look new to such a pair after a failover.
   - *A repeated vote is reported.* The recipient keeps 16 former voters without a pair, and the highest step of the others. The sender
-    marks each vote that is not after all votes of its forgotten pairs. A marked, stale vote below that step is an error.
+    marks each vote that is not after all votes of its forgotten pairs. A marked, stale vote below that step is discarded with a
+    warning ([why](bug-ignored-voter-suspends-recipient.md)).
 - **Rejected.** The recipient's highest step alone would suspend it when an ignored voter resumes after a hang. An exact answer needs
   an entry for each former edge at one end, which is the bug.
 - **Cost.** Three map entries for each live edge that started after step 0. A sender that goes back to a step whose voters the recipient
