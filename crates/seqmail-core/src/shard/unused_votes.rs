@@ -61,7 +61,7 @@ impl ShardHost {
         slots.extend(grown.keys().map(|actor| self.slots[actor]));
         let add_start = |slot| (slot, *self.voterless_actors.get(&slot).unwrap_or(&now));
         self.voterless_actors = slots.into_iter().map(add_start).collect();
-        let has_room = self.measure_voterless_queues(now, &config.limits);
+        let has_room = self.measure_voterless_queues(now, &config.limits, log);
         for (slot, since) in self.voterless_actors.clone() {
             if !self.flow.is_restricting_actor(slot) {
                 continue;
@@ -95,10 +95,12 @@ impl ShardHost {
     }
 
     /// Returns whether the queues may grow.
-    fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits) -> bool {
+    fn measure_voterless_queues(&mut self, now: Instant, limits: &Limits, log: &ShardLog) -> bool {
         let cells = self.voterless_actors.keys().map(|slot| &self.cells[*slot as usize]);
         let parked_bytes: usize = cells.map(|cell| cell.mailbox.parked_bytes).sum();
-        let is_full = parked_bytes >= get_growth_limit(limits, false);
+        // Each recipient counts a shared multicast in full.
+        let stored_bytes = parked_bytes.min(log.image.get_inbox_bytes());
+        let is_full = stored_bytes >= get_growth_limit(limits, false);
         let full_since = &mut self.flow.get_voterless_queues_mut().full_since;
         *full_since = is_full.then(|| full_since.unwrap_or(now));
         !is_full

@@ -23,6 +23,9 @@ const MIN_GROWTH_BYTES: usize = 4 << 20;
 /// The least `GroupAllowance::max_parked_bytes`. Few actors of a shard can exceed it, so few need
 /// their pairs raised one at a time.
 const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
+/// The multiple of the bound for uncertain cycles at which even a queue below its share stops growing.
+/// One doubling can almost reach 2, and the bound for certain cycles is at least 4.
+const MAX_OVERCOMMIT_FACTOR: usize = 3;
 
 /// The allowances that cycles of waits have raised, by recipient and sender. A new primary finds
 /// them again.
@@ -36,6 +39,8 @@ pub(super) struct Allowances {
     pairs: BTreeMap<(ActorId, ActorId), CycleAllowance>,
     /// What the queues of `step_senders` and `pairs` had parked at the last tick.
     pub cycle_bytes: usize,
+    /// How many of those queues had messages. It is counted only beyond the bound for uncertain cycles.
+    cycle_queue_count: usize,
     /// `cycle_bytes` has reached its bound, so the initial allowances apply.
     is_full: bool,
     /// The queues of `groups` have a bound of the same size, so that a wrong guess stops no cycle.
@@ -179,13 +184,15 @@ impl ShardHost {
             let actor = self.cells[*slot as usize].schedule.id;
             allowances.is_raised(actor) && !allowances.voterless_queues.has_actor(actor)
         });
+        let mut cycle_queue_count = 0;
         let estimate_cycle_bytes = |slot: Slot| -> usize {
             let ActorImage { id, inbound, .. } = &log.image.actors[slot as usize];
             let estimate_pair_bytes = |index| {
                 let allowance = allowances.find_cycle_allowance(*id, inbound.get_peer(index))?;
                 Some(allowance.message_bytes * inbound.get_pending_count(index) as usize)
             };
-            (0..inbound.get_length()).filter_map(estimate_pair_bytes).sum()
+            let sizes = (0..inbound.get_length()).filter_map(estimate_pair_bytes);
+            sizes.inspect(|bytes| cycle_queue_count += usize::from(*bytes > 0)).sum()
         };
         let get_parked_bytes = |slot: Slot| self.cells[slot as usize].mailbox.parked_bytes;
         let parked_bytes: usize = slots.clone().map(get_parked_bytes).sum();
@@ -200,8 +207,24 @@ impl ShardHost {
         let allowances = &mut self.flow.allowances;
         allowances.cycle_bytes =
             cycle_bytes.clamp(stored_bytes.saturating_sub(max_bytes), stored_bytes);
+        allowances.cycle_queue_count = cycle_queue_count;
         allowances.is_full = allowances.cycle_bytes >= max_bytes;
-        allowances.are_groups_full = parked_bytes >= max_bytes;
+        allowances.are_groups_full = stored_bytes >= max_bytes;
+    }
+
+    /// Whether `queue` has less than an equal share of `max_bytes`, and so may grow although other
+    /// queues have reached that bound. Those may be outside the cycle, and drain only after it ends.
+    pub(super) fn has_unused_share(
+        &self,
+        slot: Slot,
+        queue: FullQueue,
+        max_bytes: usize,
+        log: &ShardLog,
+    ) -> bool {
+        let Allowances { cycle_bytes, cycle_queue_count, .. } = self.flow.allowances;
+        let message_bytes = self.measure_message_bytes(slot, queue.sender, log);
+        cycle_bytes < max_bytes.saturating_mul(MAX_OVERCOMMIT_FACTOR)
+            && message_bytes * (queue.length as usize) < max_bytes / (cycle_queue_count + 1)
     }
 
     /// Returns the mean cost of the messages from `sender` in the actor's mailbox.

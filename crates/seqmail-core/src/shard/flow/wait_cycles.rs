@@ -230,7 +230,9 @@ impl ShardHost {
             return;
         }
         let max_bytes = get_growth_limit(limits, is_certain);
-        if self.flow.allowances.cycle_bytes < max_bytes {
+        if self.flow.allowances.cycle_bytes < max_bytes
+            || (!is_certain && self.has_unused_share(slot, queue, max_bytes, log))
+        {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
             self.raise_allowance(slot, queue, length.saturating_mul(2), is_certain, limits, log);

@@ -1,0 +1,144 @@
+//! Neither shared payloads nor another queue's votes use up the bound of a queue that must grow.
+
+use seqmail::testing::{TestCluster, read_faults, wait_until};
+use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
+use serde::{Deserialize, Serialize};
+
+const CLOCK: Address<Source> = Address::new(0);
+const CAMERA: Address<Source> = Address::new(1);
+const RELAY: Address<Relay> = Address::new(0);
+/// The bound for uncertain cycles, and that for actors without voters.
+const GROWTH_BYTES: usize = 4 << 20;
+
+/// Votes for `models` in each step, and sends the relay their addresses after the last.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Source {
+    models: Vec<Address<Model>>,
+    vote_bytes: usize,
+    remaining_count: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Relay;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Model {
+    has_stepped: bool,
+}
+
+impl Actor for Source {
+    const GROUP: u16 = 1;
+    type Message = Self;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, source: &Self) {
+        self.clone_from(source);
+        context.set_voters([Address::<Self>::new(context.get_key())]);
+        context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap();
+    }
+}
+
+impl StepActor for Source {
+    type Vote = ();
+
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
+        context.send_vote(self.models.iter().copied(), &vec![0; self.vote_bytes][..]).unwrap();
+        self.remaining_count -= 1;
+        match self.remaining_count {
+            0 => context.send(RELAY, &self.models).unwrap(),
+            _ => context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap(),
+        }
+    }
+}
+
+impl Actor for Relay {
+    const GROUP: u16 = 2;
+    type Message = Vec<Address<Model>>;
+
+    fn create(_: u64) -> Self {
+        Self
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, models: &Self::Message) {
+        context.send_vote_for_step(0, models.iter().copied(), &[0][..]).unwrap();
+    }
+}
+
+impl Actor for Model {
+    const GROUP: u16 = 3;
+    type Message = Vec<ActorId>;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, context: &mut Context, _: ActorId, voters: &Self::Message) {
+        context.set_voters(voters.iter().copied());
+    }
+}
+
+impl StepActor for Model {
+    const VOTER_GROUPS: &[u16] = &[Source::GROUP, Relay::GROUP];
+    type Vote = [u8];
+
+    fn handle_step(&mut self, _: &mut Context, _: &mut Votes<'_, [u8]>) {
+        self.has_stepped = true;
+    }
+}
+
+fn start_cluster() -> (TestCluster, Client) {
+    let app = App::new("growth-bounds", 1).register_step_actor::<Source>();
+    let app = app.register::<Relay>().register_step_actor::<Model>();
+    let limits = Limits {
+        actor_backlog_bytes: 4 << 10,
+        shard_inbox_bytes: 2 * GROWTH_BYTES,
+        lane_queue_bytes: 512 << 10,
+        ..Limits::default()
+    };
+    let cluster = TestCluster::start_with_limits(app, limits);
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+fn wait_for_step(client: &Client, model: Address<Model>) {
+    wait_until("the model has run", || {
+        assert_eq!(read_faults(client).next(), None);
+        client.read(model).unwrap().filter(|model| model.has_stepped)
+    });
+}
+
+#[test]
+fn voter_outside_an_uncertain_cycle_does_not_use_up_its_bound() {
+    let (_cluster, client) = start_cluster();
+    let model = Address::<Model>::new(0);
+    client.send(model, &vec![CLOCK.into(), CAMERA.into(), RELAY.into()]).unwrap();
+    let camera = Source { models: vec![model], vote_bytes: 200_000, remaining_count: 1000 };
+    client.send(CAMERA, &camera).unwrap();
+    wait_until("the camera's queue has reached the bound", || {
+        let sent_count = camera.remaining_count - client.read(CAMERA).unwrap()?.remaining_count;
+        (sent_count * camera.vote_bytes >= GROWTH_BYTES).then_some(())
+    });
+    client.send(CLOCK, &Source { vote_bytes: 10_000, remaining_count: 120, ..camera }).unwrap();
+    wait_for_step(&client, model);
+    let sent_count = camera.remaining_count - client.read(CAMERA).unwrap().unwrap().remaining_count;
+    assert!(sent_count * camera.vote_bytes < 16 * GROWTH_BYTES, "{sent_count} frames are queued");
+}
+
+#[test]
+fn multicast_counts_once_toward_the_bound_for_actors_without_voters() {
+    let (_cluster, client) = start_cluster();
+    let table = client.get_status().unwrap().table.unwrap();
+    let is_local = |model: &Address<Model>| table.shard_map.get_shard((*model).into()).0 == 0;
+    let models: Vec<_> = (0..).map(Address::new).filter(is_local).take(40).collect();
+    models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
+    let clock = Source { models: models.clone(), vote_bytes: 50_000, remaining_count: 40 };
+    client.send(CLOCK, &clock).unwrap();
+    wait_until("the clock has sent every vote", || {
+        client.read(CLOCK).unwrap().filter(|clock| clock.remaining_count == 0)
+    });
+    models.iter().for_each(|model| client.send(*model, &vec![CLOCK.into()]).unwrap());
+    models.iter().for_each(|model| wait_for_step(&client, *model));
+}
