@@ -8,16 +8,21 @@ use seqmail_core::format::message::DELIVERY_OVERHEAD_BYTES;
 use seqmail_core::id::{ActorId, ShardId};
 use seqmail_core::journal::BLOCK_BYTES;
 use seqmail_core::placement::ShardMap;
-use seqmail_core::status::NodeStatus;
+use seqmail_core::status::{NodeStatus, ShardStatus};
 
 use super::{Violation, ensure};
 use crate::config::WorldConfig;
+use crate::step_model::ModelTraffic;
 use crate::workload::MAX_MULTICAST_RECIPIENTS;
 
 /// More than what one pair or timer adds to a checkpoint.
 const PAIR_BYTES: usize = 64;
 /// More than what one shard adds to the table and to the controller's log.
 const ASSIGNMENT_BYTES: usize = 1024;
+/// The least bound of queues that grow without a confirmed cycle, as `docs/flow-control.md` states.
+const MIN_GROWTH_BYTES: usize = 4 << 20;
+/// Possible cycles may hold three times that bound, and actors without voters once more.
+const GROWTH_BOUND_FACTOR: usize = 4;
 
 pub(crate) struct Bounds<'a> {
     pub config: &'a WorldConfig,
@@ -31,43 +36,27 @@ pub(crate) struct Bounds<'a> {
     pub step_senders: Vec<ActorId>,
     /// Each (sender, recipient) whose recipient has been held.
     pub held_pairs: Vec<(ActorId, ActorId)>,
-    pub has_uncertain_growth: bool,
+    /// Empty unless the world runs a step model.
+    pub model: ModelTraffic,
     pub max_retry_bytes: BTreeMap<ActorId, usize>,
 }
 
 impl Bounds<'_> {
+    /// Checks the outboxes and the disk.
     pub fn check_node(&self, status: &NodeStatus, disk_bytes: usize) -> Result<(), Violation> {
         let limits = &self.config.limits;
-        let message_bytes = self.config.workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES;
+        let message_bytes = self.get_workload_message_bytes();
         // Each turn in progress was admitted against the same room.
         let turn_bytes = limits.shard_outbox_bytes + MAX_MULTICAST_RECIPIENTS * message_bytes;
-        // A mailbox is parked whole, and it can hold the window of each node's lane.
-        let mailbox_bytes = self.node_count * (limits.receive_window_bytes / 16 + message_bytes);
-        // A client that has less than a batch parked may park a mailbox beyond the limit. The oldest
-        // message of that batch can keep another.
-        let client_bytes = self.config.get_max_acknowledgement_batch_bytes() + 2 * mailbox_bytes;
-        let max_parked_bytes =
-            limits.shard_inbox_bytes + mailbox_bytes + self.config.client_count * client_bytes;
         for shard in &status.shards {
-            // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
-            // input. Each can keep a whole parked mailbox, as can the turn that is running.
-            let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
-            // Each step of vote delay beyond the first adds a vote.
-            let graph = &self.config.workload.step_graph;
-            let vote_count = match self.has_uncertain_growth {
-                // All votes of a graph are below the bound of such queues.
-                true => 1 + graph.step_count,
-                false => 1 + graph.vote_delay.max(graph.reduction_delay).unwrap_or(1),
-            };
-            let extra_count: usize =
-                local.map(|(_, voter_count)| vote_count * voter_count + 2).sum();
-            let max_parked_bytes = max_parked_bytes + extra_count * mailbox_bytes;
             // A pair that a step actor holds does not count against the limit, and is refused from
             // then on, so each adds one turn's sends.
             let is_local = |sender: &&ActorId| self.shard_map.get_shard(**sender) == shard.shard;
-            let pair_count = self.step_senders.iter().filter(is_local).count();
-            // The outbox refuses no send of a retry that has waited for room.
-            let retries = self.max_retry_bytes.iter().filter(|(sender, _)| is_local(sender));
+            let model_senders = self.model.pair_bytes.keys().map(|(sender, _)| sender);
+            let pair_count = self.step_senders.iter().chain(model_senders).filter(is_local).count();
+            // The outbox refuses no send of a retry or a paced turn that has waited for room.
+            let retries = self.max_retry_bytes.iter().chain(&self.model.max_turn_bytes);
+            let retries = retries.filter(|(sender, _)| is_local(sender));
             let retry_bytes = retries.map(|(_, byte_count)| *byte_count).max().unwrap_or(0);
             let turn_bytes = turn_bytes.max(limits.shard_outbox_bytes + retry_bytes);
             let max_outbox_bytes = (shard.actor_count as usize + pair_count) * turn_bytes
@@ -77,21 +66,60 @@ impl Bounds<'_> {
                 Bounded,
                 "the outbox of {shard:?} is over {max_outbox_bytes} bytes"
             );
-            ensure!(
-                shard.parked_bytes as usize <= max_parked_bytes,
-                Bounded,
-                "the inbox of {shard:?} is over {max_parked_bytes} bytes"
-            );
         }
         // A journal grows while its checkpoints are written, and its ends occupy whole files.
-        let max_bytes =
-            2 * self.get_journal_target(self.sent_bytes) + 3 * limits.journal_segment_bytes;
+        let sent_bytes = self.sent_bytes + self.model.pair_bytes.values().sum::<usize>();
+        let max_bytes = 2 * self.get_journal_target(sent_bytes) + 3 * limits.journal_segment_bytes;
         ensure!(
             disk_bytes <= max_bytes,
             Bounded,
             "a disk holds {disk_bytes} bytes, over {max_bytes}"
         );
         Ok(())
+    }
+
+    /// `has_growth` says whether a queue of the shard may have grown without a confirmed cycle.
+    pub fn check_inbox(&self, shard: &ShardStatus, has_growth: bool) -> Result<(), Violation> {
+        let limits = &self.config.limits;
+        // A mailbox is parked whole, and it can hold the window of each node's lane.
+        let mailbox_bytes = self.node_count
+            * (limits.receive_window_bytes / 16 + self.get_workload_message_bytes());
+        // A client that has less than a batch parked may park a mailbox beyond the limit. The oldest
+        // message of that batch can keep another.
+        let client_bytes = self.config.get_max_acknowledgement_batch_bytes() + 2 * mailbox_bytes;
+        // Beyond the limit, a step actor parks two votes of each voter and one ordinary turn's
+        // input. Each can keep a whole parked mailbox, as can the turn that is running.
+        let local = self.iter_step_actors().filter(|(home, _)| *home == shard.shard);
+        let voter_counts: Vec<_> = local.map(|(_, voter_count)| voter_count).collect();
+        let pair_count: usize = voter_counts.iter().sum();
+        // Each step of vote delay beyond the first adds a vote.
+        let graph = &self.config.workload.step_graph;
+        let vote_count = 1 + graph.vote_delay.max(graph.reduction_delay).unwrap_or(1);
+        let mailbox_count = 1 + vote_count * pair_count + 2 * voter_counts.len();
+        let mut max_bytes = limits.shard_inbox_bytes
+            + mailbox_count * mailbox_bytes
+            + self.config.client_count * client_bytes;
+        if has_growth {
+            let vote_bytes = pair_count * graph.step_count * self.get_workload_message_bytes();
+            let growth_bytes = (limits.shard_inbox_bytes / 2).max(MIN_GROWTH_BYTES);
+            max_bytes += vote_bytes.min(GROWTH_BOUND_FACTOR * growth_bytes);
+        }
+        // A step model has confirmed cycles, which no node reports. Their bound exceeds all its messages.
+        for ((_, recipient), byte_count) in &self.model.pair_bytes {
+            if self.shard_map.get_shard(*recipient) == shard.shard {
+                max_bytes += byte_count;
+            }
+        }
+        ensure!(
+            shard.parked_bytes as usize <= max_bytes,
+            Bounded,
+            "the inbox of {shard:?} is over {max_bytes} bytes"
+        );
+        Ok(())
+    }
+
+    fn get_workload_message_bytes(&self) -> usize {
+        self.config.workload.max_payload_bytes + DELIVERY_OVERHEAD_BYTES
     }
 
     /// Checks a journal whose truncation has caught up, in a cluster that holds no message.

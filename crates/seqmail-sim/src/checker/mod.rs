@@ -2,6 +2,7 @@
 
 pub(crate) mod bounds;
 pub(crate) mod checkpoints;
+pub(crate) mod growth;
 pub(crate) mod history;
 pub(crate) mod tables;
 

@@ -17,6 +17,7 @@ use super::program::{
     Action, CELL_GROUPS, Command, MESSENGER_GROUP, REDUCTION_GROUP, RELAY_GROUP, ScriptIndex,
     StepModel, mix_value,
 };
+use super::traffic::ModelTraffic;
 use crate::checker::violation;
 use crate::random::Draw;
 use crate::workload::{SharedWorkload, Workload};
@@ -25,7 +26,7 @@ use crate::workload::{SharedWorkload, Workload};
 pub(crate) const DRIVER: ActorId = ActorId { group: 16, key: 0 };
 /// The error of a turn that fails at random. Any other must not suspend an actor of a model.
 pub(crate) const INJECTED_ERROR: &str = "the step model fails this turn";
-const REDUCTION_GROUPS: ReductionGroups = ReductionGroups {
+pub(super) const REDUCTION_GROUPS: ReductionGroups = ReductionGroups {
     reducers: REDUCTION_GROUP,
     contributors: CELL_GROUPS[0],
     recipients: CELL_GROUPS[1],
@@ -34,6 +35,7 @@ const VALUE_BYTES: usize = size_of::<u64>();
 
 /// What the handlers share with the schedule.
 pub(crate) struct ModelRun {
+    pub traffic: ModelTraffic,
     /// The duration of a turn with `Action::Hang`.
     pub(super) hang_duration: Duration,
     /// The nodes that have started such a turn.
@@ -102,7 +104,7 @@ impl Behavior for Actor {
         context: &mut TurnContext,
         messages: &mut Messages<'_>,
     ) -> Result<(), String> {
-        for message in messages {
+        for (message_count, message) in (1..).zip(messages) {
             if context.get_actor() == DRIVER {
                 context.set_paced_timer(0, 0, Pacing::AllRecipients);
                 continue;
@@ -110,6 +112,8 @@ impl Behavior for Actor {
             let script = read_value(&message.payload[VALUE_BYTES..]);
             if !CELL_GROUPS.contains(&context.get_actor().group) {
                 self.state.value = read_value(message.payload);
+                let actor = context.get_actor();
+                get_run(&mut self.workload.lock()).traffic.record_batch(actor, message_count);
             }
             self.run_script(context, script as ScriptIndex)?;
         }

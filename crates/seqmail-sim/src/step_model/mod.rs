@@ -3,6 +3,7 @@
 mod generator;
 mod interpreter;
 mod program;
+mod traffic;
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -17,6 +18,7 @@ use seqmail_core::inspection::ActorInspection;
 pub(crate) use self::interpreter::{DRIVER, INJECTED_ERROR, ModelRun, is_model_actor};
 use self::interpreter::{State, build_groups, decode_state, get_run};
 pub use self::program::StepModel;
+pub(crate) use self::traffic::ModelTraffic;
 use crate::checker::{Violation, violation};
 use crate::config::WorldConfig;
 use crate::fault_schedule::inject_random_faults;
@@ -40,6 +42,7 @@ pub fn run_step_model_seed(seed: u64) -> SeedReport {
         let workload = world.get_workload();
         world.add_groups(build_groups(&model, &workload));
         workload.lock().model_run = Some(ModelRun {
+            traffic: ModelTraffic::new(&model),
             hang_duration,
             hung_nodes: BTreeSet::new(),
             attempted_steps: BTreeSet::new(),

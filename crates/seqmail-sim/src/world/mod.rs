@@ -29,6 +29,7 @@ use self::commands::Command;
 pub use self::fault::Fault;
 use self::operator::Operator;
 use crate::checker::bounds::Bounds;
+use crate::checker::growth::GrownShards;
 use crate::checker::history::SendOutcome;
 use crate::checker::tables::TableChecker;
 use crate::checker::{Violation, ensure, violation};
@@ -67,8 +68,7 @@ pub struct World {
     resume_operations: BTreeMap<ActorId, OperationId>,
     /// Those that any node has held. Their messages stay in the outboxes after a hold has ended.
     held_recipients: BTreeSet<ActorId>,
-    /// On any node. The messages stay parked after a failover.
-    has_uncertain_growth: bool,
+    grown_shards: GrownShards,
     next_inspection_time: Instant,
     fault_count: usize,
 }
@@ -140,7 +140,7 @@ impl World {
             table_watch: None,
             resume_operations: BTreeMap::new(),
             held_recipients: BTreeSet::new(),
-            has_uncertain_growth: false,
+            grown_shards: GrownShards::default(),
             next_inspection_time: Instant(0),
             fault_count: 0,
         }
@@ -414,7 +414,7 @@ impl World {
                     self.nodes[index].poll(environment)?;
                     if let Some(node) = self.nodes[index].get_node() {
                         self.held_recipients.extend(node.iter_held_recipients());
-                        self.has_uncertain_growth |= node.has_uncertain_growth();
+                        self.grown_shards.record_growth(node, self.get_node_id(index));
                     }
                     return Ok(());
                 }
@@ -435,10 +435,8 @@ impl World {
             let Some(status) = self.get_status(index) else { continue };
             if self.environment.workload.lock().model_run.is_some() {
                 step_models::check_suspensions(&status)?;
-            } else {
-                let disk_bytes = self.nodes[index].disk.get_allocated_bytes();
-                self.get_bounds().check_node(&status, disk_bytes)?;
             }
+            self.check_bounds(index, &status)?;
             for fault in status.shards.into_iter().flat_map(|shard| shard.faults) {
                 let ActorFault::Suspended { actor, .. } = fault else {
                     return Err(violation!(ExactlyOnce, "node {index} reports {fault:?}"));
@@ -449,6 +447,24 @@ impl World {
         self.update_drains();
         self.retry_commands();
         self.run_operator()
+    }
+
+    fn check_bounds(&mut self, index: usize, status: &NodeStatus) -> Result<(), Violation> {
+        let node = self.nodes[index].get_node().expect("a node with a status is running");
+        let (bounds, mut drained_shards) = (self.get_bounds(), Vec::new());
+        bounds.check_node(status, self.nodes[index].disk.get_allocated_bytes())?;
+        for shard in &status.shards {
+            bounds.check_inbox(shard, self.grown_shards.has_growth(node, shard.shard))?;
+            if shard.uncommitted_records == 0 && bounds.check_inbox(shard, false).is_ok() {
+                drained_shards.push(shard.shard);
+            }
+        }
+        if let Some(table) = self.environment.tables.get_newest() {
+            for shard in drained_shards {
+                self.grown_shards.record_drain(node, shard, table);
+            }
+        }
+        Ok(())
     }
 
     fn get_bounds(&self) -> Bounds<'_> {
@@ -463,7 +479,7 @@ impl World {
                 .map(|group| workload.history.list_senders(group))
                 .concat(),
             max_retry_bytes: workload.max_retry_bytes.clone(),
-            has_uncertain_growth: self.has_uncertain_growth,
+            model: workload.model_run.as_ref().map(|run| run.traffic.clone()).unwrap_or_default(),
             held_pairs: workload.history.list_pairs(&self.held_recipients),
         }
     }
