@@ -1,6 +1,6 @@
 //! Measures the wall clocks of the other replicas of this node's primaries, and detects steps of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use super::Node;
@@ -66,7 +66,10 @@ impl PeerClocks {
             log.set_clock_offset(node_id, offset);
         }
         let replicas = table.assignments[shard.to_index()].iter_replicas();
-        let previous = self.previous_replicas.get(&shard);
+        // Of two machines, one with a new disk has the only other clock.
+        let up_members = table.members.values().filter(|member| member.is_up);
+        let machines: BTreeSet<_> = up_members.map(|member| &member.machine).collect();
+        let previous = self.previous_replicas.get(&shard).filter(|_| machines.len() > 2);
         let replicas = replicas.filter(|peer| previous.is_none_or(|ids| ids.contains(peer)));
         let samples = replicas.filter_map(|peer| Some((peer, self.peers.get(&peer)?.sample?)));
         log.check_own_clock(node_id, samples);

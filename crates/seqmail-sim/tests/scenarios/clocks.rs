@@ -199,6 +199,28 @@ fn relative_timer_keeps_its_delay_when_a_new_backup_has_a_slow_clock() {
     });
 }
 
+#[test]
+fn relative_timer_is_not_early_when_a_clock_jumps_beside_the_new_disk_of_two_machines() {
+    assert_scenario(
+        |seed| seqmail_sim::WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+            world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+            world.run_for(seconds(1))?;
+            world.inject_all((0..2).map(Fault::PowerLoss))?;
+            world.inject(Fault::ClockStep(0, 60 * MINUTE_MICROS))?;
+            world.wipe_disk(1);
+            (0..2).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+            world.run_for(seconds(10))?;
+            assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 0);
+            world.run_for(DELAY)?;
+            assert_eq!(world.get_pair_totals(actor, recipient).admitted_count, 1);
+            world.check_convergence()
+        },
+    );
+}
+
 /// A known issue: such a jump looks exactly like a long outage.
 #[test]
 #[should_panic(expected = "the timer has fired early")]

@@ -257,31 +257,51 @@ fn disk_that_is_mounted_late_replaces_the_empty_one_of_two_machines() {
     }
 }
 
-/// Node 0 keeps running, and only the cluster file of the new disk lists node 2.
+/// Node 0 keeps running while node 2 replaces it. Then it returns, and node 1 is down with an empty disk.
+fn return_declared_member(world: &mut World) -> Outcome {
+    world.create_cluster()?;
+    let blocks = world.isolate_node(0)?;
+    declare_and_wait(world, 0)?;
+    world.cancel_declarations();
+    world.inject(Fault::Kill(2))?;
+    world.add_node(2)?;
+    world.inject(world.build_block(&[0, 2], &[0, 2]))?;
+    world.lift(&Fault::Kill(2))?;
+    commit_to_every_shard(world)?;
+    world.run_for(seconds(4))?;
+    world.inject_all([Fault::PowerLoss(1), world.build_block(&[1, 2], &[1, 2])])?;
+    world.wipe_disk(1);
+    // Node 0 closes its silent connections, whose frames in flight show a newer table.
+    world.run_for(seconds(4))?;
+    blocks.iter().try_for_each(|block| world.lift(block))
+}
+
+/// Only the cluster file of the new disk lists node 2.
 #[test]
 fn declared_member_does_not_elect_itself_when_the_disk_of_its_peer_is_replaced() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 2),
         |world| {
-            world.create_cluster()?;
-            let blocks = world.isolate_node(0)?;
-            declare_and_wait(world, 0)?;
-            world.cancel_declarations();
-            world.inject(Fault::Kill(2))?;
-            world.add_node(2)?;
-            world.inject(world.build_block(&[0, 2], &[0, 2]))?;
-            world.lift(&Fault::Kill(2))?;
-            commit_to_every_shard(world)?;
-            world.run_for(seconds(4))?;
-            world.inject_all([Fault::PowerLoss(1), world.build_block(&[1, 2], &[1, 2])])?;
-            world.wipe_disk(1);
-            // Node 0 closes its silent connections, whose frames in flight show a newer table.
-            world.run_for(seconds(4))?;
-            blocks.iter().try_for_each(|block| world.lift(block))?;
+            return_declared_member(world)?;
             world.lift(&Fault::PowerLoss(1))?;
             assert_no_election(world)?;
             assert!(world.list_awaited_addresses().contains(&2));
             world.check_convergence()
+        },
+    );
+}
+
+/// A known issue: a declaration starts no survey in a running member that is one of two.
+#[test]
+#[should_panic(expected = "has_elected")]
+fn declared_member_does_not_elect_itself_when_its_peer_is_declared() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let peer = world.get_node_id(1);
+            return_declared_member(world)?;
+            world.declare_lost(peer);
+            assert_no_election(world)
         },
     );
 }
