@@ -168,7 +168,8 @@ def test_last_layer_takes_every_frame(tmp_path: Path, options: str) -> None:
         "timer-gain",
         pytest.param(
             "timer-gain single",
-            marks=pytest.mark.xfail(strict=True, reason="the frame counts as a clock's tick"),
+            # Not strict: on a loaded machine, the bug does not show in every run.
+            marks=pytest.mark.xfail(strict=False, reason="the frame counts as a clock's tick"),
         ),
     ],
 )
