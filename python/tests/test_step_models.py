@@ -134,6 +134,9 @@ def supply_input(run: Run) -> None:
 
 @app.finish_when
 def is_finished(run: Run) -> bool:
+    # A short model would otherwise end before its nodes are killed.
+    if not Path("kills-done").exists():
+        return False
     return MODEL["is_driven_by_input"] or all(
         getattr(run.client.read(get_address(cell["actor"])), "value", None)
         == cell["expected_values"][-1]
@@ -177,6 +180,7 @@ def test_model_ends_with_the_values_of_the_reference(tmp_path: Path, seed: int) 
         for _ in range(attempt_count):
             time.sleep(rng.uniform(0, 1.5))
             kill_count += kill_node(launcher.pid, rng.randrange(2))
+        (tmp_path / "kills-done").touch()
         with contextlib.suppress(subprocess.TimeoutExpired):
             launcher.wait(240)
     finally:
