@@ -1,12 +1,14 @@
 //! A vote's step follows from the documented rules, also in actors that were stored without steps.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 
+use bytes::Bytes;
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, StepActor, Votes,
 };
-use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Delivery, Record};
 use seqmail_core::format::encode_value;
 use seqmail_core::turn::Vote;
 use serde::{Deserialize, Serialize};
@@ -137,26 +139,43 @@ fn convert_to_version_1(checkpoint: &Checkpoint, directory: &TempDir) -> Checkpo
         CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
     let path = directory.path().join("version-1");
     let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
-    for record in reader {
-        let mut record = record.unwrap();
+    let records: Vec<Record> = reader.map(Result::unwrap).collect();
+    // Each pair that carries votes starts at number 1 in that version, and a reclaimable one at 2 now.
+    let mut reclaimable_pairs = BTreeSet::new();
+    for record in &records {
+        if let Record::Actor(actor) = record {
+            let recipients = actor.edge_history.iter().flat_map(|it| &it.reclaimable_recipients);
+            reclaimable_pairs.extend(recipients.map(|recipient| (actor.id, *recipient)));
+        }
+    }
+    let convert_sequence = |pair: (ActorId, ActorId), sequence: &mut u64| {
+        *sequence = sequence.saturating_sub(reclaimable_pairs.contains(&pair).into());
+    };
+    // A handled vote stays in its sender's outbox until it is confirmed.
+    let convert_message = |sender: ActorId, payload: &mut Bytes, deliveries: &mut [Delivery]| {
+        if sender.group == Module::GROUP {
+            *payload = [&[1], Vote::decode(payload).unwrap().value.unwrap()].concat().into();
+        }
+        for delivery in deliveries {
+            convert_sequence((sender, delivery.recipient), &mut delivery.sequence);
+        }
+    };
+    for mut record in records {
         match &mut record {
             Record::Actor(actor) => {
-                // Each pair that carries votes starts at number 1 in that version.
-                let base_counts = actor.vote_history.take().unwrap_or_default().base_counts;
-                for (sender, count) in &mut actor.inbound {
-                    *count = count.saturating_sub(*base_counts.get(sender).unwrap_or(&0));
+                for (sender, sequence) in &mut actor.inbound {
+                    convert_sequence((*sender, actor.id), sequence);
                 }
-                let edges = actor.edge_history.take().unwrap_or_default();
-                for (recipient, count) in &mut actor.outbound {
-                    *count -= u64::from(edges.reclaimable_recipients.contains(recipient));
+                for (recipient, sequence) in &mut actor.outbound {
+                    convert_sequence((actor.id, *recipient), sequence);
                 }
-                actor.step_progress = None;
+                (actor.vote_history, actor.edge_history, actor.step_progress) = (None, None, None);
             }
-            Record::Sent { sender, payload, .. } | Record::Parked { sender, payload, .. } => {
-                if sender.group == Module::GROUP {
-                    let value = Vote::decode(payload).unwrap().value.unwrap();
-                    *payload = [&[1], value].concat().into();
-                }
+            Record::Sent { sender, payload, deliveries } => {
+                convert_message(*sender, payload, deliveries);
+            }
+            Record::Parked { sender, payload, delivery } => {
+                convert_message(*sender, payload, std::slice::from_mut(delivery));
             }
         }
         writer.write_records(&encode_value(&record)).unwrap();
