@@ -92,10 +92,9 @@ def simplify_object(value: Any) -> Any:
         fields = _reduce_to_fields(value)
     else:
         fields = _get_attributes(value)
-    if is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray"):
-        # A CSR matrix has the attributes of its transpose in CSC.
-        fields = {"format": value.format} | fields
-    return fields if isinstance(fields, TaggedText) else Instance(type(value).__qualname__, fields)
+    if isinstance(fields, TaggedText):
+        return fields
+    return Instance(type(value).__qualname__, _get_sparse_format(value) | fields)
 
 
 def attach_attributes(content: Any, value: Any) -> Any:
@@ -108,12 +107,18 @@ def get_added_attributes(value: Any) -> dict[str, Any]:
     """Returns the attributes of a container or a scalar, except one that only stores its items."""
     if not hasattr(value, "__dict__") and not getattr(type(value), "__slots__", None):
         return {}
-    attributes = _get_attributes(value)
+    attributes = _get_sparse_format(value) | _get_attributes(value)
     return {name: item for name, item in attributes.items() if not _has_same_items(item, value)}
 
 
 def is_overridden(value: Any, method_name: str) -> bool:
     return getattr(type(value), method_name) is not getattr(object, method_name)
+
+
+def _get_sparse_format(value: Any) -> dict[str, Any]:
+    """A CSR matrix has the attributes of its transpose in CSC, and a DOK matrix is a mapping."""
+    is_sparse = is_instance_of_library(value, "scipy.sparse", "spmatrix", "sparray")
+    return {"format": value.format} if is_sparse else {}
 
 
 def _has_same_items(left: Any, right: Any) -> bool:

@@ -105,3 +105,10 @@ def test_sparse_matrix_differs_from_its_transpose(matrix_type: Any) -> None:
     assert (rendered["format"], transposed["format"]) == ("csr", "csc")
     restored = matrix_type((rendered["data"], rendered["indices"], rendered["indptr"]))
     assert restored.toarray().tolist() == [[0, 1], [0, 0]]
+
+
+@pytest.mark.parametrize("matrix_type", [scipy.sparse.dok_array, scipy.sparse.dok_matrix])
+def test_dok_matrix_has_its_format(matrix_type: Any) -> None:
+    rendered = json.loads(render_value(matrix_type([[0, 1], [0, 0]])))
+    attributes = rendered.pop("$attributes")
+    assert (rendered, attributes["format"], attributes["_shape"]) == ({"[0, 1]": 1}, "dok", [2, 2])
