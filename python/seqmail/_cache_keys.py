@@ -1,5 +1,6 @@
 """Describes the arguments of a cached function as a constant that every process shares."""
 
+import contextlib
 import dataclasses
 import datetime
 import enum
@@ -41,8 +42,7 @@ class ArgumentDescriber:
 
     def describe_value(self, value: Any) -> Any:
         if type(value) in ATOM_TYPES:
-            # -0.0 shares its entry with 0.0.
-            return value + 0.0 if type(value) is float else value
+            return _describe_number(value) if type(value) in (bool, float, complex) else value
         if id(value) not in self._descriptions:
             if id(value) in self._objects:
                 raise UnstableArgumentError
@@ -61,13 +61,19 @@ class ArgumentDescriber:
         if isinstance(value, np.generic):
             # It shares its entry with its Python value. A `longdouble` has none.
             item = value.item()
-            return repr(item) if isinstance(item, np.generic) else self.describe_value(item)
+            return (
+                _describe_number(item)
+                if isinstance(item, np.generic)
+                else self.describe_value(item)
+            )
         if isinstance(value, enum.Enum):
             return self.describe_value(value.value) if value == value.value else str(value)
         if isinstance(value, DEFINITION_TYPES) and "<" not in getattr(value, "__qualname__", "<"):
             return get_stable_name(value.__module__), value.__qualname__
-        if is_instance_of_library(value, "decimal", "Decimal") and value.is_finite():
-            return "Decimal", *value.as_integer_ratio()
+        if is_instance_of_library(value, "decimal", "Decimal") or is_instance_of_library(
+            value, "fractions", "Fraction"
+        ):
+            return _describe_number(value)
         if isinstance(value, datetime.datetime) and value.tzinfo:
             return repr(value.astimezone(datetime.UTC))
         if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
@@ -93,6 +99,22 @@ def get_stable_name(module_name: str) -> str:
     """The script has another name in some processes."""
     is_main = module_name in script_names or sys.modules.get(module_name) is sys.modules["__main__"]
     return "__main__" if is_main else module_name
+
+
+def _describe_number(value: Any) -> Any:
+    """Equal numbers share a cache entry, so they share a description, whatever their types."""
+    if value.imag:
+        return "complex", _describe_number(value.real), _describe_number(value.imag)
+    try:
+        numerator, denominator = ratio = value.real.as_integer_ratio()
+    except (OverflowError, ValueError):
+        return float(value.real)
+    if denominator == 1:
+        return numerator
+    with contextlib.suppress(OverflowError):
+        if (quotient := numerator / denominator).as_integer_ratio() == ratio:
+            return quotient
+    return "ratio", *ratio
 
 
 def _is_compared_by_frozen_fields(value_type: Any) -> bool:

@@ -11,6 +11,8 @@ import sys
 import time
 import weakref
 from collections.abc import Iterator
+from decimal import Decimal  # noqa: F401
+from fractions import Fraction  # noqa: F401
 from pathlib import Path
 from types import MappingProxyType  # noqa: F401
 from typing import Any
@@ -333,12 +335,24 @@ def test_mutable_dataclass_is_not_a_constant(unused_nodes: Iterator[Node]) -> No
     assert "get_code draws random numbers" in error
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stored runs have both numbers")
 def test_equal_integer_and_float_get_the_same_numbers(unused_nodes: Iterator[Node]) -> None:
     first, second = (
         next(unused_nodes).evaluate_expression(Module, f"get_code(({key},))") for key in (1, 1.0)
     )
     assert first == second
+
+
+def test_equal_numbers_of_any_type_get_the_same_numbers(unused_nodes: Iterator[Node]) -> None:
+    first, second = (
+        next(unused_nodes).evaluate_expression(Module, f"[get_code((key,)) for key in [{keys}]]")
+        for keys in (
+            "1, 2, 3, 0.5, 0.25, 0.75, math.inf, Fraction(1, 10), 0.1, 1j",
+            "True, 2 + 0j, Decimal(3), Fraction(1, 2), Decimal('0.25'), np.longdouble(0.75), "
+            "Decimal('inf'), Decimal('0.1'), Fraction(0.1), complex(-0.0, 1)",
+        )
+    )
+    assert first == second
+    assert len(set(first)) == len(first)
 
 
 def test_overlapping_turns_share_one_value_of_a_property(unused_nodes: Iterator[Node]) -> None:
