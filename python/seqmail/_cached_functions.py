@@ -3,6 +3,7 @@
 import contextvars
 import functools
 import gc
+import hashlib
 import itertools
 import secrets
 import sys
@@ -14,6 +15,7 @@ from typing import Any
 
 import numpy as np
 
+from seqmail._argument_snapshot import ArgumentSnapshot
 from seqmail._cache_keys import (
     ArgumentDescriber,
     LargeArgumentError,
@@ -75,11 +77,15 @@ class _MissStreams(Streams):
         del self.owner
         self._name, self._arguments = name, arguments
         self.actor = None if outer is None else outer.actor
+        self._actor_streams: Streams | None = getattr(outer, "_actor_streams", outer)
 
     @functools.cached_property
     def owner(self) -> tuple[Any, ...]:  # type: ignore[override]
         """It is empty if an argument other than the actor has no description."""
-        return self.describe_call(self.actor)
+        call = self.describe_call(self.actor)
+        counts = {} if self._actor_streams is None else self._actor_streams.entropy_counts
+        clear_count = counts.get(_compute_clear_key(self._name))
+        return (*call, clear_count) if call and clear_count else call
 
     def describe_call(self, actor: tuple[int, int] | None) -> tuple[Any, ...]:
         try:
@@ -94,12 +100,14 @@ class _MissStreams(Streams):
             for library, generator in self.items():
                 if read_generator_state(generator) != read_generator_state(unused[library]):
                     return False
-        if not any(self.entropy_counts.values()) or self.owner:
+        if sum(self.entropy_counts.values()) <= self.solver_request_count or self.owner:
             return True
-        # A solver may create a generator without a seed, and never use it. With fixed numbers, a
-        # discrete result that agrees once would agree for every argument.
+        # `jumped` and others create a generator without a seed, and overwrite its state. With fixed
+        # numbers, a discrete result that agrees once would agree for every argument.
+        snapshot = ArgumentSnapshot(self._arguments)
         with StreamScope(Streams(self.seed, (secrets.token_hex(),))):
-            return result is not None and find_difference("", result, repeat_call()) is None
+            repeated_result = repeat_call()
+        return snapshot.is_unchanged() and find_difference("", result, repeated_result) is None
 
 
 def select_caches(found: list[Global]) -> list[Global]:
@@ -204,7 +212,29 @@ def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name:
                 watch.add_result(result, shared_ids)
         return result
 
+    clear_entries = cached_function.cache_clear
+
+    @functools.wraps(clear_entries)
+    def clear_cache(_: Any) -> None:
+        clear_entries()
+        _count_clear(stream_name)
+
+    # Unlike a nested function, a bound method can be part of a saved state.
+    cached_function.cache_clear = MethodType(clear_cache, cached_function)
     return handle_miss
+
+
+def _count_clear(stream_name: str) -> None:
+    """Only the calling actor gets new numbers. The others recompute their earlier results."""
+    if (streams := get_streams()) is not None and not isinstance(streams, _MissStreams):
+        key = _compute_clear_key(stream_name)
+        streams.entropy_counts[key] = streams.entropy_counts.get(key, 0) + 1
+        streams.revision += 1
+
+
+def _compute_clear_key(stream_name: str) -> bytes:
+    """Returns the key in `Streams.entropy_counts` that counts the calls of `cache_clear`."""
+    return hashlib.sha256(stream_name.encode()).digest()[:8]
 
 
 def _build_draw_error(name: str) -> StateError:

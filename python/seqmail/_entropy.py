@@ -34,13 +34,14 @@ def install_entropy_hooks() -> None:
 def _draw_numpy_entropy(bit_count: int) -> int:
     """For `default_rng()` without a seed, which SciPy's solvers and samplers call."""
     caller = sys._getframe().f_back
+    module_name = str(caller and caller.f_globals.get("__name__"))
     # A copy or a load overwrites the state at once.
-    is_copy = caller and caller.f_globals.get("__name__") == "numpy.random._pickle"
-    if is_copy or (streams := get_streams()) is None:
+    if module_name == "numpy.random._pickle" or (streams := get_streams()) is None:
         return secrets.randbits(bit_count)
     stack_digest = _compute_stack_digest(caller)
     entropy: int = streams.draw_entropy(bit_count, "numpy", stack_digest)
     streams.last_entropy = _get_call_site(caller), entropy, stack_digest
+    streams.solver_request_count += module_name.startswith("scipy.sparse.linalg.")
     return entropy
 
 

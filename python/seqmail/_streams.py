@@ -42,7 +42,10 @@ replaced_generators: dict[str, Any] = {}
 class Streams(dict[str, Any]):
     """The generator of each library that one actor has drawn from, and its library settings."""
 
-    __slots__ = ("actor", "entropy_counts", "last_entropy", "owner", "revision", "seed", "settings")
+    __slots__ = (
+        *("actor", "entropy_counts", "last_entropy", "owner", "revision", "seed", "settings"),
+        "solver_request_count",
+    )
 
     def __init__(self, seed: int, owner: tuple[Any, ...]) -> None:
         self.seed, self.owner = seed, owner
@@ -54,6 +57,8 @@ class Streams(dict[str, Any]):
         self.settings: dict[str, dict[Any, Any]] = {}
         # The call site, the result and the stack digest of NumPy's last request, which is not saved
         self.last_entropy: tuple[Any, int, bytes] | None = None
+        # The requests for a solver's start vector, which objects may share. It is not saved.
+        self.solver_request_count = 0
 
     def draw_entropy(self, bit_count: int, library: str, stack_digest: bytes) -> int:
         """Returns the seed for a generator of `library` that has been given none."""

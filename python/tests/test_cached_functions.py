@@ -20,7 +20,7 @@ from typing import Any
 import numpy as np
 import pandas as pd  # noqa: F401
 import pytest
-from scipy.sparse.linalg import eigsh, svds  # noqa: F401
+from scipy.sparse.linalg import eigs, eigsh, svds  # noqa: F401
 
 import seqmail
 from node_support import Evaluator, Node, iterate_unused_nodes
@@ -257,7 +257,6 @@ def test_discrete_draw_for_other_objects_is_refused(unused_nodes: Iterator[Node]
     assert "Module.get_value draws random numbers" in error
 
 
-@pytest.mark.xfail(strict=True, reason="only equal results show that a generator was not used")
 def test_cached_method_without_a_result_may_leave_a_generator_unused(
     unused_nodes: Iterator[Node],
 ) -> None:
@@ -269,6 +268,46 @@ def test_cached_method_without_a_result_may_leave_a_generator_unused(
         lambda: client.read(address) or address in client.get_failures(), allow_failures=True
     )
     assert address not in client.get_failures()
+
+
+@pytest.mark.parametrize("solver", ["eigsh", "eigs"])
+@pytest.mark.parametrize("start_vector", ["np.ones(4)", "None"])
+def test_cached_method_with_a_solver_runs_once(
+    unused_nodes: Iterator[Node], solver: str, start_vector: str
+) -> None:
+    solve = f"{solver}(np.diag([1.0, 2, 3, 4]), 1, v0={start_vector})[0][0]"
+    call = f"self.weights.fill(self.weights[0] + 1) or (lambda radius={solve}: radius)"
+    expression = f"self.get_value({call!r}, object())(), self.weights[0]"
+    assert next(unused_nodes).evaluate_expression(Module, expression) == pytest.approx((4, 2))
+
+
+@pytest.mark.parametrize(
+    "effect",
+    [
+        "np.random.PCG64(0).jumped() and self.weights.fill(self.weights[0] + 1)",
+        "np.random.PCG64(0).jumped() and setattr(self, 'count', getattr(self, 'count', 0) + 1)",
+        "setattr(self, 'weights', np.random.default_rng().random(3))",
+    ],
+)
+def test_side_effect_of_a_second_run_is_refused(unused_nodes: Iterator[Node], effect: str) -> None:
+    call = f"{effect} or True"
+    error = next(unused_nodes).wait_for_error(Module, f"self.get_value({call!r}, object())")
+    assert "Module.get_value draws random numbers" in error
+
+
+def test_cache_clear_gives_only_its_actor_new_numbers() -> None:
+    draw = "self.get_value('np.random.default_rng().random()')"
+    with LocalCluster(app, 2) as cluster:
+        client, node = cluster.connect(), Node(cluster, 0)
+        actor, neighbor = (seqmail.Address(Module, node.find_key(Module, key)) for key in (0, 1000))
+        client.request(actor, "setattr(self, 'clear', self.get_value.cache_clear)")
+        neighbor_sample = client.request(neighbor, draw)
+        samples = [client.request(actor, f"self.clear() or {draw}") for _ in range(3)]
+        assert client.request(neighbor, draw) == neighbor_sample
+        cluster.restart_all()
+        assert client.request(actor, draw) == samples[-1]
+        samples.append(client.request(actor, f"self.clear() or {draw}"))
+        assert len(set(samples)) == len(samples)
 
 
 def test_random_property_of_a_global_without_a_path_is_refused(
