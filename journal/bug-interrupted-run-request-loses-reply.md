@@ -5,7 +5,6 @@ not get the reply to a request that the actor still handled.
 
 **Cause.** The send and the wait were one call, and the request's number was local to it.
 
-**Fix.** They are separate calls. The exception of an interrupted wait has `pending`, whose `wait` can be repeated. An interrupt
-while the send itself waits for room still has none.
+**Fix.** They are separate calls. The exception of an interrupted wait has `pending`, whose `wait` can be repeated.
 
 **Test.** `test_interrupted_request_of_a_run_keeps_its_reply` in `python/tests/test_client_outcomes.py`.

@@ -5,6 +5,7 @@ import math
 import operator
 import os
 import signal
+import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -84,6 +85,29 @@ def interrupt_call(call: Callable[[], object]) -> Any:
     return error.value
 
 
+def interrupt_wait(call: Callable[[], object]) -> Any:
+    """Returns the exception of a signal that arrives while the native `call` blocks."""
+    own_frame, signal_count = sys._getframe(), 0
+
+    def handle_signal(_: int, frame: Any) -> None:
+        nonlocal signal_count
+        # The first may precede the call.
+        signal_count += frame is own_frame
+        if signal_count == 5:
+            raise KeyboardInterrupt
+        signal.setitimer(signal.ITIMER_REAL, 0.02)
+
+    previous_handler = signal.signal(signal.SIGALRM, handle_signal)
+    try:
+        with pytest.raises(KeyboardInterrupt) as error:
+            signal.setitimer(signal.ITIMER_REAL, 0.02)
+            call()
+    finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
+        signal.signal(signal.SIGALRM, previous_handler)
+    return error.value
+
+
 def fill_inbox(client: Client, count: int) -> None:
     """Returns once the outputs are in the client's memory, since a reply follows them."""
     assert client.address
@@ -152,6 +176,22 @@ def test_interrupted_request_of_a_run_keeps_its_reply(
     client.send(address, None)
     assert pending.wait() == 100
     assert interrupt_call(pending.wait).pending.wait() == 100
+
+
+def test_interrupted_wait_for_room_keeps_the_input_of_a_run(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        run, address = seqmail.Run(cluster.cluster_file, app, tmp_path), Address(ByteSink, 0)
+        for machine in range(2):
+            cluster.pause(machine)
+        run.send(address, bytes(9 << 20))
+        interrupt_wait(partial(run.send, address, bytes(1)))
+        pending = interrupt_wait(partial(run.request, address, bytes(2))).pending
+        pending = interrupt_wait(pending.wait).pending
+        for machine in range(2):
+            cluster.unpause(machine)
+        run.send(address, bytes(3))
+        assert pending.wait() == [9 << 20, 1, 2]
+        assert run.request(address, b"") == [9 << 20, 1, 3, 0]
 
 
 def test_late_reply_is_not_reported_as_repeatable(client: Client) -> None:

@@ -186,11 +186,17 @@ impl Run {
         let body = dump_input(message)?.as_bytes().to_vec();
         let build_message = |reply_to| Header::Request(reply_to).build_message(&body);
         let fingerprint = Some(compute_fingerprint(message)?);
-        let reply = run_blocking(py, || {
-            run.start_request::<[u8], _, _>(recipient, build_message, fingerprint)
-        })?;
-        let (run, reply) = (this.clone().unbind(), reply.map_err(convert_error)?);
-        PendingReply::wait(&Bound::new(py, PendingReply { run, reply })?)
+        let mut reply = Ok(seqmail_cli::PendingReply::default());
+        let signal_result = run_blocking(py, || {
+            reply = run.start_request::<[u8], _, _>(recipient, build_message, fingerprint);
+        });
+        let reply = match reply {
+            Ok(reply) => reply,
+            Err(error) => return signal_result.and(Err(convert_error(error))),
+        };
+        let pending = Bound::new(py, PendingReply { run: this.clone().unbind(), reply })?;
+        check_signals(&pending, signal_result)?;
+        PendingReply::wait(&pending)
     }
 
     /// For the start hook: waits for the next output to `Run.INPUT_NAME`. A hook that runs again

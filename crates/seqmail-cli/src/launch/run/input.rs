@@ -4,8 +4,8 @@ use std::collections::{HashMap, VecDeque};
 use std::mem;
 use std::sync::{Arc, mpsc};
 
-use anyhow::{Result, anyhow, bail};
-use seqmail::{ActorId, Client, PendingSend};
+use anyhow::{Result, anyhow, bail, ensure};
+use seqmail::{ActorId, Client, ClientError, PendingSend, SendFailure};
 
 use super::Run;
 use super::deferred::DeferredMessages;
@@ -75,23 +75,26 @@ impl Input {
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
     }
 
+    /// An interrupt of a wait for room leaves that message and all later ones held.
     pub fn send_held_messages(&mut self) {
-        self.held_bytes = 0;
-        let messages = mem::take(&mut self.held_messages);
+        let held_bytes = mem::take(&mut self.held_bytes);
+        let mut messages = mem::take(&mut self.held_messages);
         if messages.is_empty() || self.error.is_some() {
             return;
         }
-        match self.recorder.sync_log() {
-            Ok(()) => messages
-                .iter()
-                .for_each(|(recipient, payload)| self.start_send(*recipient, payload)),
-            Err(error) => self.error = Some(format!("{error:#}")),
+        if let Err(error) = self.recorder.sync_log() {
+            self.error = Some(format!("{error:#}"));
+        } else if let Some(index) =
+            messages.iter().position(|(recipient, payload)| !self.start_send(*recipient, payload))
+        {
+            (self.held_messages, self.held_bytes) = (messages.split_off(index), held_bytes);
         }
     }
 
     /// Waits until all input so far is accepted.
     pub fn flush_sends(&mut self) -> Result<()> {
         self.send_held_messages();
+        ensure!(self.held_messages.is_empty(), ClientError::Interrupted);
         self.settle_sends(|_| true)
     }
 
@@ -132,7 +135,8 @@ impl Input {
         let (mut guard, payload) = (self.recorder.lock_log(), content.payload);
         let Some(log) = guard.as_mut() else {
             drop(guard);
-            self.start_send(recipient, payload);
+            self.held_messages.push((recipient, payload.to_vec()));
+            self.send_held_messages();
             return Ok(());
         };
         log.record_message(recipient, content)?;
@@ -161,9 +165,16 @@ impl Input {
         Ok(())
     }
 
-    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) {
+    /// Returns false if an interrupt has prevented the send.
+    fn start_send(&mut self, recipient: ActorId, payload: &[u8]) -> bool {
         let send = self.wait.measure_call(|| self.client.start_send_to(recipient, payload));
+        if send.is_resolved()
+            && let Err(SendFailure::NotSent(ClientError::Interrupted)) = send.peek_outcome(None)
+        {
+            return false;
+        }
         self.pending_sends.push_back((recipient, send));
+        true
     }
 
     fn settle_sends(&mut self, should_wait: fn(&PendingSend) -> bool) -> Result<()> {
