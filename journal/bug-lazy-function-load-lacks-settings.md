@@ -1,7 +1,10 @@
-# A state does not load if a lazy global needs the actor's settings (open)
+# A state did not load if a lazy global needed the actor's settings
 
 - **Found by** a tester of the area `pyprocess`, which was a model.
-- **Symptom.** An actor that sets an environment variable, and stores a function from a global's `cached_property` that reads it, is suspended after a failover.
-- **Cause.** The load computes the property before the actor's settings apply. The load before the commit finds the cached value.
-- **Fix.** Not tried yet. The state is intact, so by reading it loads once the script sets the variable.
-- **Test.** The expected failure `test_lazy_global_that_needs_a_setting_of_the_actor_loads`.
+- **Symptom.** An actor that set an environment variable, and stored a function from a global's `cached_property` that read it, was suspended after a failover.
+  With a default for the variable, it silently got another function.
+- **Cause.** The load computed the property without the actor's settings. The load before the commit found the cached value.
+- **Fix.** A load, also in a client, applies the saved settings while it computes such a property.
+- **Rejected.** Applying them to the whole load, where PyTorch's default device would affect the restored tensors.
+- **Cost.** Turns that overlap that computation share its process-wide settings.
+- **Tests.** `test_lazy_global_that_needs_a_setting_of_the_actor_loads`, `test_load_applies_settings_only_to_its_lazy_global`.

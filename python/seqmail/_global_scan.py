@@ -17,6 +17,7 @@ from seqmail._global_values import (
     describe_value,
     is_library_value,
 )
+from seqmail._loading import current_load
 from seqmail._main_module import get_import_name
 from seqmail._native import add_global_containers
 from seqmail._object_graph import (
@@ -257,11 +258,17 @@ def resolve_path(path: Path) -> Any:
     for label in path[1:]:
         # This process may not have computed it yet.
         if type(getattr(type(value), label[1:], None)) is functools.cached_property:
-            value = getattr(value, label[1:])
+            value = _read_cached_property(value, label[1:])
         else:
             value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
+
+
+def _read_cached_property(instance: Any, name: str) -> Any:
+    if name not in vars(instance) and (load := current_load.get()):
+        return load.call_with_settings(lambda: getattr(instance, name))
+    return getattr(instance, name)
 
 
 def _list_named_containers(found: list[Global]) -> list[int]:

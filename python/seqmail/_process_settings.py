@@ -11,7 +11,7 @@ import importlib
 import os
 import sys
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from types import FrameType
 from typing import Any, NamedTuple
 
@@ -131,11 +131,26 @@ def apply_process_settings(values: dict[Key, Any]) -> None:
                 getattr(resolve_path(name[0]), name[1])()
     with _lock:
         has_overlap = _add_running_turn()
-        for key, value in (values if has_overlap else _script_values | values).items():
-            if key[0] in _STORES:
-                _script_values.setdefault(key, old_value := _read_value(key))
-                if old_value != value:
-                    _STORES[key[0]].write_value(sys.modules[key[0]], key[1], value)
+        _write_values(values if has_overlap else _script_values | values)
+
+
+@contextlib.contextmanager
+def use_process_settings(values: dict[Key, Any]) -> Iterator[None]:
+    """It counts as a turn, and restores the earlier values unless another turn is running."""
+    for module_name, _ in values:
+        importlib.import_module(module_name)
+    with _lock:
+        is_in_turn = threading.get_ident() in _running_turns
+        _add_running_turn()
+        old_values = _write_values(values)
+    try:
+        yield
+    finally:
+        with _lock:
+            if len(_running_turns) == 1:
+                _write_values(old_values)
+            if not is_in_turn:
+                del _running_turns[threading.get_ident()]
 
 
 def collect_process_settings(values: dict[Key, Any]) -> dict[Key, Any]:
@@ -145,6 +160,16 @@ def collect_process_settings(values: dict[Key, Any]) -> dict[Key, Any]:
         if not _running_turns.pop(threading.get_ident(), True):
             values = {key: _read_value(key) if key[0] in _STORES else True for key in values}
     return {key: value for key, value in values.items() if value != _script_values.get(key)}
+
+
+def _write_values(values: dict[Key, Any]) -> dict[Key, Any]:
+    """Returns the earlier values."""
+    old_values = {key: _read_value(key) for key in values if key[0] in _STORES}
+    for key, old_value in old_values.items():
+        _script_values.setdefault(key, old_value)
+        if old_value != values[key]:
+            _STORES[key[0]].write_value(sys.modules[key[0]], key[1], values[key])
+    return old_values
 
 
 def _add_running_turn() -> bool:

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from seqmail._global_scan import resolve_path, scan
+from seqmail._loading import current_load
 from seqmail._native import get_streams, set_turn_context
 from seqmail._object_graph import is_constant
 from seqmail._process_settings import (
@@ -22,6 +23,7 @@ from seqmail._process_settings import (
     collect_process_settings,
     has_process_changes,
     install_setter_hooks,
+    use_process_settings,
 )
 from seqmail._user_code import is_user_spec
 
@@ -132,10 +134,7 @@ def apply_settings() -> None:
     apply_process_settings(settings.get(SETTINGS_NAME, {}))
     for name in _explicit_names | (settings.keys() - {SETTINGS_NAME}):
         if name == _VARIABLES_NAME:
-            for path, value in settings[name].items():
-                # Later code may have removed the variable.
-                with contextlib.suppress(ImportError, KeyError):
-                    resolve_path(path).set(value)
+            _set_variables(settings[name])
             continue
         library = _LIBRARIES[name]
         module = __import__(library.module_name)
@@ -158,7 +157,7 @@ def collect_settings() -> None:
     streams = get_streams(should_create=False)
     own_values = {} if streams is None else streams.settings.get(SETTINGS_NAME, {})
     changes[SETTINGS_NAME] = collect_process_settings(own_values)
-    if own_values and has_process_changes():
+    if has_process_changes():
         set_turn_context(_context, True)
     settings = {
         name: constants
@@ -168,6 +167,35 @@ def collect_settings() -> None:
     if (streams := get_streams(should_create=bool(settings))) is not None:
         streams.revision += settings != streams.settings
         streams.settings = settings
+
+
+def call_with_settings(settings: dict[str, Values], function: Callable[[], Any]) -> Any:
+    """Applies an actor's `settings` for one call outside of its turns, also in a client."""
+
+    def call_function() -> Any:
+        # The path of a variable may have a `cached_property` too, which must not recurse.
+        current_load.set(None)
+        with contextlib.ExitStack() as stack:
+            for name, values in settings.items():
+                if name == SETTINGS_NAME:
+                    stack.enter_context(use_process_settings(values))
+                elif name == _VARIABLES_NAME:
+                    _set_variables(values)
+                else:
+                    library = _LIBRARIES[name]
+                    old_values = library.read_values(module := __import__(library.module_name))
+                    stack.callback(library.write_values, module, old_values)
+                    library.write_values(module, old_values | values)
+            return function()
+
+    return contextvars.copy_context().run(call_function)
+
+
+def _set_variables(values: Values) -> None:
+    for path, value in values.items():
+        # Later code may have removed the variable.
+        with contextlib.suppress(ImportError, KeyError):
+            resolve_path(path).set(value)
 
 
 def _add_libraries(module_names: set[str], context: contextvars.Context) -> None:

@@ -56,6 +56,11 @@ class Parameters:
         gain = float(os.environ["GAIN"])
         return lambda value: gain * value
 
+    @functools.cached_property
+    def get_settings(self) -> Any:
+        settings = os.getenv("GAIN"), np.geterr()["over"]
+        return lambda: settings
+
 
 PARAMETERS = Parameters()
 
@@ -149,7 +154,6 @@ def test_setting_of_a_waiting_turn_is_hidden_from_others(node: Node, tmp_path: P
     assert value is None
 
 
-@KNOWN_ISSUE
 def test_lazy_global_that_needs_a_setting_of_the_actor_loads(node: Node) -> None:
     cluster, address = node.cluster, seqmail.Address(Module, 0)
     client = cluster.connect()
@@ -165,6 +169,19 @@ def test_lazy_global_that_needs_a_setting_of_the_actor_loads(node: Node) -> None
             return client.get_failures() or pending.wait()
 
     assert cluster.wait_until(has_ended, allow_failures=True) == 4
+
+
+def test_load_applies_settings_only_to_its_lazy_global(node: Node) -> None:
+    client, address = node.cluster.connect(), seqmail.Address(Module, 0)
+    change = "os.environ.update(GAIN='4'), np.seterr(over='raise')"
+    client.request(address, f"{change}, self.values.append(PARAMETERS.get_settings)")
+    node.cluster.restart_all()
+    assert client.request(address, "self.values[-1]()") == ("4", "raise")
+    actor: Any = client.read(address)
+    assert actor.values[-1]() == ("4", "raise")
+    read = "os.getenv('GAIN'), np.geterr()['over']"
+    node = Node(node.cluster, node.cluster.find_machine(address))
+    assert node.evaluate_expression(Module, read, 1000) == eval(read) == (None, "warn")
 
 
 def test_queue_may_be_a_pool_a_log_or_the_input_of_a_thread(node: Node) -> None:
