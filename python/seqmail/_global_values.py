@@ -29,6 +29,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from seqmail._databases import build_database_reader
 from seqmail._library_objects import (
     LibraryObject,
     hash_array,
@@ -397,6 +398,8 @@ def _describe_library_object(value: Any, is_compared: bool) -> Description:
         read_content = ThreadObject(value).read_content
     elif is_compared and value_type.__module__ in ("_hashlib", "_blake2") and value.digest_size:
         read_content = value.digest
+    elif is_compared and is_instance_of_library(value, "sqlite3", "Connection"):
+        read_content = build_database_reader(value)
     elif is_opaque and is_compared:
         library_object = LibraryObject(value, _has_own_watch, names)
         if library_object.start_comparing():

@@ -35,6 +35,7 @@ QUEUE.put("first")
 QUEUE.put("second")
 EVENT, DIGEST = threading.Event(), hashlib.sha256()
 DATABASE = sqlite3.connect(":memory:", check_same_thread=False)
+DATABASE.execute("create table items as select 1")
 atexit.register(DATABASE.close)
 CONFIG: dict[str, Any] = {
     "layers": [3, 4],
@@ -96,13 +97,17 @@ def node() -> Iterator[Node]:
         ("QUEUE.put(1)", "QUEUE.qsize()"),
         ("EVENT.set()", "EVENT.is_set()"),
         ("DIGEST.update(b'1')", "DIGEST.digest()"),
+        (
+            "DATABASE.execute('delete from items').close()",
+            "DATABASE.execute('select count(*) from items').fetchall()",
+        ),
         pytest.param(
             "DATABASE.execute('pragma user_version = 1').close()",
             "DATABASE.execute('pragma user_version').fetchall()",
             marks=KNOWN_ISSUE,
         ),
     ],
-    ids=["object with a lock", "event", "hash", "connection"],
+    ids=["object with a lock", "event", "hash", "database rows", "connection"],
 )
 def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, read: str) -> None:
     with LocalCluster(app, 2) as cluster:
@@ -115,6 +120,21 @@ def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, 
             expected = client.request(address, read)
             cluster.restart_all()
             assert client.request(address, read) == expected
+
+
+def test_database_in_memory_may_be_read(node: Node) -> None:
+    expression = "pd.read_sql('select * from items', DATABASE).iat[0, 0]"
+    assert node.evaluate_expression(Module, expression) == 1
+
+
+def test_database_in_a_file_may_change(node: Node, tmp_path: Path) -> None:
+    (tmp_path / "store.py").write_text(
+        "import sqlite3; DATABASE = sqlite3.connect(__file__ + '.db', check_same_thread=False)"
+    )
+    node.evaluate_expression(Module, f"sys.path.append({str(tmp_path)!r})")
+    for statement in "create table items as select 1", "insert into items values (2)", "commit":
+        expression = f"__import__('store').DATABASE.execute({statement!r}).fetchall()"
+        assert node.evaluate_expression(Module, expression) == []
 
 
 def test_setting_of_the_process_follows_its_actor(node: Node) -> None:
