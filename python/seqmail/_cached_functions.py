@@ -77,7 +77,9 @@ class _MissStreams(Streams):
         del self.owner
         self._name, self._arguments = name, arguments
         self.actor = None if outer is None else outer.actor
-        self._actor_streams: Streams | None = getattr(outer, "_actor_streams", outer)
+        self._actor_streams: Streams | None = (
+            outer._actor_streams if isinstance(outer, _MissStreams) else outer
+        )
 
     @functools.cached_property
     def owner(self) -> tuple[Any, ...]:  # type: ignore[override]
