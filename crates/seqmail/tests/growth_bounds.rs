@@ -1,14 +1,21 @@
 //! Neither shared payloads nor another queue's votes use up the bound of a queue that must grow.
 
+use std::time::{Duration, Instant};
+
+use seqmail::metrics::DelayCause;
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
 use serde::{Deserialize, Serialize};
 
 const CLOCK: Address<Source> = Address::new(0);
 const CAMERA: Address<Source> = Address::new(1);
+/// Has a step rate, so that few votes are in flight before it is paused.
+const SLOW_CLOCK: Address<Source> = Address::new(100);
 const RELAY: Address<Relay> = Address::new(0);
 /// The bound for uncertain cycles, and that for actors without voters.
 const GROWTH_BYTES: usize = 4 << 20;
+/// Longer than the 10 s after which a queue grows without a confirmed cycle.
+const STALL_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Votes for `models` in each step, and sends the relay their addresses after the last.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -36,6 +43,9 @@ impl Actor for Source {
 
     fn handle(&mut self, context: &mut Context, _: ActorId, source: &Self) {
         self.clone_from(source);
+        if context.get_actor() == SLOW_CLOCK.into() {
+            context.set_step_period(Duration::from_millis(40));
+        }
         context.set_voters([Address::<Self>::new(context.get_key())]);
         context.send_empty_vote([Address::<Self>::new(context.get_key())]).unwrap();
     }
@@ -127,12 +137,72 @@ fn voter_outside_an_uncertain_cycle_does_not_use_up_its_bound() {
     assert!(sent_count * camera.vote_bytes < 16 * GROWTH_BYTES, "{sent_count} frames are queued");
 }
 
+/// A known issue: the clock's votes fit the bound, but not its share beside the cameras.
+#[test]
+#[should_panic(expected = "the clock has stopped")]
+fn uncertain_cycle_within_its_bound_grows_beyond_an_equal_share() {
+    let (_cluster, client) = start_cluster();
+    let (model, cameras) = (Address::<Model>::new(0), (1..=7).map(Address::<Source>::new));
+    let voters = cameras.clone().map(ActorId::from).chain([SLOW_CLOCK.into(), RELAY.into()]);
+    client.send(model, &voters.collect()).unwrap();
+    let camera = Source { models: vec![model], vote_bytes: 200_000, remaining_count: 1000 };
+    cameras.clone().for_each(|address| client.send(address, &camera).unwrap());
+    wait_for_parked_bytes(&client, GROWTH_BYTES);
+    client
+        .send(SLOW_CLOCK, &Source { vote_bytes: 10_000, remaining_count: 400, ..camera })
+        .unwrap();
+    let mut progress = (None, Instant::now());
+    wait_until("the clock has sent every vote", || {
+        let remaining_count = client.read(SLOW_CLOCK).unwrap().map(|clock| clock.remaining_count);
+        if remaining_count != progress.0 {
+            progress = (remaining_count, Instant::now());
+        }
+        assert!(progress.1.elapsed() < STALL_TIMEOUT, "the clock has stopped: {remaining_count:?}");
+        remaining_count.filter(|count| *count == 0)
+    });
+    wait_for_step(&client, model);
+}
+
+fn wait_for_parked_bytes(client: &Client, min_bytes: usize) {
+    wait_until("a shard has parked the votes", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        nodes.flat_map(|node| node.shards).find(|shard| shard.parked_bytes >= min_bytes as u64)
+    });
+}
+
+fn list_models_of_one_shard(client: &Client, count: usize) -> Vec<Address<Model>> {
+    let table = client.get_status().unwrap().table.unwrap();
+    let is_local = |model: &Address<Model>| table.shard_map.get_shard((*model).into()).0 == 0;
+    (0..).map(Address::new).filter(is_local).take(count).collect()
+}
+
+/// A known issue: only the size of the whole inbox limits the sum over the recipients.
+#[test]
+#[should_panic(expected = "the actors without voters have reached their bound")]
+fn multicast_counts_once_beside_the_messages_of_other_actors() {
+    let (_cluster, client) = start_cluster();
+    let mut models = list_models_of_one_shard(&client, 41);
+    let other_models = models.split_off(40);
+    client.send(other_models[0], &vec![CAMERA.into(), RELAY.into()]).unwrap();
+    // The relay's vote for this model follows the camera's last one.
+    let camera = Source { models: other_models, vote_bytes: 200_000, remaining_count: 1000 };
+    client.send(CAMERA, &camera).unwrap();
+    wait_for_parked_bytes(&client, GROWTH_BYTES);
+    models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
+    client.send(CLOCK, &Source { models, vote_bytes: 50_000, remaining_count: 60 }).unwrap();
+    wait_until("the clock has sent every vote", || {
+        let nodes = client.get_status().unwrap().nodes.into_iter().flat_map(|node| node.status);
+        let mut delays = nodes.flat_map(|node| node.metrics.delays);
+        let is_full = delays.any(|delay| matches!(delay.cause, DelayCause::Voterless { .. }));
+        assert!(!is_full, "the actors without voters have reached their bound");
+        client.read(CLOCK).unwrap().filter(|clock| clock.remaining_count == 0)
+    });
+}
+
 #[test]
 fn multicast_counts_once_toward_the_bound_for_actors_without_voters() {
     let (_cluster, client) = start_cluster();
-    let table = client.get_status().unwrap().table.unwrap();
-    let is_local = |model: &Address<Model>| table.shard_map.get_shard((*model).into()).0 == 0;
-    let models: Vec<_> = (0..).map(Address::new).filter(is_local).take(40).collect();
+    let models = list_models_of_one_shard(&client, 40);
     models.iter().for_each(|model| client.send(*model, &vec![]).unwrap());
     let clock = Source { models: models.clone(), vote_bytes: 50_000, remaining_count: 40 };
     client.send(CLOCK, &clock).unwrap();

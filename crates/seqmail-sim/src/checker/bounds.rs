@@ -21,7 +21,7 @@ const PAIR_BYTES: usize = 64;
 const ASSIGNMENT_BYTES: usize = 1024;
 /// The least bound of queues that grow without a confirmed cycle, as `docs/flow-control.md` states.
 const MIN_GROWTH_BYTES: usize = 4 << 20;
-/// Possible cycles may hold three times that bound, and actors without voters once more.
+/// Allows three times that bound for possible cycles, and once more for actors without voters.
 const GROWTH_BOUND_FACTOR: usize = 4;
 
 pub(crate) struct Bounds<'a> {

@@ -23,9 +23,6 @@ const MIN_GROWTH_BYTES: usize = 4 << 20;
 /// The least `GroupAllowance::max_parked_bytes`. Few actors of a shard can exceed it, so few need
 /// their pairs raised one at a time.
 const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
-/// The multiple of the bound for uncertain cycles at which even a queue below its share stops growing.
-/// One doubling can almost reach 2, and the bound for certain cycles is at least 4.
-const MAX_OVERCOMMIT_FACTOR: usize = 3;
 
 /// The allowances that cycles of waits have raised, by recipient and sender. A new primary finds
 /// them again.
@@ -212,19 +209,21 @@ impl ShardHost {
         allowances.are_groups_full = stored_bytes >= max_bytes;
     }
 
-    /// Whether `queue` has less than an equal share of `max_bytes`, and so may grow although other
-    /// queues have reached that bound. Those may be outside the cycle, and drain only after it ends.
+    /// Whether `queue` has less than an equal share of the bound for uncertain cycles, and so may grow
+    /// although other queues have reached it. Those may be outside the cycle, and drain only after it ends.
     pub(super) fn has_unused_share(
         &self,
         slot: Slot,
         queue: FullQueue,
-        max_bytes: usize,
+        limits: &Limits,
         log: &ShardLog,
     ) -> bool {
         let Allowances { cycle_bytes, cycle_queue_count, .. } = self.flow.allowances;
         let message_bytes = self.measure_message_bytes(slot, queue.sender, log);
-        cycle_bytes < max_bytes.saturating_mul(MAX_OVERCOMMIT_FACTOR)
-            && message_bytes * (queue.length as usize) < max_bytes / (cycle_queue_count + 1)
+        let share_bytes = get_growth_limit(limits, false) / (cycle_queue_count + 1);
+        // The last quarter is left to certain cycles.
+        cycle_bytes < get_growth_limit(limits, true) / 4 * 3
+            && message_bytes * (queue.length as usize) < share_bytes
     }
 
     /// Returns the mean cost of the messages from `sender` in the actor's mailbox.

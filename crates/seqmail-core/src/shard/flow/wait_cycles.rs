@@ -231,7 +231,7 @@ impl ShardHost {
         }
         let max_bytes = get_growth_limit(limits, is_certain);
         if self.flow.allowances.cycle_bytes < max_bytes
-            || (!is_certain && self.has_unused_share(slot, queue, max_bytes, log))
+            || (!is_certain && self.has_unused_share(slot, queue, limits, log))
         {
             tracing::debug!(?queue, is_certain, "doubled an allowance to end a cycle of waits");
             self.flow.allowances.has_uncertain_growth |= !is_certain;
