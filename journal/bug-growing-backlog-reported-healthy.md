@@ -8,6 +8,7 @@
 
 **Fix.** Any new maximum counts, within six times that interval. That was a partial fix: at the recipient, a constant backlog looks like
 votes that were sent ahead up to a limit. So a node with a backlog now asks all nodes which types vote from a timer without waiting for
-room, and their votes count at any trend. The trend still decides for other voters, such as relays of a client's input.
+room, and their votes count at any trend. The trend still decides for other voters, such as relays of a client's input and step actors
+(the expected failure `second_layer_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog`).
 
 **Test.** `backlog_grows_until_it_is_constant`, and `model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog`.

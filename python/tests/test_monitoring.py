@@ -182,6 +182,23 @@ def test_machine_that_returns_last_has_the_failure_time_of_the_outage(
         )
 
 
+def test_machine_that_completes_the_quorum_has_the_failure_time_of_the_outage() -> None:
+    with LocalCluster(app) as cluster:
+        wait_until_healthy(cluster)
+        for stop_machine in (cluster.pause, cluster.kill):
+            for machine in range(3):
+                stop_machine(machine)
+        kill_time, downtime = time.time(), 2 * TOLERANCE_SECONDS
+        cluster.restart(0)
+        cluster.restart(1)
+        time.sleep(downtime)
+        # The new quorum may evict its old process, after the new one has answered.
+        cluster.restart(2)
+        wait_for_events(
+            cluster, "shards paused for", 3, downtime - 1, kill_time + TOLERANCE_SECONDS
+        )
+
+
 def test_paused_node_is_a_failure_and_no_stall() -> None:
     with LocalCluster(app, 4) as cluster:
         wait_until_healthy(cluster)

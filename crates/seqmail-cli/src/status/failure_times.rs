@@ -6,6 +6,8 @@ use std::time::{Duration, SystemTime};
 
 use seqmail::events::{Event, EventKind, MemberChange, MemberEvent};
 
+use super::timeline::get_start_time;
+
 /// A node records that it runs once a second, so its downtime can be too long by about that.
 const DOWNTIME_TOLERANCE: Duration = Duration::from_secs(2);
 
@@ -16,6 +18,8 @@ pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
     let mut unreachable = BTreeMap::new();
     // The index in `failures` of each node that has not returned.
     let mut absent_nodes = BTreeMap::new();
+    // Each unreachable period that has ended before its node's next failure, with that one's index.
+    let mut ended_periods = Vec::new();
     for mut event in events.iter().cloned() {
         let member = match &mut event.kind {
             EventKind::Member(member) => member,
@@ -48,7 +52,7 @@ pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
                 {
                     extend_silence(&mut failure, period.time);
                 } else {
-                    others.push(period);
+                    ended_periods.push((period, duration, failures.len()));
                 }
             }
             absent_nodes.insert(node_id, failures.len());
@@ -68,6 +72,11 @@ pub(super) fn resolve_failures(events: &[Event]) -> Vec<Event> {
             others.push(event);
         }
     }
+    // A period also ends when its observer stops. It is then a part of the failure that overlaps it.
+    for (period, duration, index) in ended_periods {
+        let lead = get_start_time(&failures[index]).duration_since(period.time);
+        others.extend(lead.is_ok_and(|lead| lead > duration).then_some(period));
+    }
     others.extend(unreachable.into_values().map(|(event, _)| event));
     failures.append(&mut others);
     failures.sort_by_key(|event| event.time);
@@ -86,27 +95,46 @@ fn extend_silence(failure: &mut Event, silent_since: SystemTime) {
 #[cfg(test)]
 mod tests {
     use seqmail::NodeId;
-    use seqmail::events::Recovery;
+    use seqmail::events::{Membership, Recovery};
 
     use super::*;
 
+    fn build_event(seconds: u64, kind: EventKind) -> Event {
+        let time = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        Event { time, location: None, kind, is_ongoing: false }
+    }
+
+    /// Returns an eviction and a return at second 100.
+    fn build_outage(downtime: Option<Duration>) -> [Event; 2] {
+        [(MemberChange::Failed, None), (MemberChange::Restarted, downtime)].map(
+            |(change, downtime)| {
+                let member = MemberEvent {
+                    change,
+                    node_id: NodeId(1),
+                    join_version: 1,
+                    table_version: 1,
+                    downtime,
+                    silence: None,
+                    recovery: Some(Recovery { shard_count: 1, outage: None, repair_time: None }),
+                };
+                build_event(100, EventKind::Member(member))
+            },
+        )
+    }
+
     #[test]
     fn return_of_an_evicted_node_is_no_second_failure() {
-        let build_event = |change| Event {
-            time: SystemTime::UNIX_EPOCH,
-            location: None,
-            kind: EventKind::Member(MemberEvent {
-                change,
-                node_id: NodeId(1),
-                join_version: 1,
-                table_version: 1,
-                downtime: None,
-                silence: None,
-                recovery: Some(Recovery { shard_count: 1, outage: None, repair_time: None }),
-            }),
-            is_ongoing: false,
-        };
-        let events = [MemberChange::Failed, MemberChange::Restarted].map(build_event);
-        assert_eq!(resolve_failures(&events).len(), 2);
+        assert_eq!(resolve_failures(&build_outage(None)).len(), 2);
+    }
+
+    #[test]
+    fn unreachable_period_within_a_downtime_is_no_second_failure() {
+        let [node, observer] = [1, 2].map(|id| Membership { node_id: NodeId(id), join_version: 1 });
+        let period = EventKind::Unreachable { node, duration: Duration::from_secs(7), observer };
+        for (downtime_seconds, expected_count) in [(25, 2), (10, 3)] {
+            let [failure, restart] = build_outage(Some(Duration::from_secs(downtime_seconds)));
+            let events = [build_event(75, period.clone()), failure, restart];
+            assert_eq!(resolve_failures(&events).len(), expected_count);
+        }
     }
 }

@@ -253,7 +253,7 @@ fn is_same_row(first: &Event, second: &Event) -> bool {
 }
 
 /// A failure starts with the node's last answer.
-fn get_start_time(event: &Event) -> SystemTime {
+pub(super) fn get_start_time(event: &Event) -> SystemTime {
     let silence = get_member(event).and_then(|member| member.silence).unwrap_or_default();
     event.time.checked_sub(silence).unwrap_or(event.time)
 }

@@ -405,6 +405,7 @@ impl Links {
         let link = self.get_link_mut(peer);
         link.has_exited = false;
         link.last_alive_at = Some(now);
+        link.last_incarnation = Some(hello.incarnation);
         link.table_version = hello.table_version;
         link.established = Some(Established {
             connection,

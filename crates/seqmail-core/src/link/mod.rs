@@ -76,6 +76,8 @@ pub(crate) struct Link {
     /// The time of the handshake, or the send time of a later frame that the peer has confirmed.
     /// Arrival times are not used, since a frame can wait in the socket while this node is paused.
     pub last_alive_at: Option<Instant>,
+    /// From the last handshake, also after its connection has closed.
+    pub last_incarnation: Option<Incarnation>,
     pub echo_delay: EchoDelay,
     /// The last dial found the peer's process gone.
     pub has_exited: bool,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::Node;
 use crate::config::Timeouts;
-use crate::id::{ActorId, NodeId, ShardId};
+use crate::id::{ActorId, Incarnation, NodeId, ShardId};
 use crate::metrics::{Delay, DelayCause, Severity, WorstDelays};
 use crate::placement::RunPhase;
 use crate::shard::{DelayContext, DownstreamProgress, Room};
@@ -26,9 +26,16 @@ impl Node {
     }
 
     /// Returns the silence of `peer` only if this node has observed its start. After this node's own
-    /// start or pause, `get_peer_silence` is a lower bound.
-    pub fn get_complete_peer_silence(&self, peer: NodeId) -> Option<Duration> {
-        let max_silence = self.now - self.links.get_link(peer)?.last_alive_at?;
+    /// start or pause, `get_peer_silence` is a lower bound. So it is once a later process than
+    /// `incarnation` has answered.
+    pub fn get_complete_peer_silence(
+        &self,
+        peer: NodeId,
+        incarnation: Incarnation,
+    ) -> Option<Duration> {
+        let link =
+            self.links.get_link(peer).filter(|it| it.last_incarnation == Some(incarnation))?;
+        let max_silence = self.now - link.last_alive_at?;
         let tolerance = self.config.timeouts.failure.max(MIN_SILENCE_TOLERANCE);
         self.get_peer_silence(peer)
             .filter(|silence| max_silence.saturating_sub(*silence) <= tolerance)

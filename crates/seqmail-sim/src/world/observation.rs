@@ -1,9 +1,11 @@
 //! What a scenario can look at, to time its faults and to assert that it reached its situation.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use seqmail_core::format::peer::{PeerMessage, decode_frame};
 use seqmail_core::id::{ActorId, CreationId, ShardId};
-use seqmail_core::status::ShardStatus;
+use seqmail_core::status::{NodeStatus, ShardStatus};
 
 use super::{Environment, World};
 use crate::checker::history::{Attempt, PairTotals};
@@ -54,6 +56,14 @@ impl World {
     /// Returns the shard as the node runs it, whether or not the node is still its primary.
     pub fn get_shard_status(&self, node_index: usize, shard: ShardId) -> Option<ShardStatus> {
         self.get_status(node_index)?.shards.into_iter().find(|status| status.shard == shard)
+    }
+
+    /// Returns the longest silence that any node would record for the process with `status`.
+    pub fn find_complete_silence(&self, status: &NodeStatus) -> Option<Duration> {
+        let nodes = self.nodes.iter().filter_map(|process| process.get_node());
+        nodes
+            .filter_map(|it| it.get_complete_peer_silence(status.node_id, status.incarnation))
+            .max()
     }
 
     /// Returns how many processes `Fault::CrashingActor` has ended.

@@ -167,6 +167,26 @@ fn commits_and_deliveries_stall_without_a_controller_quorum() {
 }
 
 #[test]
+fn silence_of_a_restarted_node_does_not_date_the_failure_of_its_old_process() {
+    assert_scenario(build_five_machines, |world| {
+        world.create_cluster()?;
+        let old_status = world.get_status(0).unwrap();
+        world.inject(Fault::Kill(0))?;
+        world.run_for(seconds(3))?;
+        world.lift_all()?;
+        world.run_for(seconds(3))?;
+        world.wait_until_redundant()?;
+        let new_status = world.get_status(0).unwrap();
+        world.inject(Fault::Pause(0))?;
+        world.run_until("the new process is silent", |world| {
+            world.find_complete_silence(&new_status).is_some()
+        })?;
+        assert_eq!(world.find_complete_silence(&old_status), None);
+        world.check_convergence()
+    });
+}
+
+#[test]
 fn slow_regular_steps_are_not_late() {
     let build_config = |seed| {
         let mut config = build_five_machines(seed);
@@ -211,12 +231,12 @@ fn a_model_that_falls_behind_its_clock_is_behind() {
     });
 }
 
-#[test]
-fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
+/// Vertex 1 of the graph `voters` is the clock, and vertex 0 is slow for a while.
+fn check_backlog_is_late_at_any_trend(voters: &[&[usize]]) {
     for step_millis in [170, 198, 200, 202] {
         let build_config = |seed| {
             let mut config = build_five_machines(seed);
-            config.workload.step_graph = build_graph(&[&[1], &[]], 400);
+            config.workload.step_graph = build_graph(voters, 400);
             config.workload.step_graph.vertices[0].step_time = millis(step_millis);
             config.workload.step_graph.vertices[1].step_time = millis(200);
             config
@@ -233,13 +253,27 @@ fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
             for _ in 0..40 {
                 world.run_for(seconds(1))?;
                 let delays = list_late_delays(world);
-                let [delay] = delays[..] else { panic!("{step_millis} ms: {delays:?}") };
+                let [delay] = delays[..] else {
+                    panic!("expected one late delay at {step_millis} ms: {delays:?}")
+                };
                 assert_eq!(delay.cause, DelayCause::Mailbox { actor });
                 assert!(delay.duration > seconds(3), "{step_millis} ms: {delay:?}");
             }
             world.check_convergence()
         });
     }
+}
+
+#[test]
+fn model_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
+    check_backlog_is_late_at_any_trend(&[&[1], &[]]);
+}
+
+/// A known issue: a step actor's votes count as sent ahead unless their backlog grows.
+#[test]
+#[should_panic(expected = "expected one late delay")]
+fn second_layer_far_behind_its_clock_is_behind_at_any_trend_of_its_backlog() {
+    check_backlog_is_late_at_any_trend(&[&[2], &[], &[1]]);
 }
 
 #[test]

@@ -68,7 +68,8 @@ impl TableFeed {
     fn send_view(&mut self, core: &Core, table: &Table) {
         let evicted_partners = self.partners.iter().filter_map(|&node_id| {
             let member = table.members.get(&node_id).filter(|member| !member.is_up)?;
-            Some((node_id, (member.clone(), core.get_complete_peer_silence(node_id)?)))
+            let silence = core.get_complete_peer_silence(node_id, member.incarnation)?;
+            Some((node_id, (member.clone(), silence)))
         });
         let evicted_partners = evicted_partners.collect();
         let pairs = table.assignments.iter().map(|entry| [entry.primary, entry.backup]);
