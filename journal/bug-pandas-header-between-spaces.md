@@ -10,4 +10,5 @@
 - **No fix for the rest.** For every list of edges `E`, pandas writes for `E` the bytes that `numpy.savetxt` writes for `[(0, 1), *E]`. No reader can give both their graph.
 - **Rejected.** Refusing every such file, which would stop the documented and far more common use.
 - **Cost.** A real edge list of that shape needs `has_numeric_header=False`.
-- **Tests.** `test_pandas_header_between_spaces_is_not_an_edge`. `test_first_edge_from_0_to_1_has_the_bytes_of_a_pandas_header` shows the equal bytes.
+- **Tests.** `test_pandas_header_between_spaces_is_not_an_edge`. `test_first_edge_from_0_to_1_has_the_bytes_of_a_pandas_header` shows the equal bytes,
+  and `test_pandas_header_above_ids_from_0_is_not_an_edge` is the expected failure.

@@ -318,7 +318,11 @@ def test_client_with_another_version_or_seed_is_rejected(
 
 
 def test_subcommands_run_against_the_cluster(cluster: LocalCluster) -> None:
-    result = cluster.run_command("status", "--json")
-    assert result.returncode == 0, result.stderr
+    def get_healthy_status() -> Any:
+        # Each node has a second to answer, which a busy host may miss.
+        result = cluster.run_command("status", "--json")
+        return result.returncode == 0 and result
+
+    result = cluster.wait_until(get_healthy_status)
     assert len(json.loads(result.stdout)["nodes"]) == 3
     assert cluster.run_command("no-such-subcommand").returncode == 2

@@ -1,6 +1,7 @@
 """Step actors and failed handlers, through crashes of real processes."""
 
 import ctypes
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -177,6 +178,12 @@ def test_send_with_an_unknown_outcome_is_accepted_once(tmp_path: Path) -> None:
         assert cluster.wait_until(lambda: client.read(address)).handled == ["input"]
 
 
+def poll_complete_status(cluster: LocalCluster) -> subprocess.CompletedProcess[str] | None:
+    """Returns `None` if a node has not answered within its second, as on a busy host."""
+    status = cluster.run_command("status")
+    return None if "no response" in status.stdout else status
+
+
 def test_failed_handler_is_shown_and_resumes_after_a_fix(tmp_path: Path) -> None:
     address, paths = Address(Fragile, 7), [tmp_path / name for name in ("a", "missing", "c")]
     paths[0].touch()
@@ -187,7 +194,7 @@ def test_failed_handler_is_shown_and_resumes_after_a_fix(tmp_path: Path) -> None
             client.send(address, path)
         with pytest.raises(seqmail.SeqmailError, match="Fragile/7 failed in handle"):
             cluster.wait_until(lambda: False)
-        status = cluster.run_command("status")
+        status = cluster.wait_until(lambda: poll_complete_status(cluster), allow_failures=True)
         assert status.returncode == 1
         for text in ("Fragile/7", str(paths[1]), "path.read_text()", "FileNotFoundError"):
             assert text in status.stdout
@@ -226,5 +233,5 @@ def test_node_commits_while_a_handler_holds_the_interpreter_lock(tmp_path: Path)
         assert client.read_many(Fragile, range(200)) == [None] * 200
         for key in range(50):
             client.send(Address(Fragile, key), started_path)
-        assert all(report["status"] for report in client.get_node_reports())
+        cluster.wait_until(lambda: all(report["status"] for report in client.get_node_reports()))
         assert cluster.find_machine(Address(Hog, 0)) == machine

@@ -46,11 +46,13 @@ class Dispatcher:
 @app.actor(group=2)
 class Sensor:
     def __init__(self, key: int) -> None:
-        pass
+        self.has_gain = False
 
     def handle(self, context: Context, sender: Address, message: str) -> None:
         if message == "frame":
             context.send_empty_vote(Cell, [0])
+        elif message == "gain":
+            self.has_gain = True
         elif message == "sleep":
             time.sleep(1)
 
@@ -132,6 +134,9 @@ def supply_input(run: Run) -> None:
 
 @app.finish_when
 def is_finished(run: Run) -> bool:
+    # The finish holds timers, and could start before this one has first fired.
+    if "timer-gain" in OPTIONS and not getattr(run.client.read(Address(Sensor, 0)), "has_gain", 0):
+        return False
     return getattr(run.client.read(Address(Cell, 1)), "count", 0) >= SHORT_FRAME_COUNT
 
 
@@ -168,8 +173,7 @@ def test_last_layer_takes_every_frame(tmp_path: Path, options: str) -> None:
         "timer-gain",
         pytest.param(
             "timer-gain single",
-            # Not strict: on a loaded machine, the bug does not show in every run.
-            marks=pytest.mark.xfail(strict=False, reason="the frame counts as a clock's tick"),
+            marks=pytest.mark.xfail(strict=True, reason="the frame counts as a clock's tick"),
         ),
     ],
 )

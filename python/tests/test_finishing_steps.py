@@ -15,6 +15,8 @@ OPTIONS = os.environ.get("FINISHING_MODE", "").split()
 FRAME_COUNT = 250 if "long" in OPTIONS else 12
 CELL_KEYS = range(20 if "fan-out" in OPTIONS else 3)
 JOINER_KEY, READOUT_KEYS = 99, range(3)
+# The expected failure needs a countdown that outlasts the finish, also on a loaded machine.
+RETRY_SECONDS = 0.2 if "copies" in OPTIONS and "queue" not in OPTIONS else 0.03
 
 
 @app.actor(group=1)
@@ -37,7 +39,7 @@ class Encoder:
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
         if "retry" in OPTIONS:
-            time.sleep(0.03)
+            time.sleep(RETRY_SECONDS)
             context.send(Address(Relay, 0), "frame")
             self.count -= 1
             del self.queue[:1]

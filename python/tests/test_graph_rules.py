@@ -164,6 +164,18 @@ def test_first_edge_from_0_to_1_has_the_bytes_of_a_pandas_header(
     assert list_edges(Topology.load(tmp_path / "networkx.txt")) == sorted(edges)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of an edge")
+def test_pandas_header_above_ids_from_0_is_not_an_edge(tmp_path: Path) -> None:
+    edges = [(0, 2), (1, 2), (2, 3)]
+    try:
+        topology = load_text(tmp_path, pd.DataFrame(edges).to_csv(sep=" ", index=False))
+    except ValueError as error:
+        if "has_numeric_header" not in str(error):
+            raise
+    else:
+        assert list_edges(topology) == edges
+
+
 def test_small_matrix_and_repeated_index_have_the_bytes_of_an_edge_list(tmp_path: Path) -> None:
     rows = [(0, 2, 3), (0, 1, 2), (1, 2, 1)]
     graph: Any = nx.DiGraph()

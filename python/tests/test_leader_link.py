@@ -35,7 +35,7 @@ def test_continue_needs_no_link_to_the_leader(tmp_path: Path) -> None:
             reports = [report for report in client.get_node_reports() if report["status"]]
             return [node["address"] for node in reports if node["status"]["is_controller_leader"]]
 
-        leaders = next(filter(None, (list_leaders() for _ in range(100))))
+        leaders = cluster.wait_until(list_leaders)
         port_option, library = "-DBLOCKED_PORT=" + leaders[0].split(":")[-1], tmp_path / "filter.so"
         compiler = ["cc", "-shared", "-fPIC", "-xc", port_option, "-o", str(library), "-"]
         subprocess.run(compiler, input=PORT_FILTER, text=True, check=True)

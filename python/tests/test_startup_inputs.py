@@ -1,7 +1,5 @@
 """A run keeps or compares the environment variables and data files that its script uses."""
 
-import os
-import signal
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -11,7 +9,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from process_support import wait_until
+from process_support import kill_children, wait_until
 from test_code_versions import LAUNCH, read_values, run_python, write_files
 
 SCRIPT = """
@@ -100,9 +98,7 @@ def test_restarted_nodes_read_the_original_data_files(tmp_path: Path) -> None:
     with start_held_launch(tmp_path) as launcher:
         write_files(tmp_path, {"rate.txt": "1000", "host.txt": "other"})
         np.save(tmp_path / "weights.npy", [1000])
-        for path in Path(f"/proc/{launcher.pid}/task").glob("*/children"):
-            for child in path.read_text().split():
-                os.kill(int(child), signal.SIGKILL)
+        kill_children(launcher)
         (tmp_path / "hold").unlink()
         assert launcher.wait(120) == 0
     assert read_values(tmp_path) == EXPECTED_VALUES

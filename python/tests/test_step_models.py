@@ -19,6 +19,7 @@ import pandas as pd
 import pytest
 
 import seqmail
+from process_support import list_children, wait_until
 from seqmail import Address, Batch, Context, Run, Timer
 
 REPOSITORY = Path(__file__).parents[2]
@@ -134,9 +135,6 @@ def supply_input(run: Run) -> None:
 
 @app.finish_when
 def is_finished(run: Run) -> bool:
-    # A short model would otherwise end before its nodes are killed.
-    if not Path("kills-done").exists():
-        return False
     return MODEL["is_driven_by_input"] or all(
         getattr(run.client.read(get_address(cell["actor"])), "value", None)
         == cell["expected_values"][-1]
@@ -144,13 +142,16 @@ def is_finished(run: Run) -> bool:
     )
 
 
-def kill_node(launcher_pid: int, index: int) -> bool:
+@app.on_finish
+def wait_for_kills(run: Run) -> None:
+    """Keeps a short model's nodes running. It follows the finish, so a kill can interrupt that."""
+    wait_until(Path("kills-done").exists)
+
+
+def kill_node(launcher: subprocess.Popen[bytes], index: int) -> bool:
     """Returns whether the launcher had a node to kill."""
-    with contextlib.suppress(OSError, IndexError):
-        paths = Path(f"/proc/{launcher_pid}/task").glob("*/children")
-        pids = [int(pid) for path in paths for pid in path.read_text().split()]
-        nodes = [pid for pid in pids if "\0node\0" in Path(f"/proc/{pid}/cmdline").read_text()]
-        os.kill(nodes[index], signal.SIGKILL)
+    with contextlib.suppress(ProcessLookupError, IndexError):
+        os.kill(list_children(launcher, "node")[index], signal.SIGKILL)
         return True
     return False
 
@@ -179,7 +180,7 @@ def test_model_ends_with_the_values_of_the_reference(tmp_path: Path, seed: int) 
         kill_count, attempt_count = 0, rng.randint(0, 2)
         for _ in range(attempt_count):
             time.sleep(rng.uniform(0, 1.5))
-            kill_count += kill_node(launcher.pid, rng.randrange(2))
+            kill_count += kill_node(launcher, rng.randrange(2))
         (tmp_path / "kills-done").touch()
         with contextlib.suppress(subprocess.TimeoutExpired):
             launcher.wait(240)

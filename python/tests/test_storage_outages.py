@@ -130,8 +130,8 @@ def open_full_fifo(path: Path) -> int:
 def test_blocked_logs_stop_neither_handlers_nor_a_failover(
     tmp_path: Path, workspace: Workspace
 ) -> None:
-    # Outside the default range, so that the logs' names are known.
-    ports = range(11800, 11803)
+    # Few ports, so that the logs' names are known, but enough for concurrent runs of this test.
+    ports = range(11800, 11830)
     (tmp_path / "config.toml").write_text(f'{CONFIG}launch.ports = "{ports[0]}-{ports[-1]}"')
     logs = tmp_path / "storage/run/launch-1/logs"
     logs.mkdir(parents=True)

@@ -32,6 +32,8 @@ enum Task {
     Burst,
     /// Unwraps an output for the monitor.
     RequireMonitor,
+    /// Catches the monitor's refusal, and has a bug in that branch.
+    PanicOnRefusal,
     /// Emits to the monitor until it is refused, and then continues as `Burst`.
     Drain,
 }
@@ -58,6 +60,7 @@ impl Producer {
                 (0..2).for_each(|_| context.emit(WORKER, &vec![0_u8; 2 * OUTBOX_BYTES]).unwrap());
             }
             Task::RequireMonitor => result.unwrap(),
+            Task::PanicOnRefusal => result.unwrap_or_else(|_| panic!("an error of the handler")),
             Task::Drain => {
                 while context.emit(MONITOR, &"x".repeat(1 << 20)).is_ok() {}
                 return self.run_task(context, Task::Burst);
@@ -137,6 +140,20 @@ fn panic_after_a_caught_refusal_suspends_the_actor() {
         let fault = wait_until("the actor is suspended", || read_faults(&client).next());
         assert!(format!("{fault:?}").contains("an error of the handler"), "{fault:?}");
     }
+}
+
+/// A known issue: a panic has no type, so this one counts as the `unwrap` of the refusal.
+#[test]
+#[should_panic(expected = "the failed turn waits for room")]
+fn panic_in_the_error_branch_of_a_refusal_suspends_the_actor() {
+    let (_cluster, client) = start_cluster_with_full_monitor();
+    client.send(PRODUCER, &Command::Run(Task::PanicOnRefusal)).unwrap();
+    let fault = wait_until("the actor is suspended", || {
+        let activity = client.inspect(PRODUCER).unwrap()?.activity;
+        assert_ne!(activity, Activity::WaitingForRoom, "the failed turn waits for room");
+        read_faults(&client).next()
+    });
+    assert!(format!("{fault:?}").contains("an error of the handler"), "{fault:?}");
 }
 
 #[test]

@@ -147,13 +147,20 @@ fn start_rewired_cluster() -> (TestCluster, Client) {
     (cluster, client)
 }
 
-fn check_repeated_vote(step: u64) {
+/// Restores a rewired cluster once the sensor has forgotten its pair.
+fn restore_rewired_cluster(sensor_key: u64) -> (TestCluster, Client) {
     let (_cluster, client) = start_rewired_cluster();
-    wait_for_pair_count(&client, step, 0);
+    wait_for_pair_count(&client, sensor_key, 0);
     let directory = TempDir::new().unwrap();
     let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
     let cluster = TestCluster::restore(build_app(), &checkpoint, 2);
     let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+/// The cell names the voter of `step` again, which then repeats its vote.
+fn check_repeated_vote(step: u64) {
+    let (_cluster, client) = restore_rewired_cluster(step);
     // Step 200 runs only if the repeated vote is discarded.
     client.send(CELL, &vec![step; 201]).unwrap();
     send_command(&client, step, Command::Explicit { key: 0, steps: step..step + 1 });
@@ -168,6 +175,13 @@ fn check_repeated_vote(step: u64) {
 
 #[test]
 fn repeated_vote_is_reported_after_its_pair_is_forgotten_and_after_a_restore() {
+    let (_cluster, client) = restore_rewired_cluster(199);
+    send_command(&client, 199, Command::Explicit { key: 0, steps: 199..200 });
+    check_suspended(&client, "has sent two votes for step 199");
+}
+
+#[test]
+fn repeated_vote_of_a_voter_that_is_named_again_is_reported() {
     check_repeated_vote(199);
 }
 
