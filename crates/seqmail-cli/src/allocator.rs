@@ -19,7 +19,7 @@ const RESERVE_DURATION: Duration = Duration::from_secs(4);
 const MAX_RESERVE_BYTES: usize = 128 << 20;
 /// Four fit one of the allocator's 32 MiB chunks, with their headers.
 const BLOCK_BYTES: usize = (8 << 20) - (128 << 10);
-/// A purge keeps this many more blocks, for the buffers that are free between two ticks.
+/// A purge keeps up to this many more blocks, for the buffers that are free between two ticks.
 const SPARE_BLOCK_COUNT: usize = 4;
 const PAGE_BYTES: usize = 4096;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
@@ -57,8 +57,7 @@ pub(crate) fn start_reserve(
                 let previous_bytes = mem::replace(&mut total_bytes, get_journal_bytes());
                 reserve.add_sample(total_bytes - previous_bytes).for_each(touch_block);
             }
-            let _retained_blocks = allocate_blocks(reserve.take_retained_count());
-            mimalloc::collect(true);
+            purge_free_memory(reserve.take_retained_count());
         }
     };
     thread::Builder::new().name("seqmail-memory".to_owned()).spawn(keep_reserve).map(drop)
@@ -86,8 +85,17 @@ impl Reserve {
     /// Returns how many blocks a purge must keep, and gives up those without recent demand.
     fn take_retained_count(&mut self) -> usize {
         self.block_count = self.block_count.min(mem::take(&mut self.peak_block_count));
-        if self.block_count == 0 { 0 } else { self.block_count + SPARE_BLOCK_COUNT }
+        self.block_count + self.block_count.min(SPARE_BLOCK_COUNT)
     }
+}
+
+/// Leaves `retained_count` free blocks, all resident. A partly resident block would keep each page
+/// that a backlog touches, so resident memory would grow with the longest stall so far.
+fn purge_free_memory(retained_count: usize) {
+    let retained_blocks = allocate_blocks(retained_count);
+    mimalloc::collect(true);
+    drop(retained_blocks);
+    (0..retained_count).for_each(touch_block);
 }
 
 /// Makes the free block at `index` resident. The blocks before it are free again meanwhile.
@@ -120,6 +128,29 @@ mod tests {
     }
 
     #[test]
+    fn purge_returns_the_memory_of_a_backlog() {
+        const CHILD_VARIABLE: &str = "SEQMAIL_TEST_PURGE_CHILD";
+        // Resident memory is measured in a process that runs no other test.
+        if std::env::var_os(CHILD_VARIABLE).is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.args(["--exact", thread::current().name().unwrap()]).env(CHILD_VARIABLE, "1");
+            let output = String::from_utf8(command.output().unwrap().stdout).unwrap();
+            return assert!(output.contains("ok. 1 passed"), "{output}");
+        }
+        let measure_resident_mib = || {
+            purge_free_memory(8);
+            let status = std::fs::read_to_string("/proc/self/status").unwrap();
+            let field = status.lines().find_map(|line| line.strip_prefix("RssAnon:")).unwrap();
+            field.trim_end_matches("kB").trim().parse::<u64>().unwrap() >> 10
+        };
+        set_purge_delay(Duration::from_secs(24 * 3600));
+        let initial_mib = measure_resident_mib();
+        (0..16).for_each(touch_block);
+        let final_mib = measure_resident_mib();
+        assert!(final_mib < initial_mib + 16, "grew from {initial_mib} to {final_mib} MiB");
+    }
+
+    #[test]
     fn a_quiet_node_and_a_single_large_write_get_no_reserve() {
         let mut reserve = Reserve::default();
         assert_eq!(add_samples(&mut reserve, [MIB / 4, MIB / 4, 64 * MIB, 0]), [0; 4]);
@@ -136,7 +167,7 @@ mod tests {
         assert_eq!(add_samples(&mut reserve, [900 * MIB; 3]), [0, 12, 0]);
         assert_eq!(reserve.take_retained_count(), 16 + SPARE_BLOCK_COUNT);
         add_samples(&mut reserve, [MIB; 2]);
-        assert_eq!(reserve.take_retained_count(), 2 + SPARE_BLOCK_COUNT);
+        assert_eq!(reserve.take_retained_count(), 2 + 2);
         add_samples(&mut reserve, [0; 2]);
         assert_eq!(reserve.take_retained_count(), 0);
     }
