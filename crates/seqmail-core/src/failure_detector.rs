@@ -9,8 +9,8 @@ use std::time::Duration;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::id::NodeId;
-use crate::link::Links;
-use crate::placement::Table;
+use crate::link::{Link, Links};
+use crate::placement::{Member, Table};
 use crate::time::Instant;
 
 /// A peer that only exchanges messages with this node has partners that will report it sooner.
@@ -100,19 +100,33 @@ pub(crate) fn find_suspects(
 ) -> Vec<(NodeId, u64)> {
     let suspects = links.iter_links().filter_map(|(peer, link)| {
         let member = table.members.get(&peer).filter(|member| member.is_up)?;
-        let has_restarted =
-            link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation);
-        // The controller sees only whether partners' connections work, and judges those itself.
-        let is_congested = || {
-            !links.is_partner(peer)
-                && !link.has_exited
-                && !link.is_echo_overdue(now, timeout * CONGESTION_TIMEOUT_FACTOR)
-                && links.has_recent_progress(now, timeout * 2, &member.machine, peer)
-        };
-        ((is_unresponsive(now, timeout, links, peer) && !is_congested()) || has_restarted)
+        (is_unresponsive(now, timeout, links, peer) || has_restarted(link, member))
             .then_some((peer, member.join_version))
     });
     suspects.collect()
+}
+
+fn has_restarted(link: &Link, member: &Member) -> bool {
+    link.get_hello().is_some_and(|hello| hello.incarnation != member.incarnation)
+}
+
+/// Whether `suspect` is no partner, and other connections to its machine work. The controller can
+/// tell the latter from the reports only for partners.
+pub(crate) fn may_be_congested(
+    now: Instant,
+    timeout: Duration,
+    links: &Links,
+    table: &Table,
+    suspect: NodeId,
+) -> bool {
+    let member = &table.members[&suspect];
+    links.get_link(suspect).is_some_and(|link| {
+        !links.is_partner(suspect)
+            && !link.has_exited
+            && !has_restarted(link, member)
+            && !link.is_echo_overdue(now, timeout * CONGESTION_TIMEOUT_FACTOR)
+            && links.has_recent_progress(now, timeout * 2, &member.machine, suspect)
+    })
 }
 
 /// Whether `peer` is silent or has exited. A peer that has restarted answers, though it is a suspect.

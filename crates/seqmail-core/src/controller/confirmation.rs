@@ -126,6 +126,7 @@ mod tests {
             incarnation: Incarnation(0),
             join: None,
             suspects: Vec::new(),
+            stalled_peers: Vec::new(),
             shards: Vec::new(),
             floors: Some(FloorReport {
                 query_version: table.recovery.query_version,

@@ -60,11 +60,12 @@ impl Evictions {
         table: &Table,
         reports: &[&ControlReport],
     ) -> EvictionDecision {
-        let suspicions = Suspicions::new(table, reports);
+        self.record_congestion(now, failure_timeout * CONGESTION_TIMEOUT_FACTOR, table, reports);
+        let is_congested = |id: NodeId| self.congested_at.contains_key(&table.members[&id].machine);
+        let suspicions = Suspicions::new(table, reports, is_congested);
         let Suspicions { reporters, reporting, .. } = &suspicions;
         self.suspected_since
             .retain(|(suspect, reporter), _| suspicions.is_reported(*suspect, *reporter));
-        self.record_congestion(now, failure_timeout * CONGESTION_TIMEOUT_FACTOR, &suspicions);
         let EvictionDecision { mut evicted, mut bad_links } = EvictionDecision::default();
         let (mut candidates, mut unreachable) = (Vec::new(), Vec::new());
         for (&suspect, reporters) in reporters {
@@ -97,8 +98,6 @@ impl Evictions {
             unreachable.extend(cut_since.map(|_| suspect));
             let has_lasted = |since, factor| now - since >= failure_timeout * factor;
             let is_lasting = |reporter| has_lasted(get_since(reporter), BAD_LINK_TIMEOUT_FACTOR);
-            let is_congested =
-                |id: NodeId| self.congested_at.contains_key(&table.members[&id].machine);
             let is_blocked = |&reporter: &NodeId| {
                 is_lasting(reporter) && !is_congested(reporter) && !is_congested(suspect)
             };
@@ -129,12 +128,18 @@ impl Evictions {
         EvictionDecision { evicted, bad_links }
     }
 
-    fn record_congestion(&mut self, now: Instant, max_age: Duration, suspicions: &Suspicions) {
+    fn record_congestion(
+        &mut self,
+        now: Instant,
+        max_age: Duration,
+        table: &Table,
+        reports: &[&ControlReport],
+    ) {
         self.congested_at.retain(|_, time| now - *time < max_age);
         let mut first_connections = BTreeMap::new();
-        for (&suspect, reporters) in &suspicions.reporters {
+        for (suspect, reporters) in collect_reporters(table, reports, |_| false) {
             for connection in reporters.iter().map(|&id| [suspect.min(id), suspect.max(id)]) {
-                for machine in connection.map(|id| &suspicions.table.members[&id].machine) {
+                for machine in connection.map(|id| &table.members[&id].machine) {
                     if *first_connections.entry(machine).or_insert(connection) != connection {
                         self.congested_at.insert(machine.clone(), now);
                     }
@@ -145,8 +150,12 @@ impl Evictions {
 }
 
 impl<'a> Suspicions<'a> {
-    fn new(table: &'a Table, reports: &[&ControlReport]) -> Self {
-        let reporters = collect_reporters(table, reports);
+    fn new(
+        table: &'a Table,
+        reports: &[&ControlReport],
+        is_congested: impl Fn(NodeId) -> bool,
+    ) -> Self {
+        let reporters = collect_reporters(table, reports, is_congested);
         let admitted = reports.iter().filter(|report| is_admitted(table, report));
         let reporting = admitted.map(|report| report.node_id).collect();
         let mut machine_nodes: BTreeMap<_, _> =
@@ -203,10 +212,14 @@ pub(super) fn is_admitted(table: &Table, report: &ControlReport) -> bool {
 fn collect_reporters(
     table: &Table,
     reports: &[&ControlReport],
+    is_congested: impl Fn(NodeId) -> bool,
 ) -> BTreeMap<NodeId, BTreeSet<NodeId>> {
     let mut reporters = BTreeMap::<NodeId, BTreeSet<NodeId>>::new();
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
-        for (suspect, join_version) in &report.suspects {
+        let blocked_peers = (report.stalled_peers.iter()).filter(|(peer, _)| {
+            table.is_up(*peer) && !is_congested(*peer) && !is_congested(report.node_id)
+        });
+        for (suspect, join_version) in report.suspects.iter().chain(blocked_peers) {
             if table
                 .members
                 .get(suspect)
@@ -268,6 +281,15 @@ mod tests {
         table: &Table,
         is_suspected: impl Fn(u64, u64) -> bool,
     ) -> (Vec<u64>, u32) {
+        find_eviction_with_stalls(table, is_suspected, &[]).unwrap()
+    }
+
+    /// `stalls` has the ids of a reporter and of one of its `stalled_peers`.
+    fn find_eviction_with_stalls(
+        table: &Table,
+        is_suspected: impl Fn(u64, u64) -> bool,
+        stalls: &[(u64, u64)],
+    ) -> Option<(Vec<u64>, u32)> {
         let build_report = |(node_id, partners): (NodeId, BTreeSet<NodeId>)| ControlReport {
             node_id,
             incarnation: Incarnation(0),
@@ -275,6 +297,9 @@ mod tests {
             suspects: (partners.into_iter())
                 .filter(|partner| is_suspected(node_id.0, partner.0))
                 .map(|partner| (partner, table.members[&partner].join_version))
+                .collect(),
+            stalled_peers: (stalls.iter().filter(|(reporter, _)| *reporter == node_id.0))
+                .map(|&(_, peer)| (NodeId(peer), table.members[&NodeId(peer)].join_version))
                 .collect(),
             shards: Vec::new(),
             floors: None,
@@ -289,7 +314,7 @@ mod tests {
                 evictions.evaluate_reports(now, NodeId(1), false, timeout, table, &reports);
             (Vec::from_iter(decision.evicted.iter().map(|node_id| node_id.0)), count)
         };
-        (0..100).map(evaluate).find(|(evicted, _)| !evicted.is_empty()).unwrap()
+        (0..100).map(evaluate).find(|(evicted, _)| !evicted.is_empty())
     }
 
     #[test]
@@ -311,6 +336,15 @@ mod tests {
         let is_suspected = |reporter, partner| matches!((reporter, partner), (12, 21) | (21, 12));
         let eviction = find_first_eviction(&build_table(3, 4), is_suspected);
         assert_eq!(eviction, (vec![21], BAD_LINK_TIMEOUT_FACTOR));
+    }
+
+    #[test]
+    fn stalled_peer_is_evicted_only_if_neither_machine_has_another_stalled_connection() {
+        let table = build_table(3, 4);
+        let find_eviction = |stalls| find_eviction_with_stalls(&table, |_, _| false, stalls);
+        assert_eq!(find_eviction(&[(12, 21)]), Some((vec![21], BAD_LINK_TIMEOUT_FACTOR)));
+        assert_eq!(find_eviction(&[(12, 21), (2, 22)]), None);
+        assert_eq!(find_eviction(&[(12, 21), (13, 2)]), None);
     }
 
     #[test]

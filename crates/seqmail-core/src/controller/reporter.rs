@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{REPORT_INTERVAL, REPORT_INTERVAL_PER_NODE};
 use crate::config::NodeConfig;
-use crate::failure_detector::{find_suspects, is_unresponsive};
+use crate::failure_detector::{find_suspects, is_unresponsive, may_be_congested};
 use crate::format::handshake::NodeHello;
 use crate::format::peer::{ControlReport, FloorReport, JoinRequest, PeerMessage, ShardReport};
 use crate::id::{Epoch, Incarnation, NodeId, ShardId};
@@ -136,11 +136,14 @@ impl Reporter {
             // A member that is slow to answer so many nodes would otherwise get urgent reports too.
             suspects.retain(|(id, _)| links.is_partner(*id) || !table.controllers.contains(id));
         }
+        let (stalled_peers, suspects) = (suspects.into_iter())
+            .partition(|(id, _)| may_be_congested(now, timeout, links, table, *id));
         let report = ControlReport {
             node_id: config.node_id,
             incarnation: config.incarnation,
             join,
             suspects,
+            stalled_peers,
             shards,
             floors: floors.filter(|_| is_joined && is_table_durable),
         };

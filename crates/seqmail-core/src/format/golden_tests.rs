@@ -152,6 +152,7 @@ impl Listing {
             }),
             floors: Some(FloorReport { query_version: 3, higher_floors: vec![(SHARD, END)] }),
             suspects: vec![(OTHER_NODE, 1)],
+            stalled_peers: vec![(OTHER_NODE, 2)],
             shards: vec![(SHARD, EPOCH, ShardReport::Stale { floor: BASE })],
         };
         let (shard, primary_epoch, lane_id) = (SHARD, EPOCH, 1);

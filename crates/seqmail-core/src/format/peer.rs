@@ -265,6 +265,8 @@ pub struct ControlReport {
     pub join: Option<JoinRequest>,
     /// Unresponsive members, each with the `join_version` that the report is about.
     pub suspects: Vec<(NodeId, u64)>,
+    /// Like `suspects`, but void while either machine is congested.
+    pub stalled_peers: Vec<(NodeId, u64)>,
     pub shards: Vec<(ShardId, Epoch, ShardReport)>,
     pub floors: Option<FloorReport>,
 }
@@ -322,6 +324,7 @@ impl ControlReport {
     pub(crate) fn is_empty(&self) -> bool {
         self.join.is_none()
             && self.suspects.is_empty()
+            && self.stalled_peers.is_empty()
             && self.shards.is_empty()
             && self.floors.is_none()
     }

@@ -150,6 +150,7 @@ fn build_empty_report(state: &State, node: usize) -> ControlReport {
         incarnation: Incarnation(state.nodes[node].incarnation.into()),
         join: None,
         suspects: Vec::new(),
+        stalled_peers: Vec::new(),
         shards: Vec::new(),
         floors: None,
     }

@@ -24,9 +24,7 @@ fn blocked_connection_between_replicas_is_not_taken_for_congestion() {
     });
 }
 
-/// A known issue: a node reports such a peer only after the congestion timeout.
 #[test]
-#[should_panic(expected = "the blocked connection still stalls its messages")]
 fn blocked_connection_between_other_nodes_is_not_taken_for_congestion() {
     let build_config = |seed| WorldConfig { node_counts: vec![8; 3], ..WorldConfig::new(seed, 3) };
     assert_scenario(build_config, |world| {
