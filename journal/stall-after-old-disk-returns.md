@@ -11,3 +11,4 @@ With `a` on an old disk, `b` then had no quorum, and was right to wait. Why `c` 
 |-|-|
 | Real nodes of the same build, six clusters on four shared cores, 714 returns of the old disk | No stall and no exit |
 | The simulator, 2,000 seeds of six returns each, with delays of up to 64 ms and fsyncs of up to 128 ms | No stall and no panic |
+| Reading the poll loop, the listener, the workers and the watchdog for a lost wake-up, or an `EINTR` after the pause | None found |
