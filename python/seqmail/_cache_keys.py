@@ -76,7 +76,7 @@ class ArgumentDescriber:
             return _describe_number(value)
         if isinstance(value, datetime.datetime) and value.tzinfo:
             return repr(value.astimezone(datetime.UTC))
-        if isinstance(value, np.dtype | np.ufunc) or _is_standard_value(value_type):
+        if isinstance(value, np.dtype | np.ufunc) or is_standard_value(value_type):
             return repr(value)
         if _is_compared_by_frozen_fields(value_type):
             return self._describe_dataclass(value)
@@ -124,6 +124,6 @@ def _is_compared_by_frozen_fields(value_type: Any) -> bool:
     return bool(is_frozen and code and code.co_filename.startswith("<"))
 
 
-def _is_standard_value(value_type: type) -> bool:
+def is_standard_value(value_type: type) -> bool:
     package = str(value_type.__module__).partition(".")[0]
     return package in ("datetime", "decimal", "fractions", "pathlib", "uuid")

@@ -9,7 +9,9 @@ from typing import Any
 
 import numpy as np
 
+from seqmail._cache_keys import is_standard_value
 from seqmail._global_scan import Path, resolve_path, scan
+from seqmail._global_values import is_library_value
 from seqmail._global_watch import are_equivalent
 from seqmail._sets import SetReference
 
@@ -48,7 +50,15 @@ def restore_container(path: Path | None, length: int, saved: Any) -> list[Any]:
 
 def _list_items(container: Any) -> list[Any]:
     items = itertools.chain(container, container.values() if type(container) is dict else ())
-    return [
-        (item.dtype.str, item.tobytes()) if isinstance(item, _NUMPY_SCALAR_TYPES) else item
-        for item in items
-    ]
+    return list(map(_convert_item, items))
+
+
+def _convert_item(item: Any) -> Any:
+    """Returns a constant for a library's immutable value, and otherwise `item`."""
+    if isinstance(item, _NUMPY_SCALAR_TYPES):
+        return item.dtype.str, item.tobytes()
+    if type(item) is slice:
+        return "slice", *map(_convert_item, (item.start, item.stop, item.step))
+    if isinstance(item, np.dtype) or (is_standard_value(type(item)) and is_library_value(item)):
+        return type(item).__qualname__, repr(item)
+    return item

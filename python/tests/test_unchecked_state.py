@@ -13,6 +13,8 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
+from datetime import timedelta
+from decimal import Decimal
 from pathlib import Path
 from typing import Any
 
@@ -41,6 +43,7 @@ CONFIG: dict[str, Any] = {
     "layers": [3, 4],
     "scales": [np.sqrt(2)],
     "offset": (0, 1),
+    "input": [Path("/data"), np.dtype("f4"), slice(1, None), timedelta(1), Decimal("0.1")],
     "labels": {"mug", "cup"},
     "rates": RATES,
 }
