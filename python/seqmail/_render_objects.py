@@ -9,6 +9,7 @@ import functools
 import inspect
 import ipaddress
 import pathlib
+import pickle
 import sys
 import uuid
 from collections.abc import Mapping
@@ -100,6 +101,8 @@ def simplify_object(value: Any) -> Any:
 def attach_attributes(content: Any, value: Any) -> Any:
     """Returns `content`, with the attributes that the subclass of `value` adds, if it has any."""
     attributes = get_added_attributes(value)
+    for name in _list_internal_names(value):
+        attributes.pop(name, None)
     return {"$value": content, "$attributes": attributes} if attributes else content
 
 
@@ -113,6 +116,15 @@ def get_added_attributes(value: Any) -> dict[str, Any]:
 
 def is_overridden(value: Any, method_name: str) -> bool:
     return getattr(type(value), method_name) is not getattr(object, method_name)
+
+
+def _list_internal_names(array: Any) -> tuple[str, ...]:
+    """Returns the attributes that NumPy or PyTorch sets, which are not part of the content."""
+    if isinstance(array, np.matrix):
+        return ("_getitem",)
+    if isinstance(array, np.memmap):
+        return "_mmap", "filename", "offset", "mode"
+    return ("_is_buffer", "persistent") if getattr(array, "_is_buffer", False) else ()
 
 
 def _get_sparse_format(value: Any) -> dict[str, Any]:
@@ -178,15 +190,35 @@ def _get_attributes(value: Any) -> dict[str, Any]:
         state: Any = object.__getstate__(value)
     except TypeError:
         state = getattr(value, "__dict__", None)
-    if is_overridden(value, "__getstate__"):
-        saved_state = value.__getstate__()
-        if isinstance(saved_state, dict):
-            return saved_state
-        # Another form, such as a frozen dataclass's list, has no names.
-        if not state:
-            return {"state": saved_state}
     attributes, slots = state if isinstance(state, tuple) else (state, {})
-    return {**(attributes or {}), **slots}
+    fields = {**(attributes or {}), **slots}
+    if not is_overridden(value, "__getstate__"):
+        return fields
+    if isinstance(saved_state := value.__getstate__(), dict):
+        return saved_state
+    # Another form, such as a frozen dataclass's list, has no names.
+    return _replace_resources(fields, saved_state) if fields else {"state": saved_state}
+
+
+def _replace_resources(fields: dict[str, Any], saved_state: Any) -> dict[str, Any]:
+    """A field that cannot be saved, such as a lock, becomes text. `saved_state` has any content."""
+    saved_ids = set(
+        map(id, saved_state if isinstance(saved_state, tuple | list) else [saved_state])
+    )
+    texts = {
+        name: tag_text(str(item), item)
+        for name, item in fields.items()
+        if id(item) not in saved_ids and not _is_picklable(item)
+    }
+    return fields | texts | {"$state": saved_state} if texts else fields
+
+
+def _is_picklable(value: Any) -> bool:
+    try:
+        pickle.dumps(value)
+    except Exception:
+        return False
+    return True
 
 
 def _reduce_to_fields(value: Any) -> Any:

@@ -2,9 +2,13 @@
 
 import json
 import math
+import threading
 import types
+import weakref
+from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pandas as pd
 import pytest
 import scipy.sparse
@@ -17,6 +21,27 @@ class Rotation:
 
     def __init__(self, backend: types.ModuleType) -> None:
         self.angle, self.backend = 0.5, backend
+
+
+class LockedBuffer:
+    def __init__(self) -> None:
+        self.items, self.lock, self.parents = [1, 2], threading.Lock(), [weakref.ref(self)]
+
+    def __getstate__(self) -> Any:
+        return self.items, self.lock.locked()
+
+
+def test_resource_that_getstate_omits_is_rendered_as_text() -> None:
+    rendered = json.loads(render_value(LockedBuffer()))
+    assert (rendered["items"], rendered["$state"]) == ([1, 2], [[1, 2], False])
+    assert "lock" in rendered["lock"] and "weakref" in rendered["parents"]
+
+
+def test_array_subclass_of_numpy_is_rendered_as_an_array(tmp_path: Path) -> None:
+    expected = np.ones((2, 1))
+    np.save(path := tmp_path / "array.npy", expected)
+    for array in scipy.sparse.csr_matrix(np.eye(2)).sum(axis=1), np.load(path, mmap_mode="r"):
+        assert render_value(array) == render_value(expected)
 
 
 def test_module_is_rendered_without_its_globals() -> None:
