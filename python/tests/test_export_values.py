@@ -8,6 +8,7 @@ import json
 import random
 import re
 import types
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -231,6 +232,15 @@ def test_inaccessible_content_is_encoded_with_a_warning(export: Export) -> None:
     assert list(export.opaque_table) == ["actor_key", "encoded_hex"]
     assert "Opaque.parquet have only `encoded_hex`" in export.warnings
     assert "Module.parquet" not in export.warnings
+
+
+def test_client_warns_of_inaccessible_content(tmp_path: Path) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), Address(Opaque, 0)
+        client.send(address, None)
+        cluster.wait_until(lambda: client.read(address))
+        with pytest.warns(RuntimeWarning, match=r"Opaque\.parquet have only `encoded_hex`"):
+            client.export_results(tmp_path)
 
 
 if __name__ == "__main__":

@@ -12,7 +12,7 @@ use seqmail::{ActorId, ClientError, ClusterFile, SendMode};
 
 use crate::address::{Address, extract_group, extract_keys};
 use crate::application::{Application, Registry};
-use crate::errors::{SeqmailError, convert_client_error, convert_error};
+use crate::errors::{SeqmailError, convert_client_error, convert_error, emit_warning};
 use crate::format::Format;
 use crate::interpreter::{convert_seconds, import_cached, run_blocking};
 use crate::message::Header;
@@ -237,6 +237,7 @@ impl Client {
                 "{count} mismatches, the first: {mismatch}"
             )));
         }
+        report.possible_losses.iter().try_for_each(|loss| emit_warning(py, &loss.to_string()))?;
         Ok(BTreeMap::from([
             ("actors", report.actor_count),
             ("accepted", report.accepted_count),
@@ -273,7 +274,16 @@ impl Client {
     fn export_results(&self, py: Python<'_>, directory: PathBuf) -> PyResult<Vec<PathBuf>> {
         let (client, app) = (self.get_client()?, self.registry.build_app()?);
         let tables = run_blocking(py, || client.export_results(&app, &directory))?;
-        Ok(tables.map_err(convert_error)?.iter().map(|table| directory.join(&table.path)).collect())
+        let mut paths = Vec::new();
+        for table in tables.map_err(convert_error)? {
+            let path = directory.join(&table.path);
+            if let Some(error) = table.render_error {
+                let path = path.display();
+                emit_warning(py, &format!("rows of {path} have only `encoded_hex`: {error}"))?;
+            }
+            paths.push(path);
+        }
+        Ok(paths)
     }
 
     /// Waits up to a second for unresolved sends and acknowledgements, and disconnects.

@@ -1,5 +1,6 @@
 //! Converts the runtime's errors to the exceptions of `seqmail/_errors.py`.
 
+use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use seqmail::{ActorId, CheckpointError, ClientError, SendError, SessionError};
 
@@ -40,6 +41,12 @@ pub fn convert_error(error: impl Into<anyhow::Error>) -> PyErr {
         return convert_client_error(error.clone());
     }
     error.downcast().unwrap_or_else(|error| SeqmailError::new_err(format!("{error:#}")))
+}
+
+/// Fails if the program's filters turn a `RuntimeWarning` into an exception.
+pub fn emit_warning(py: Python<'_>, message: &str) -> PyResult<()> {
+    let category = py.get_type::<PyRuntimeWarning>();
+    import_cached!(py, "warnings", "warn")?.call1((message, category)).map(drop)
 }
 
 #[cold]
