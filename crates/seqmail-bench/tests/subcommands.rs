@@ -173,10 +173,11 @@ fn bad_arguments_change_nothing() {
 
 #[test]
 fn a_port_or_directory_in_use_changes_nothing() {
-    let (mut shell, [first, second, _]) = Shell::with_cluster_file();
-    let listener = TcpListener::bind(&first).unwrap();
-    shell.expect_error_without_change("node --data-dir a", "the port is already in use");
-    drop(listener);
+    let (mut shell, [first, second, third]) = Shell::with_cluster_file();
+    // Closing it would not free the port at once: another test's child has it until its `exec`.
+    let _listener = TcpListener::bind(&third).unwrap();
+    let command = format!("node --data-dir a --address {third}");
+    shell.expect_error_without_change(&command, "the port is already in use");
     shell.expect_error_without_change("node --data-dir .", "must be missing or empty");
 
     shell.start_node("a", &first);
