@@ -29,7 +29,8 @@ const MIN_GROUP_PARKED_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub(super) struct Allowances {
     /// The step actors of a group move together, so each of their pairs probably needs the same growth.
-    groups: BTreeMap<(GroupId, GroupId), GroupAllowance>,
+    /// No entry of a list covers another.
+    groups: BTreeMap<(GroupId, GroupId), Vec<GroupAllowance>>,
     /// A step waits for all its recipients, so a certain cycle raises a step actor's pairs for their
     /// whole group. A guess must not, since those pairs together could exceed the bound for cycles.
     step_senders: BTreeMap<(GroupId, ActorId), CycleAllowance>,
@@ -54,12 +55,17 @@ struct CycleAllowance {
     message_bytes: usize,
 }
 
-#[derive(Default)]
 struct GroupAllowance {
     message_count: u32,
     /// It applies to a recipient that has parked less. Otherwise a voter with far larger votes than
     /// those of the cycle could use up the bound for groups.
     max_parked_bytes: usize,
+}
+
+impl GroupAllowance {
+    fn covers(&self, other: &Self) -> bool {
+        self.message_count >= other.message_count && self.max_parked_bytes >= other.max_parked_bytes
+    }
 }
 
 /// Returns the `Allowances::cycle_bytes` from which no queue grows for a deadlock that `is_certain`,
@@ -80,11 +86,11 @@ impl Allowances {
         if self.is_full {
             return initial;
         }
-        let of_group = (self.groups.get(&(recipient.group, sender.group)))
+        let of_group = (self.groups.get(&(recipient.group, sender.group)).into_iter().flatten())
             .filter(|it| !self.are_groups_full && cell.mailbox.parked_bytes < it.max_parked_bytes)
             .map(|allowance| allowance.message_count);
         let of_cycle = self.find_cycle_allowance(recipient, sender).map(|it| it.message_count);
-        of_group.into_iter().chain(of_cycle).fold(initial, u32::max)
+        of_group.chain(of_cycle).fold(initial, u32::max)
     }
 
     fn find_cycle_allowance(&self, recipient: ActorId, sender: ActorId) -> Option<&CycleAllowance> {
@@ -264,9 +270,13 @@ impl ShardHost {
             let parked_bytes = (message_bytes * pair_count).saturating_mul(allowance as usize);
             let group =
                 self.flow.allowances.groups.entry((recipient.group, sender.group)).or_default();
-            group.message_count = group.message_count.max(allowance);
-            group.max_parked_bytes =
-                group.max_parked_bytes.max(parked_bytes).max(MIN_GROUP_PARKED_BYTES);
+            let max_parked_bytes = parked_bytes.max(MIN_GROUP_PARKED_BYTES);
+            let added = GroupAllowance { message_count: allowance, max_parked_bytes };
+            // Merging them would give a voter with large votes the count of one with small votes.
+            if !group.iter().any(|other| other.covers(&added)) {
+                group.retain(|other| !added.covers(other));
+                group.push(added);
+            }
         }
         let restricting = self.flow.paused.keys().chain(self.flow.holders.keys()).copied();
         let is_raised =
