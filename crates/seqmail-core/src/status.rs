@@ -1,10 +1,11 @@
 //! What a node reports about itself.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::id::{ActorId, Incarnation, NodeId, ShardId};
+use crate::id::{ActorId, GroupId, Incarnation, NodeId, ShardId};
 use crate::metrics::NodeMetrics;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -51,6 +52,8 @@ pub struct LinkTraffic {
 pub struct ShardStatus {
     pub shard: ShardId,
     pub actor_count: u64,
+    /// The groups that have actors in the shard.
+    pub groups: BTreeSet<GroupId>,
     /// The step actors that have voters.
     pub step_actor_count: u64,
     /// The pair counters of the shard's actors. A live pair has one at each end.

@@ -305,6 +305,20 @@ fn checkpoints_are_numbered_and_a_partial_one_is_never_chosen() {
 }
 
 #[test]
+fn live_checkpoint_takes_its_number_before_its_cut() {
+    let (mut cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
+    let client = cluster.connect("test");
+    cluster.stop_all();
+    std::thread::scope(|scope| {
+        let writer = scope.spawn(|| client.write_checkpoint(directory.path()).unwrap());
+        let path = directory.path().join("checkpoint-000001.partial");
+        wait_until("the number is taken", || path.exists().then_some(()));
+        cluster.start_all();
+        assert_eq!(writer.join().unwrap().get_path(), path.with_extension("seqmail"));
+    });
+}
+
+#[test]
 fn newest_checkpoint_is_private_and_is_chosen_even_if_damaged() {
     let (cluster, directory) = (TestCluster::start(build_app()), TempDir::new().unwrap());
     let client = cluster.connect("source");

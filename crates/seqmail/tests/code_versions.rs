@@ -7,6 +7,7 @@ use std::sync::Arc;
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Client, Code, CodeUpgrade, Context, Limits, Node, NodeOptions,
+    Placement,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,22 @@ impl<const INCREMENT: u64> Actor for Counter<INCREMENT> {
     fn handle(&mut self, _: &mut Context, _: ActorId, _: &u8) {
         self.0 += INCREMENT;
     }
+}
+
+/// `Counter` after an edit of its placement.
+#[derive(Serialize, Deserialize)]
+struct GraphCounter(u64);
+
+impl Actor for GraphCounter {
+    const GROUP: u16 = 1;
+    const PLACEMENT: Placement = Placement::Graph;
+    type Message = u8;
+
+    fn create(_: u64) -> Self {
+        Self(0)
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, _: &u8) {}
 }
 
 /// The name and version never change, as after an edit.
@@ -90,10 +107,36 @@ fn data_directory_refuses_other_code_and_other_parameters() {
 
 #[test]
 fn node_with_other_code_on_an_empty_disk_is_not_admitted() {
+    check_not_admitted(&build_app::<1000>(), CodeUpgrade::Refused);
+}
+
+#[test]
+fn upgraded_node_with_another_placement_on_an_empty_disk_is_not_admitted() {
+    let app = App::new("counter", 1).register::<GraphCounter>();
+    check_not_admitted(&app, CodeUpgrade::From(get_code_id(&build_app::<1>())));
+}
+
+#[test]
+fn graph_is_refused_for_hashed_actors_whose_placement_no_node_has_recorded() {
+    let cluster = TestCluster::start(build_app::<1>());
+    increment_counters(&cluster, 1);
+    let directory = tempfile::TempDir::new().unwrap();
+    let checkpoint = cluster.connect("test").write_checkpoint_and_stop(directory.path()).unwrap();
+    let app = App::new("counter", 1).register::<GraphCounter>();
+    let mut restored = TestCluster::prepare(app, Limits::default());
+    restored.start_all();
+    Client::restore_cluster(&restored.file, &cluster.app, &checkpoint, TIMEOUT).unwrap();
+    let client = restored.connect("test");
+    let error = client.place_graph::<GraphCounter>([(0, 1)]).unwrap_err().to_string();
+    assert!(error.contains("has actors that were placed by hash"), "{error}");
+    assert!(client.get_status().unwrap().table.unwrap().shard_map.graphs.is_empty());
+}
+
+fn check_not_admitted(app: &App, code_upgrade: CodeUpgrade) {
     let mut cluster = TestCluster::start(build_app::<1>());
     cluster.stop_node(0);
     cluster.wipe_node(0);
-    start_node(&mut cluster, 0, &build_app::<1000>(), CodeUpgrade::Refused);
+    start_node(&mut cluster, 0, app, code_upgrade);
     (1..=10).for_each(|value| increment_counters(&cluster, value));
     let client = Client::connect_anonymous(&cluster.file).unwrap();
     let status = wait_until("the node answers", || {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use super::{NodeFailure, SLOW_THRESHOLD};
 use crate::creation_survey::{CreationVote, CreationVotes};
-use crate::format::client::{Request, RequestId, Response};
+use crate::format::client::{RECEIVING_REPORT_INTERVAL, Request, RequestId, Response};
 use crate::format::code::NodeCode;
 use crate::format::handshake::{HandshakeError, Hello, NodeHello};
 use crate::format::{DecodeError, encode_value};
@@ -56,6 +56,11 @@ struct Link {
     progress_time: Instant,
     /// When the unanswered `GetTable` was sent.
     probe_time: Option<Instant>,
+    /// How long the last `GetTable` has taken, or else the handshake.
+    round_trip: Duration,
+    /// Set while the last bytes from the node show a long frame in transit, in either direction: when
+    /// the transfer started or was last reported.
+    transfer_time: Option<Instant>,
     /// The bytes that the transport has yet to pass to the kernel.
     queued_bytes: usize,
     /// Whether bytes have been passed to the kernel since the last ones arrived.
@@ -147,9 +152,16 @@ impl Links {
     }
 
     pub fn is_probe_late(&self, connection: ConnectionId) -> bool {
-        let Some(link) = self.links.get(&connection) else { return false };
-        link.probe_time
-            .is_some_and(|time| self.now - time.max(link.progress_time) >= SLOW_THRESHOLD)
+        self.links.get(&connection).is_some_and(|link| self.get_probe_wait(link) >= SLOW_THRESHOLD)
+    }
+
+    fn get_probe_wait(&self, link: &Link) -> Duration {
+        link.probe_time.map_or(Duration::ZERO, |time| self.now - time.max(link.progress_time))
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        let mut shared = self.peers.values().filter_map(|peer| self.links.get(&peer.shared?));
+        shared.any(|link| link.transfer_time.is_some())
     }
 
     pub fn find_silent(&self) -> Vec<ConnectionId> {
@@ -195,7 +207,8 @@ impl Links {
     pub fn get_failure(&self, address: &str) -> Option<NodeFailure> {
         let peer = self.peers.get(address)?;
         let is_dialing = peer.shared.is_some_and(|shared| self.get_node(shared).is_none());
-        let is_late = peer.shared.is_some_and(|shared| self.is_probe_late(shared));
+        let is_late = (peer.shared.and_then(|shared| self.links.get(&shared)))
+            .is_some_and(|link| self.get_probe_wait(link) >= SLOW_THRESHOLD + link.round_trip * 2);
         peer.failure.clone().or((is_dialing || is_late).then_some(NodeFailure::Silent))
     }
 
@@ -222,6 +235,7 @@ impl Links {
         let Some(link) = self.links.get_mut(&connection) else { return Ok(false) };
         let wait_time = self.now - link.progress_time;
         (link.progress_time, link.has_unanswered_write) = (self.now, false);
+        link.transfer_time = None;
         if link.node.is_some() {
             return Ok(true);
         }
@@ -229,7 +243,7 @@ impl Links {
         peer.vote = CreationVote::from_hello(&Hello::decode(frame)?);
         let Hello { node, code, creation_id, .. } = self.hello.accept_peer(frame)?;
         self.hello.creation_id = self.hello.creation_id.or(creation_id);
-        link.code = code;
+        (link.code, link.round_trip) = (code, wait_time);
         link.node = Some(node.ok_or(DecodeError("the peer is not a node"))?);
         peer.failure = None;
         peer.handshake_timeout = (wait_time * 2).clamp(MIN_SILENCE_TIMEOUT, MAX_HANDSHAKE_TIMEOUT);
@@ -250,11 +264,15 @@ impl Links {
                 | Response::Imported { .. }
                 | Response::Snapshot { .. }
         );
+        if matches!(response, Response::Table(_) | Response::TableDeltas { .. })
+            && let Some(probe_time) = link.probe_time.take()
+        {
+            link.round_trip = self.now - probe_time;
+        }
         match response {
-            Response::Table(table) => (link.probe_time, node.table_version) = (None, table.version),
-            Response::TableDeltas { version, .. } => {
-                (link.probe_time, node.table_version) = (None, *version);
-            }
+            Response::Table(table) => node.table_version = table.version,
+            Response::TableDeltas { version, .. } => node.table_version = *version,
+            Response::Receiving => link.transfer_time = Some(self.now),
             Response::Status { status, .. } => node.table_version = status.table_version,
             Response::Read { .. } | Response::Messages { .. } | Response::Query { .. } => {
                 peer.silence_timeout = MIN_SILENCE_TIMEOUT;
@@ -264,8 +282,13 @@ impl Links {
     }
 
     pub fn record_progress(&mut self, connection: ConnectionId) {
-        if let Some(link) = self.links.get_mut(&connection) {
-            (link.progress_time, link.has_unanswered_write) = (self.now, false);
+        let Some(link) = self.links.get_mut(&connection) else { return };
+        (link.progress_time, link.has_unanswered_write) = (self.now, false);
+        if link.node.is_some()
+            && self.now - *link.transfer_time.get_or_insert(self.now) >= RECEIVING_REPORT_INTERVAL
+        {
+            link.transfer_time = Some(self.now);
+            self.send(connection, &Request::Receiving);
         }
     }
 
@@ -393,6 +416,8 @@ impl Links {
             code: None,
             progress_time: self.now,
             probe_time: None,
+            round_trip: Duration::ZERO,
+            transfer_time: None,
             queued_bytes: 0,
             has_unanswered_write: false,
         };

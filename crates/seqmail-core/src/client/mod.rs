@@ -266,6 +266,11 @@ impl ClientCore {
         self.links.get_failure(address)
     }
 
+    /// Whether a long request or response is in transit, other than those of the session.
+    pub fn is_transferring(&self) -> bool {
+        self.links.is_transferring()
+    }
+
     /// Returns a key or handshake mismatch, if no node accepts this client.
     pub fn get_mismatch(&self) -> Option<(&str, &NodeFailure)> {
         self.links.get_mismatch()

@@ -19,6 +19,8 @@ pub type RequestId = u64;
 
 /// The longest that a shard withholds its output for one snapshot.
 pub(crate) const HOLD_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often each end sends `Receiving`. It is well below a client's silence timeout.
+pub(crate) const RECEIVING_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Request {
@@ -93,6 +95,8 @@ pub enum Request {
         request_id: RequestId,
         batch: ImportBatch,
     },
+    /// The client is reading a long frame, and still needs its snapshots. There is no response.
+    Receiving,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::id::GroupId;
+
 /// The content of a program, independent of its path and of its declared name and version.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CodeVersion {
@@ -19,6 +21,8 @@ pub struct NodeCode {
     pub version: CodeVersion,
     /// The id of the code that this node may run beside, during a rolling upgrade.
     pub replaced_id: Option<String>,
+    /// For each group that this code or any earlier one on the node's data directory has registered.
+    pub is_graph_placed: BTreeMap<GroupId, bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -44,6 +48,18 @@ impl CodeVersion {
             0 => listed,
             omitted_count => format!("{listed} and {omitted_count} more"),
         }
+    }
+}
+
+impl NodeCode {
+    /// Returns a group whose placement an upgrade has changed. An empty data directory takes any
+    /// placement, so only its peers can refuse one.
+    pub(crate) fn find_changed_placement(&self, peer: &Self) -> Option<GroupId> {
+        let is_changed = |group: &GroupId| {
+            peer.is_graph_placed.get(group) == Some(&!self.is_graph_placed[group])
+        };
+        let group = self.is_graph_placed.keys().copied().find(is_changed);
+        group.filter(|_| self.version.id != peer.version.id)
     }
 }
 

@@ -342,6 +342,7 @@ impl Listing {
             Request::Snapshot { snapshot_id, shard, request: SnapshotRequest::Confirm },
             Request::DiscardSnapshot { snapshot_id },
             Request::Import { request_id, batch },
+            Request::Receiving,
         ]);
         self.add_enum(&[
             Administration::PlaceGraph { group: 1, shards: build_graph() },
@@ -455,7 +456,8 @@ fn build_hello() -> Hello {
     let node =
         NodeHello { node_id: NODE, incarnation: INCARNATION, address, machine, table_version: 2 };
     let version = CodeVersion { id: "c".into(), parts: [("f".into(), "d".into())].into() };
-    let code = Some(NodeCode { version, replaced_id: Some("b".into()) });
+    let is_graph_placed = [(3, true)].into();
+    let code = Some(NodeCode { version, replaced_id: Some("b".into()), is_graph_placed });
     Hello {
         cluster_id: 1,
         creation_id: Some(CreationId(16)),
@@ -569,6 +571,7 @@ fn build_status() -> NodeStatus {
     let shard = ShardStatus {
         shard: SHARD,
         actor_count: 1,
+        groups: [7].into(),
         step_actor_count: 2,
         pair_count: 3,
         mailbox_count: 4,

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::code::{CodeMismatch, NodeCode, check_code};
 use super::{DecodeError, WIRE_VERSION, append_value, decode_value};
-use crate::id::{CreationId, Incarnation, NodeId};
+use crate::id::{CreationId, GroupId, Incarnation, NodeId};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
@@ -56,6 +56,8 @@ pub enum HandshakeError {
     Application { local: String, peer: String },
     #[error(transparent)]
     Code(#[from] Box<CodeMismatch>),
+    #[error("the peer has another placement for group {0}, and a group's placement never changes")]
+    Placement(GroupId),
     #[error(transparent)]
     Malformed(#[from] DecodeError),
 }
@@ -96,7 +98,14 @@ impl Hello {
             (_, Some((local, peer))) if local != peer => {
                 Err(HandshakeError::Creation { local, peer })
             }
-            _ => Ok(check_code(self.code.as_ref(), peer.code.as_ref()).map(|()| peer)?),
+            _ => {
+                check_code(self.code.as_ref(), peer.code.as_ref())?;
+                let codes = self.code.as_ref().zip(peer.code.as_ref());
+                match codes.and_then(|(local, peer)| local.find_changed_placement(peer)) {
+                    Some(group) => Err(HandshakeError::Placement(group)),
+                    None => Ok(peer),
+                }
+            }
         }
     }
 }

@@ -8,7 +8,7 @@ use super::progress::Progress;
 use super::{Established, Link, LinkEvent, Links, Origin};
 use crate::config::NodeConfig;
 use crate::creation_survey::{CreationVote, CreationVotes};
-use crate::format::client::Response;
+use crate::format::client::{RECEIVING_REPORT_INTERVAL, Response};
 use crate::format::encode_value;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
@@ -18,7 +18,6 @@ use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
 const MAX_REDIAL_DOUBLINGS: u32 = 6;
-const RECEIVING_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(super) struct Connection {
     state: State,

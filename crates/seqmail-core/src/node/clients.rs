@@ -112,6 +112,7 @@ impl Node {
             Request::Import { request_id, batch } => {
                 self.import_batch(connection, request_id, &batch)?
             }
+            Request::Receiving => {}
         }
         Ok(())
     }

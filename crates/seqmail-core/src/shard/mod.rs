@@ -261,6 +261,7 @@ impl ShardHost {
         ShardStatus {
             shard: self.shard,
             actor_count: self.cells.len() as u64,
+            groups: log.image.actors.iter().map(|actor| actor.id.group).collect(),
             step_actor_count: (log.image.actors.iter())
                 .filter(|actor| !actor.voters.is_empty())
                 .count() as u64,

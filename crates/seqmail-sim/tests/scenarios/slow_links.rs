@@ -1,7 +1,9 @@
 //! Links that need many failure timeouts for one shard's state.
 
 use seqmail_core::id::ShardId;
-use seqmail_sim::{Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario};
+use seqmail_sim::{
+    Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario, run_scenario,
+};
 
 use crate::support::*;
 
@@ -201,4 +203,24 @@ fn client_transmits_a_long_send_once() {
         }
         panic!("no message was long");
     });
+}
+
+#[test]
+fn checkpoint_keeps_its_cut_while_one_part_takes_50_seconds() {
+    let report = run_scenario(build_config(0), |world| {
+        world.create_cluster()?;
+        (0..3).for_each(|_| store_state(world, ShardId(0)));
+        world.wait_until_delivered()?;
+        world.run_for(seconds(3))?;
+        world.inject(Fault::SlowLinks(STATE_BYTES / 50))?;
+        world.start_checkpoints();
+        world.request_stop();
+        world.run_for(seconds(100))?;
+        assert!(!world.is_stopped(), "the links are not slow");
+        // The client crashes at random, so it can need several attempts.
+        world.run_for_at_most(seconds(900), |world| world.is_stopped())?;
+        assert!(world.is_stopped(), "the checkpoint keeps starting again");
+        Ok(())
+    });
+    assert!(report.result.is_ok(), "{report}");
 }

@@ -1,7 +1,7 @@
 //! Numbers the checkpoints of a directory, and publishes each atomically.
 
-use std::fs;
-use std::io::{self, BufWriter, ErrorKind, IntoInnerError};
+use std::fs::{self, File};
+use std::io::{self, BufWriter, ErrorKind, IntoInnerError, Seek};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -19,43 +19,55 @@ const ABANDONED_FILE_AGE: Duration = Duration::from_secs(600);
 
 /// A checkpoint that is being written. Dropping it removes its file.
 pub(crate) struct PendingCheckpoint {
-    writer: CheckpointWriter<BufWriter<NamedTempFile>>,
-    checkpoint: Checkpoint,
+    file: NamedTempFile,
     number: u64,
+    path: PathBuf,
+    cut: Option<(CheckpointWriter<BufWriter<File>>, Manifest)>,
 }
 
 impl PendingCheckpoint {
-    /// Takes the next number now, so that numbers follow the order of the cuts.
-    pub fn create(directory: &Path, manifest: Manifest) -> io::Result<Self> {
+    /// Takes the directory's next number.
+    pub fn create(directory: &Path) -> io::Result<Self> {
         let mut number = find_last_number(directory)?;
-        let file = loop {
+        loop {
             number += 1;
             let name = format!("{PREFIX}{number:06}.{PARTIAL_EXTENSION}");
-            match tempfile::Builder::new().prefix(&name).rand_bytes(0).tempfile_in(directory) {
-                Err(error) if error.kind() == ErrorKind::AlreadyExists => {}
-                result => break result.with_path("write to directory", directory)?,
+            let file =
+                match tempfile::Builder::new().prefix(&name).rand_bytes(0).tempfile_in(directory) {
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => continue,
+                    result => result.with_path("write to directory", directory)?,
+                };
+            // Another writer may have published this number since the listing.
+            let path = build_path(directory, number);
+            if !path.try_exists().with_path("read", &path)? {
+                return Ok(Self { file, number, path, cut: None });
             }
-        };
-        let path = build_path(directory, number);
-        let writer = CheckpointWriter::new(BufWriter::new(file), &manifest);
-        Ok(Self {
-            writer: writer.with_path("write", &path)?,
-            checkpoint: Checkpoint { path, manifest },
-            number,
-        })
+        }
+    }
+
+    /// Discards the records of any earlier cut.
+    pub fn start_cut(&mut self, manifest: Manifest) -> io::Result<()> {
+        self.cut = None;
+        let writer = self.file.as_file().try_clone().and_then(|mut file| {
+            file.set_len(0)?;
+            file.rewind()?;
+            CheckpointWriter::new(BufWriter::new(file), &manifest)
+        });
+        self.cut = Some((writer.with_path("write", &self.path)?, manifest));
+        Ok(())
     }
 
     pub fn write_records(&mut self, records: &[u8]) -> io::Result<()> {
-        self.writer.write_records(records).with_path("write", &self.checkpoint.path)
+        let (writer, _) = self.cut.as_mut().expect("a cut has started");
+        writer.write_records(records).with_path("write", &self.path)
     }
 
     /// Gives the file its final name, durably. It never replaces another file.
     pub fn publish(self) -> io::Result<Checkpoint> {
-        let path = &self.checkpoint.path;
-        let result = self.writer.finish().and_then(|output| {
-            let file = output.into_inner().map_err(IntoInnerError::into_error)?;
-            file.as_file().sync_all()?;
-            Ok(file.persist_noclobber(path)?)
+        let (path, (writer, manifest)) = (&self.path, self.cut.expect("a cut has started"));
+        let result = writer.finish().and_then(|output| {
+            output.into_inner().map_err(IntoInnerError::into_error)?.sync_all()?;
+            Ok(self.file.persist_noclobber(path)?)
         });
         result.with_path("write", path)?;
         let directory = path.parent().expect("a file path has a parent");
@@ -63,7 +75,7 @@ impl PendingCheckpoint {
         if let Err(error) = remove_abandoned_files(directory, self.number) {
             tracing::warn!(%error, "cannot remove the partial file of an earlier checkpoint");
         }
-        Ok(self.checkpoint)
+        Ok(Checkpoint { path: self.path, manifest })
     }
 }
 
@@ -131,4 +143,30 @@ fn list_files(directory: &Path) -> io::Result<Vec<(u64, PathBuf)>> {
         files.extend(number.map(|number| (number.into(), path)));
     }
     Ok(files)
+}
+
+#[cfg(test)]
+mod tests {
+    use seqmail_core::placement::ShardMap;
+
+    use super::*;
+
+    #[test]
+    fn later_cut_replaces_an_earlier_one_and_keeps_its_number() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut pending = PendingCheckpoint::create(directory.path()).unwrap();
+        let build_manifest = |checkpoint_id| Manifest {
+            checkpoint_id,
+            created_at: 0,
+            description: Default::default(),
+            shard_map: ShardMap { shard_count: 16, graphs: Default::default() },
+        };
+        pending.start_cut(build_manifest(1)).unwrap();
+        pending.write_records(&vec![0xff; 8 << 20]).unwrap();
+        pending.start_cut(build_manifest(2)).unwrap();
+        assert_eq!(pending.publish().unwrap().path, build_path(directory.path(), 1));
+        let checkpoint = Checkpoint::open(directory.path()).unwrap();
+        assert_eq!(checkpoint.manifest.checkpoint_id, 2);
+        checkpoint.visit_records(|record| panic!("{record:?}")).unwrap();
+    }
 }

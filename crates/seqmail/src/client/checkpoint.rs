@@ -180,15 +180,23 @@ impl Client {
     ) -> Result<Checkpoint, CheckpointError> {
         self.check_fence()?;
         prepare_directory(directory)?;
-        let mut reader = self.start_snapshot("write_checkpoint", kind);
+        // A live checkpoint takes its number before its cut, and a final one while the run is paused.
+        // So no older cut outranks a final one, however long either writer is delayed.
         let (mut pending, mut published) = (None, None);
+        if kind != SnapshotKind::Final {
+            pending = Some(PendingCheckpoint::create(directory)?);
+        }
+        let mut reader = self.start_snapshot("write_checkpoint", kind);
         loop {
             match reader.read_step()? {
                 SnapshotStep::Started { description, shard_map } => {
-                    drop(pending.take());
                     self.check_fence()?;
+                    if kind == SnapshotKind::Final {
+                        drop(pending.take());
+                        pending = Some(PendingCheckpoint::create(directory)?);
+                    }
                     let manifest = build_manifest(description, shard_map)?;
-                    pending = Some(PendingCheckpoint::create(directory, manifest)?);
+                    pending.as_mut().expect(STARTED_FIRST).start_cut(manifest)?;
                 }
                 SnapshotStep::Records(records) => {
                     pending.as_mut().expect(STARTED_FIRST).write_records(&records)?
@@ -233,7 +241,7 @@ impl SnapshotReader<'_> {
     fn wait_for_step(&self) -> Result<SnapshotStep, ClientError> {
         let (shared, operation_id) = (&self.client.shared, self.operation.id);
         let step = shared.wait_until(
-            shared.start_deadline(self.name),
+            shared.start_deadline(self.name).allow_transfers(),
             |state| state.core.poll_snapshot(operation_id),
             |core| match core.get_pending_shards(operation_id) {
                 shards if shards.is_empty() => describe_controller(core, &shared.seed_addresses),

@@ -62,6 +62,8 @@ pub(super) struct Deadline {
     operation: &'static str,
     timeout: Duration,
     start: Instant,
+    /// `Shared::wait_until` starts the timeout again if it ends during the transfer of a long frame.
+    allows_transfers: bool,
 }
 
 /// An operation of the core. Dropping it cancels the operation.
@@ -167,7 +169,7 @@ impl Shared {
     /// Blocks until `check` returns a value. At the deadline, `describe` gives the cause.
     pub fn wait_until<T>(
         &self,
-        deadline: Deadline,
+        mut deadline: Deadline,
         mut check: impl FnMut(&mut State) -> Option<T>,
         describe: impl FnOnce(&ClientCore) -> String,
     ) -> Result<T, ClientError> {
@@ -184,10 +186,16 @@ impl Shared {
                 return Err(ClientError::Node { address, failure });
             }
             let remaining = deadline.get_remaining();
-            if remaining.is_zero() {
+            if !remaining.is_zero() {
+                state = self.wait_for_change(state, remaining)?;
+            } else if deadline.allows_transfers
+                && !deadline.timeout.is_zero()
+                && state.core.is_transferring()
+            {
+                deadline.start = Instant::now();
+            } else {
                 return Err(deadline.build_error(describe(&state.core)));
             }
-            state = self.wait_for_change(state, remaining)?;
         }
     }
 
@@ -339,11 +347,15 @@ impl State {
 
 impl Deadline {
     pub fn new(operation: &'static str, timeout: Duration) -> Self {
-        Self { operation, timeout, start: Instant::now() }
+        Self { operation, timeout, start: Instant::now(), allows_transfers: false }
     }
 
     pub fn with_start(self, start: Instant) -> Self {
         Self { start, ..self }
+    }
+
+    pub fn allow_transfers(self) -> Self {
+        Self { allows_transfers: true, ..self }
     }
 
     pub fn get_remaining(&self) -> Duration {

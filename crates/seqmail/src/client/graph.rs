@@ -29,6 +29,8 @@ pub enum GraphError {
     TooManyEdges,
     #[error("{0} is already placed by a different graph, and a group's placement never changes")]
     AlreadyPlaced(String),
+    #[error("{0} has actors that were placed by hash, and a group's placement never changes")]
+    HasHashedActors(String),
     #[error("{0} is placed by a graph, and no reachable node has one: call Client::place_graph")]
     NotPlaced(String),
 }
@@ -61,6 +63,7 @@ impl Client {
         let digest = compute_digest(&edges);
         let mut table = self.wait_for_table(self.shared.start_deadline("place_graph"), 1)?;
         if !table.shard_map.graphs.contains_key(&group.id) {
+            self.check_no_hashed_actors(group)?;
             let mut shards = build_map(&edges, table.shard_map.shard_count);
             shards.extend(&digest);
             let deadline = self.shared.start_deadline("place_graph");
@@ -76,6 +79,20 @@ impl Client {
         } else {
             Err(GraphError::AlreadyPlaced(group.name.clone()).into())
         }
+    }
+
+    /// A map would move their addresses away from their states. No data directory records the
+    /// placement of a group whose actors it has received while no code registered it.
+    fn check_no_hashed_actors(&self, group: &GroupInfo) -> Result<(), ClientError> {
+        let deadline = self.shared.start_deadline("place_graph");
+        let shards = self.fetch_shard_statuses(deadline)?;
+        // Another client may have placed the graph and used it meanwhile.
+        if shards.iter().any(|shard| shard.groups.contains(&group.id))
+            && !self.fetch_newest_table(deadline)?.shard_map.graphs.contains_key(&group.id)
+        {
+            return Err(GraphError::HasHashedActors(group.name.clone()).into());
+        }
+        Ok(())
     }
 
     /// Fails if `group` is placed by a graph and has none yet. Primaries do not answer for such a

@@ -79,7 +79,7 @@ impl Client {
         let mut router =
             ImportRouter::new(checkpoint.manifest.checkpoint_id, table.shard_map.clone());
         let wait_for_round = |round: Option<Operation>| {
-            let deadline = self.shared.start_deadline("restore_cluster");
+            let deadline = self.shared.start_deadline("restore_cluster").allow_transfers();
             round.map(|round| round.wait(deadline)).transpose().map(drop)
         };
         let mut last_round = None;

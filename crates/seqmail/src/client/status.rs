@@ -10,6 +10,7 @@ use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::handshake::HandshakeError;
 use seqmail_core::format::{decode_value, encode_value};
+use seqmail_core::status::ShardStatus;
 
 use super::diagnosis::{
     describe_controller, describe_missing_table, describe_shards, join_limited,
@@ -136,7 +137,20 @@ impl Client {
     /// Returns the suspended actors with their errors. Waits until every shard's primary answers.
     pub fn list_suspended_actors(&self) -> Result<Vec<(ActorId, String)>, ClientError> {
         let deadline = self.shared.start_deadline("listing the suspended actors");
-        let mut suspended = Vec::new();
+        let faults = self.fetch_shard_statuses(deadline)?.into_iter().flat_map(|it| it.faults);
+        let select_suspended = |fault| match fault {
+            ActorFault::Suspended { actor, error } => Some((actor, error)),
+            ActorFault::SequenceGap { .. } => None,
+        };
+        Ok(faults.filter_map(select_suspended).collect())
+    }
+
+    /// Waits until every shard's primary answers.
+    pub(super) fn fetch_shard_statuses(
+        &self,
+        deadline: Deadline,
+    ) -> Result<Vec<ShardStatus>, ClientError> {
+        let mut statuses = Vec::new();
         self.poll_nodes(deadline, |table, answers| {
             let (state, seed_addresses) = (self.shared.lock(), &self.shared.seed_addresses);
             let Some(table) = table else {
@@ -144,20 +158,16 @@ impl Client {
             };
             let mut missing: BTreeSet<_> =
                 table.iter_assignments().map(|(shard, entry)| (shard, entry.primary)).collect();
-            suspended.clear();
+            statuses.clear();
             for status in answers.iter().filter_map(|answer| answer.status.as_ref().ok()) {
                 let shards = (status.shards.iter())
                     .filter(|shard| missing.remove(&(shard.shard, Some(status.node_id))));
-                for fault in shards.flat_map(|shard| &shard.faults) {
-                    if let ActorFault::Suspended { actor, error } = fault {
-                        suspended.push((*actor, error.clone()));
-                    }
-                }
+                statuses.extend(shards.cloned());
             }
             let missing: Vec<_> = missing.into_iter().map(|(shard, _)| shard).collect();
             (!missing.is_empty()).then(|| describe_shards(&state.core, &missing, seed_addresses))
         })?;
-        Ok(suspended)
+        Ok(statuses)
     }
 
     /// Waits until a node that is up answers, and each such node has a table of at least `version`.

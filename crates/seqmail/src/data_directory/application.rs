@@ -15,7 +15,7 @@ pub(super) struct ApplicationRecord {
     name: String,
     /// Whether each group that any version has registered is placed by a graph. A graph for a
     /// group that was hashed would move its actors' addresses away from their states.
-    is_graph_placed: BTreeMap<GroupId, bool>,
+    pub is_graph_placed: BTreeMap<GroupId, bool>,
 }
 
 impl ApplicationRecord {

@@ -9,13 +9,14 @@ mod lock;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use seqmail_core::format::FORMAT_VERSION;
-use seqmail_core::id::NodeId;
+use seqmail_core::id::{GroupId, NodeId};
 use seqmail_core::journal::{
     JournalError, JournalSummary, check_high_water_mark, summarize_journal,
 };
@@ -142,6 +143,11 @@ impl DataDirectory {
         }
         // This also raises the format version, so that an earlier release refuses the new batches.
         Ok(self.replace_identity(Identity { application, ..self.identity.clone() })?)
+    }
+
+    /// Returns whether each recorded group is placed by a graph.
+    pub fn get_placements(&self) -> BTreeMap<GroupId, bool> {
+        self.identity.application.is_graph_placed.clone()
     }
 
     pub fn get_node_id(&self) -> NodeId {

@@ -153,7 +153,8 @@ impl Node {
             let (actor, signal) = (app.format_address(crash.actor), crash.signal.as_deref());
             tracing::warn!(signal, "an earlier process of this node ended in a handler of {actor}");
         }
-        core.set_code(NodeCode { version: code, replaced_id });
+        let is_graph_placed = directory.get_placements();
+        core.set_code(NodeCode { version: code, replaced_id, is_graph_placed });
         core.add_own_crashes(crashes);
 
         let path = options.data_directory.clone();

@@ -4,6 +4,7 @@
 mod handshakes;
 mod operations;
 mod session;
+mod slow_links;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
