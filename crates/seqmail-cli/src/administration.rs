@@ -101,10 +101,7 @@ impl DeclareLostArguments {
              start the nodes there, or if their disks are gone for good, name them too",
             Vec::from_iter(awaited_addresses).join(", ")
         );
-        if !addresses.is_empty() {
-            client.declare_addresses_lost(&addresses)?;
-        }
-        client.declare_lost(&Vec::from_iter(node_ids))?;
+        client.declare_lost_with_addresses(&Vec::from_iter(node_ids), &addresses)?;
         subjects
             .iter()
             .try_for_each(|name| write_output(format_args!("{name} is declared lost.\n")))

@@ -43,6 +43,6 @@ mod storage;
 pub mod rules {
     pub use crate::controller::dry_run::compute_next_table;
     pub use crate::controller::generation::start_generation;
-    pub use crate::controller::version_survey::{is_survey_required, list_surveyed_addresses};
+    pub use crate::controller::version_survey::list_surveyed_addresses;
     pub use crate::node::divergence::find_lost_records;
 }

@@ -79,7 +79,7 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
     match administration {
         Administration::PlaceGraph { group, .. } => table.shard_map.graphs.contains_key(group),
         Administration::SetRunPhase { expected, .. } => table.run != *expected,
-        Administration::DeclareLost { node_id } => table.is_lost(*node_id),
+        Administration::DeclareLost { node_id, .. } => table.is_lost(*node_id),
         Administration::DeclareAddressLost { .. } => false,
         Administration::SetDraining { node_id, sequence, .. } => {
             table.members.get(node_id).is_none_or(|member| member.drain_sequence >= *sequence)

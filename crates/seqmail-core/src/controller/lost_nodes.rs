@@ -5,14 +5,15 @@
 //! cluster has then moved to other machines, of which at least one has a newer table. So a loss counts
 //! only after a [`VersionSurvey`] has found no such machine.
 //!
-//! A member that has kept running may have been declared lost or copied while it was cut off. A new disk
-//! therefore always starts a survey, which includes the addresses of that disk's cluster file.
+//! A member that has kept running may have been declared lost or copied while it was cut off. So no
+//! loss is exempt, and the survey includes the cluster file of the new disk or the operator that reports it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::version_survey::{VersionSurvey, is_survey_required, list_surveyed_addresses};
+use super::version_survey::{VersionSurvey, list_surveyed_addresses};
 use crate::config::NodeConfig;
 use crate::consensus::Consensus;
+use crate::consensus::quorum::{Quorum, Support};
 use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
@@ -27,14 +28,17 @@ pub(super) struct LostNodes {
     declared: BTreeSet<NodeId>,
     /// For each replaced member, the addresses in the cluster file of its new disk.
     seed_addresses: BTreeMap<NodeId, Vec<String>>,
+    /// For each declared member, the addresses in the cluster file of the operator.
+    operator_addresses: BTreeMap<NodeId, Vec<String>>,
     /// The lost voters for whose addresses the survey does not wait.
     settled_voters: Vec<NodeId>,
     pub survey: VersionSurvey,
 }
 
 impl LostNodes {
-    pub fn declare(&mut self, node_id: NodeId) {
+    pub fn declare(&mut self, node_id: NodeId, seed_addresses: &[String]) {
         self.declared.insert(node_id);
+        self.operator_addresses.insert(node_id, seed_addresses.to_vec());
     }
 
     /// Declares the members that the node of `hello` replaces.
@@ -88,12 +92,14 @@ impl LostNodes {
         // Only the leader knows that no other member has applied a pending promotion.
         let may_lack_voter = !consensus.is_leader() && voters.len() > consensus.get_voters().len();
         let may_be_outdated = may_lack_voter
-            || is_survey_required(config.node_id, consensus.is_recovering(), &quorum);
+            || consensus.is_recovering()
+            || can_commit_without(config.node_id, &quorum);
         self.seed_addresses.retain(|node_id, _| !table.is_lost(*node_id));
-        let announced = lost_voters.iter().filter_map(|voter| self.seed_addresses.get(voter));
-        let announced_addresses: Vec<_> = announced.flatten().collect();
-        let is_required = may_be_outdated || !announced_addresses.is_empty();
-        if is_required && !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
+        self.operator_addresses.retain(|node_id, _| self.declared.contains(node_id));
+        let announced = self.seed_addresses.iter().chain(&self.operator_addresses);
+        let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
+        let announced_addresses = announced.flat_map(|(_, addresses)| addresses);
+        if !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
             for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
                 self.survey.declare_address(&member.address);
             }
@@ -115,9 +121,12 @@ impl LostNodes {
                 .is_some_and(|member| silent_addresses.contains(&member.address))
         };
         self.settled_voters = lost_voters.iter().copied().filter(|id| !is_silent(id)).collect();
-        let is_usable = !is_required || (!is_follower && silent_addresses.is_empty());
-        if is_usable { lost_voters } else { Vec::new() }
+        if !is_follower && silent_addresses.is_empty() { lost_voters } else { Vec::new() }
     }
+}
+
+fn can_commit_without(node_id: NodeId, quorum: &Quorum) -> bool {
+    quorum.is_reached(|voter| if voter == node_id { Support::Absent } else { Support::Confirmed })
 }
 
 fn iter_replaced_members(table: &Table, hello: &NodeHello) -> impl Iterator<Item = NodeId> {

@@ -222,7 +222,9 @@ impl Controller {
     pub fn handle_administration(&mut self, request: Administration) {
         match &request {
             _ if self.consensus.is_none() => {}
-            Administration::DeclareLost { node_id } => self.lost_nodes.declare(*node_id),
+            Administration::DeclareLost { node_id, seed_addresses } => {
+                self.lost_nodes.declare(*node_id, seed_addresses)
+            }
             Administration::DeclareAddressLost { address } => {
                 return self.lost_nodes.survey.declare_address(address);
             }

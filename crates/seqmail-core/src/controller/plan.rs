@@ -184,7 +184,7 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             table.run = next;
         }
         // The request is repeated, and a node that does not answer is evicted meanwhile.
-        Administration::DeclareLost { node_id } => {
+        Administration::DeclareLost { node_id, .. } => {
             if let Some(member) = table.members.get_mut(node_id) {
                 member.is_lost |= !member.is_up;
             }

@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::config::NodeConfig;
-use crate::consensus::quorum::{Quorum, Support};
 use crate::id::NodeId;
 use crate::link::Links;
 use crate::placement::Table;
@@ -25,13 +24,6 @@ pub(super) struct VersionSurvey {
     silent_addresses: Vec<String>,
     contact_count: usize,
     next_contact_at: Instant,
-}
-
-/// Only a member that has kept running, and that every quorum needs, knows by itself that nothing has
-/// committed without it, unless it was declared lost or copied. `quorum` has no lost voters.
-pub fn is_survey_required(node_id: NodeId, is_recovering: bool, quorum: &Quorum) -> bool {
-    let get_support = |voter| if voter == node_id { Support::Absent } else { Support::Confirmed };
-    is_recovering || quorum.is_reached(get_support)
 }
 
 /// Returns the addresses of the cluster file, of `voters`, and of all members that are neither lost

@@ -154,7 +154,8 @@ pub enum Administration {
     /// A compare-and-swap: ignored unless the table has `expected`.
     SetRunPhase { expected: RunState, phase: RunPhase },
     /// Says that the node's disk is gone, so that nothing waits for it. Ignored while it is up.
-    DeclareLost { node_id: NodeId },
+    /// An election relies on it only after a survey of `seed_addresses`, the sender's cluster file.
+    DeclareLost { node_id: NodeId, seed_addresses: Vec<String> },
     /// Says that no intact disk is at an address in `NodeStatus::awaited_addresses`. No table records
     /// it, so it is repeated until it is cancelled.
     DeclareAddressLost { address: String },

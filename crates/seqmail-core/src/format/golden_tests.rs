@@ -348,7 +348,7 @@ impl Listing {
             Administration::PlaceGraph { group: 1, shards: build_graph() },
             set_draining,
             Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
-            Administration::DeclareLost { node_id: NODE },
+            Administration::DeclareLost { node_id: NODE, seed_addresses: vec!["h:1".into()] },
             Administration::DeclareAddressLost { address: "host:7400".to_owned() },
         ]);
         self.add_enum(&[

@@ -25,7 +25,7 @@ pub struct Hello {
     pub is_joined: bool,
     /// The table version that last admitted the sender's process, or 0.
     pub last_join_version: u64,
-    /// The addresses of the sender's cluster file, from a node that none of its tables has listed yet.
+    /// The addresses of the sender's cluster file, from a process that has not been admitted yet.
     pub seed_addresses: Vec<String>,
 }
 

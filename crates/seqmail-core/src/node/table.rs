@@ -56,7 +56,8 @@ impl Node {
             .set_join_version(member.filter(|_| is_joined).map_or(0, |member| member.join_version));
         self.links.get_node_hello().table_version = table.version;
         self.links.set_creation_id(table.creation_id);
-        if !table.is_lost(node_id) {
+        // Until then, the table of a peer may list another disk at this address.
+        if is_joined {
             self.links.clear_seed_addresses();
         }
         let mut partners = find_partners(table, is_joined.then_some(node_id));

@@ -12,7 +12,7 @@ use seqmail_core::consensus::membership::Membership;
 use seqmail_core::consensus::quorum::{Quorum, Support};
 use seqmail_core::id::{Epoch, NodeId, Position};
 use seqmail_core::placement::{Table, build_genesis_table};
-use seqmail_core::rules::{is_survey_required, list_surveyed_addresses, start_generation};
+use seqmail_core::rules::{list_surveyed_addresses, start_generation};
 use stateright::{Model, Property};
 
 use self::state::{Disk, History, Machine, State, build_hello, build_member, get_machine_index};
@@ -249,9 +249,7 @@ impl GenerationModel {
                 || find_answer(index).is_some()
                 || is_declared(index)
         });
-        let may_rely = is_survey_complete
-            || !is_survey_required(own.disk.node_id, own.is_recovering, &quorum)
-            || self.defect == Some(Defect::NoSurvey);
+        let may_rely = is_survey_complete || self.defect == Some(Defect::NoSurvey);
         (may_rely && Quorum::new(&membership, None, lost_voters.clone()).is_reached(get_support))
             .then_some(lost_voters)
     }

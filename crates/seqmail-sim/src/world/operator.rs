@@ -47,7 +47,8 @@ impl World {
         let previous = self.operator.declarations.get(&node_id);
         if previous.is_none_or(|operation| !self.administrator.is_outstanding(*operation)) {
             tracing::info!(us = self.get_time().0, "declares {node_id} lost");
-            let request = Administration::DeclareLost { node_id };
+            let seed_addresses = self.environment.seed_addresses.clone();
+            let request = Administration::DeclareLost { node_id, seed_addresses };
             let administrator = &mut self.administrator;
             let operation = administrator
                 .start_operation(&mut self.environment, |core| core.administer(request));

@@ -46,6 +46,10 @@ fn old_disk_does_not_rely_on_a_loss_that_it_has_recorded() {
             world.inject(Fault::PowerLoss(2))?;
             world.run_for(seconds(4))?;
             world.inject(Fault::PowerLoss(1))?;
+            world.run_until("node 2 is awaited", |world| {
+                world.list_awaited_addresses().contains(&2)
+            })?;
+            world.declare_address_lost(2);
             declare_and_wait(world, 1)?;
             let copy = world.copy_disk(0);
             world.wipe_disk(1);
@@ -257,16 +261,24 @@ fn disk_that_is_mounted_late_replaces_the_empty_one_of_two_machines() {
     }
 }
 
-/// Node 0 keeps running while node 2 replaces it. Then it returns, and node 1 is down with an empty disk.
 fn return_declared_member(world: &mut World) -> Outcome {
     world.create_cluster()?;
+    replace_running_member(world)
+}
+
+/// Node 0 keeps running while node 2, which is new or was killed, replaces it. Then it returns, node 2
+/// is cut off, and node 1 is down with an empty disk.
+fn replace_running_member(world: &mut World) -> Outcome {
     let blocks = world.isolate_node(0)?;
-    declare_and_wait(world, 0)?;
-    world.cancel_declarations();
-    world.inject(Fault::Kill(2))?;
-    world.add_node(2)?;
+    if world.get_node_count() == 2 {
+        declare_and_wait(world, 0)?;
+        world.inject(Fault::Kill(2))?;
+        world.add_node(2)?;
+    }
     world.inject(world.build_block(&[0, 2], &[0, 2]))?;
     world.lift(&Fault::Kill(2))?;
+    declare_and_wait(world, 0)?;
+    world.cancel_declarations();
     commit_to_every_shard(world)?;
     world.run_for(seconds(4))?;
     world.inject_all([Fault::PowerLoss(1), world.build_block(&[1, 2], &[1, 2])])?;
@@ -291,9 +303,8 @@ fn declared_member_does_not_elect_itself_when_the_disk_of_its_peer_is_replaced()
     );
 }
 
-/// A known issue: a declaration starts no survey in a running member that is one of two.
+/// Only the operator's cluster file lists node 2.
 #[test]
-#[should_panic(expected = "has_elected")]
 fn declared_member_does_not_elect_itself_when_its_peer_is_declared() {
     assert_scenario(
         |seed| WorldConfig::new(seed, 2),
@@ -301,7 +312,81 @@ fn declared_member_does_not_elect_itself_when_its_peer_is_declared() {
             let peer = world.get_node_id(1);
             return_declared_member(world)?;
             world.declare_lost(peer);
-            assert_no_election(world)
+            assert_no_election(world)?;
+            assert_eq!(world.list_awaited_addresses(), [2].into());
+            world.check_convergence()
+        },
+    );
+}
+
+/// The table on the first disk of node 1 lists that disk, and not node 2.
+#[test]
+fn declared_member_does_not_elect_itself_when_its_peer_starts_on_an_earlier_disk() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            let first_disk = world.copy_disk(1);
+            replace_disk(world, 1)?;
+            replace_running_member(world)?;
+            world.restore_disk(1, first_disk);
+            world.lift(&Fault::PowerLoss(1))?;
+            assert_no_election(world)?;
+            assert!(world.list_awaited_addresses().contains(&2));
+            world.check_convergence()
+        },
+    );
+}
+
+/// Leaves nodes 0 and 1 as the voters.
+fn remove_third_machine(world: &mut World, is_declared: bool) -> Outcome {
+    world.create_cluster()?;
+    world.inject(Fault::Kill(2))?;
+    if is_declared {
+        declare_and_wait(world, 2)?;
+    }
+    world.run_until("two voters remain", |world| {
+        (0..2).all(|node| world.get_status(node).unwrap().controller_voters.len() == 2)
+    })
+}
+
+/// The table of node 0 lists node 2 as down or lost, although it has rejoined and has the only current copy.
+#[test]
+fn declared_member_waits_for_a_machine_that_has_rejoined_without_it() {
+    for (was_declared, is_peer_declared) in [(false, true), (true, true), (true, false)] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 3),
+            |world| {
+                let peer = world.get_node_id(1);
+                remove_third_machine(world, was_declared)?;
+                replace_running_member(world)?;
+                if is_peer_declared {
+                    world.declare_lost(peer);
+                } else {
+                    world.lift(&Fault::PowerLoss(1))?;
+                }
+                assert_no_election(world)?;
+                assert!(world.list_awaited_addresses().contains(&2));
+                world.check_convergence()
+            },
+        );
+    }
+}
+
+/// A known issue: node 0 cannot tell this from the last case of the test above.
+#[test]
+#[should_panic(expected = "the new disk waits for the lost machine")]
+fn disk_replacement_does_not_wait_for_a_listed_machine_that_is_lost() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 3),
+        |world| {
+            remove_third_machine(world, true)?;
+            world.inject(Fault::PowerLoss(1))?;
+            world.wipe_disk(1);
+            world.lift(&Fault::PowerLoss(1))?;
+            let has_joined = world.run_for_at_most(seconds(10), |world| is_up(world, 1))?;
+            assert!(has_joined, "the new disk waits for the lost machine");
+            Ok(())
         },
     );
 }

@@ -39,12 +39,10 @@ impl ClusterStatus {
         let mut addresses: BTreeSet<_> =
             statuses.flat_map(|status| status.awaited_addresses.iter().cloned()).collect();
         let is_waiting = !addresses.is_empty();
-        let members = self.table.iter().flat_map(|table| table.members.values());
-        let member_addresses: BTreeSet<_> = members.map(|member| &member.address).collect();
         for node in &self.nodes {
             if node.status.is_some() {
                 addresses.remove(&node.address);
-            } else if is_waiting && !member_addresses.contains(&node.address) {
+            } else if is_waiting && node.is_listed {
                 // The nodes may have started with an older cluster file than this client.
                 addresses.insert(node.address.clone());
             }
@@ -56,6 +54,20 @@ impl ClusterStatus {
     pub fn is_drained(&self, node_id: NodeId) -> bool {
         let statuses = self.nodes.iter().flat_map(|node| &node.status);
         self.table.as_ref().is_some_and(|table| list_roles(table, statuses, node_id).is_empty())
+    }
+
+    /// Returns the addresses of the cluster file and of the other nodes that answer. A member that
+    /// answers has the table's spelling, because the nodes may not resolve that of this client.
+    fn list_known_addresses(&self) -> Vec<String> {
+        let find_member = |status: &NodeStatus| self.table.as_ref()?.members.get(&status.node_id);
+        let nodes = self.nodes.iter().filter(|node| node.is_listed || node.status.is_some());
+        let addresses = nodes.map(|node| {
+            let member = node.status.as_ref().and_then(|status| {
+                find_member(status).filter(|member| member.incarnation == status.incarnation)
+            });
+            member.map_or(&node.address, |member| &member.address).clone()
+        });
+        addresses.collect()
     }
 }
 
@@ -105,14 +117,25 @@ impl Client {
     /// If that is wrong and another disk is old, commits can be lost. The node then keeps them when
     /// it returns, and [`Client::audit`] reports them.
     pub fn declare_lost(&self, node_ids: &[NodeId]) -> Result<(), ClientError> {
+        self.declare_lost_with_addresses(node_ids, &[])
+    }
+
+    /// Combines [`Client::declare_lost`] and [`Client::declare_addresses_lost`], and repeats both
+    /// declarations until the table has recorded `node_ids`.
+    pub fn declare_lost_with_addresses(
+        &self,
+        node_ids: &[NodeId],
+        addresses: &[String],
+    ) -> Result<(), ClientError> {
         let deadline = self.shared.start_deadline("declare_lost");
         let table = self.fetch_newest_table(deadline)?;
         if let Some(node_id) = node_ids.iter().find(|id| !table.members.contains_key(id)) {
             return Err(ClientError::UnknownNode(*node_id));
         }
         // A restarted controller member does not rely on a loss that its own disk records.
-        let addresses = node_ids.iter().map(|node_id| table.members[node_id].address.clone());
-        self.declare_losses(node_ids, &addresses.collect::<Vec<_>>(), deadline)
+        let member_addresses = node_ids.iter().map(|node_id| &table.members[node_id].address);
+        let addresses: Vec<_> = member_addresses.chain(addresses).cloned().collect();
+        self.declare_losses(node_ids, &addresses, deadline)
     }
 
     /// Says that no intact disk is at these of [`ClusterStatus::list_awaited_addresses`]. Returns once
@@ -173,6 +196,7 @@ impl Client {
         addresses: &[String],
         deadline: Deadline,
     ) -> Result<(), ClientError> {
+        let seed_addresses = self.get_status()?.list_known_addresses();
         // An election may need any one of them, so none waits for another.
         let start = |request| self.shared.start_operation(|core| core.administer(request));
         let _address_operations: Vec<_> = (addresses.iter().cloned())
@@ -180,7 +204,12 @@ impl Client {
             .collect();
         let node_operations: Vec<_> = node_ids
             .iter()
-            .map(|&node_id| start(Administration::DeclareLost { node_id }))
+            .map(|&node_id| {
+                start(Administration::DeclareLost {
+                    node_id,
+                    seed_addresses: seed_addresses.clone(),
+                })
+            })
             .collect();
         for operation in node_operations {
             operation.wait_with(deadline, |core| {

@@ -45,6 +45,8 @@ pub struct ClusterStatus {
 #[derive(Clone, Debug)]
 pub struct NodeReport {
     pub address: String,
+    /// Whether this client's cluster file has `address`.
+    pub is_listed: bool,
     pub status: Option<NodeStatus>,
     pub usage: Option<Usage>,
     /// From [`Client::report_storage_outage`]. Only [`Client::get_status_with_history`] reads it.
@@ -259,12 +261,14 @@ impl Client {
     ) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
         let (table, answers) = self.ask_nodes(|address| Some(build_query(address)), timeout)?;
+        let listed_addresses: BTreeSet<_> = self.shared.seed_addresses.iter().collect();
         let nodes = answers.into_iter().map(|answer| {
             let body = answer.body.and_then(|body| decode_body(&answer.address, &body));
             let (usage, storage_outage) = body.unzip();
             NodeReport {
                 usage,
                 storage_outage: storage_outage.flatten(),
+                is_listed: listed_addresses.contains(&answer.address),
                 address: answer.address,
                 failure: answer.status.as_ref().err().cloned(),
                 status: answer.status.ok(),
