@@ -166,7 +166,11 @@ impl<S: StateMachine> Consensus<S> {
         self.election.poll_interval = interval;
         self.election.deadline = self.now + interval;
         if self.can_poll() {
-            let poll = Body::Poll { sent_at: self.now.0, report: self.build_report() };
+            let report = Report {
+                fence: self.own_fence.filter(|_| self.is_recovering),
+                ..self.build_report()
+            };
+            let poll = Body::Poll { sent_at: self.now.0, report };
             for voter in self.build_quorum().list_voters() {
                 if voter != self.node_id {
                     self.send(voter, poll.clone());
@@ -182,7 +186,8 @@ impl<S: StateMachine> Consensus<S> {
             self.release_lease_of(sender.node_id);
         }
         self.learn_from_report(&report);
-        let own_report = self.build_report();
+        let fence = self.accept_fence(sender.node_id, report.fence);
+        let own_report = Report { fence, ..self.build_report() };
         let response =
             Body::PollResponse { poller: sender.incarnation, sent_at, report: own_report };
         self.send(sender.node_id, response);
@@ -315,6 +320,7 @@ impl<S: StateMachine> Consensus<S> {
             can_vote: !is_unavailable,
             is_disk_stalled: self.is_disk_stalled(),
             stable_voters_checksum: self.compute_stable_voters_checksum(),
+            fence: None,
         }
     }
 

@@ -16,8 +16,8 @@ const MAX_COUNTER: u64 = 1 << 62;
 pub struct Envelope {
     pub incarnation: Incarnation,
     pub is_recovering: bool,
-    /// A committed command has admitted the sender's process.
-    pub is_admitted: bool,
+    /// The version that last admitted the sender's process, or 0.
+    pub join_version: u64,
     pub body: Body,
 }
 
@@ -46,6 +46,10 @@ pub enum Body {
     RecoveryComplete {
         member: Incarnation,
     },
+    /// Answers a poll of a process whose messages the sender ignores. See `fences`.
+    Fenced {
+        member: Incarnation,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +75,17 @@ pub struct Report {
     pub is_disk_stalled: bool,
     /// Present if the report can help to end a recovery. See `stalled_disk`.
     pub stable_voters_checksum: Option<u32>,
+    /// In a poll, the fence that the poller requests. In a response, the highest one for its id.
+    pub fence: Option<Fence>,
+}
+
+/// Excludes the other processes of one node id that no version above `version` has admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Fence {
+    pub version: u64,
+    /// Orders the fences of one version.
+    pub sequence: u64,
+    pub holder: Incarnation,
 }
 
 /// Ordered as Raft compares logs: by term, then by index. The default is the empty log.
@@ -134,7 +149,9 @@ impl Body {
                 }
                 report.commit.validate(report.term)
             }
-            Self::Resignation { .. } | Self::RecoveryComplete { .. } => Ok(()),
+            Self::Resignation { .. } | Self::RecoveryComplete { .. } | Self::Fenced { .. } => {
+                Ok(())
+            }
         }
     }
 }

@@ -169,7 +169,11 @@ impl<S: StateMachine> Consensus<S> {
         let leadership = self.leadership.as_mut().expect("only a leader has followers");
         let follower = leadership.followers.get_mut(&sender.node_id).expect("registered above");
         follower.is_recovering &= sender.is_recovering;
-        follower.is_admitted |= sender.is_admitted;
+        follower.is_admitted |= sender.is_admitted();
+        // Only its fence can have confirmed it, and that has ended.
+        if sender.is_recovering && !follower.is_admitted {
+            (follower.is_recovering, follower.barrier_index) = (true, None);
+        }
         follower.responded_at = Some(self.now);
         true
     }
@@ -184,7 +188,8 @@ impl<S: StateMachine> Consensus<S> {
         else {
             return false;
         };
-        let own = (self.is_recovering && self.is_admitted).then_some(&mut leadership.barrier_index);
+        let own =
+            (self.is_recovering && self.join_version > 0).then_some(&mut leadership.barrier_index);
         let barriers = (leadership.followers.values_mut())
             .filter(|follower| follower.is_recovering && follower.is_admitted)
             .map(|follower| &mut follower.barrier_index);
@@ -253,7 +258,7 @@ impl<S: StateMachine> Consensus<S> {
         let follower = Follower {
             incarnation: sender.incarnation,
             is_recovering: sender.is_recovering,
-            is_admitted: sender.is_admitted,
+            is_admitted: sender.is_admitted(),
             barrier_index,
             responded_at: None,
             snapshot_sent_at: None,

@@ -8,6 +8,7 @@
 //! acknowledgements are therefore counted here, by the rule in [`quorum`], and not by the crate.
 
 mod election;
+mod fences;
 pub(crate) mod format;
 mod leadership;
 mod log;
@@ -28,7 +29,8 @@ use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, RawNode, StateRole};
 
 use self::election::Election;
-use self::format::{Body, Envelope, LogPosition, Payload, RaftMessage};
+use self::fences::AcceptedFence;
+use self::format::{Body, Envelope, Fence, LogPosition, Payload, RaftMessage};
 use self::leadership::Leadership;
 use self::log::Log;
 use self::persistence::PendingWrite;
@@ -45,6 +47,8 @@ pub trait StateMachine: Sized {
     fn encode(&self) -> Vec<u8>;
     fn decode(bytes: &[u8]) -> Result<Self, DecodeError>;
     fn get_version(&self) -> u64;
+    /// Returns the version that last admitted a process of `node_id`, or 0.
+    fn get_join_version(&self, node_id: NodeId) -> u64;
     /// Returns whether the nodes are known to fail together.
     fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool;
 }
@@ -73,7 +77,11 @@ pub struct Consensus<S: StateMachine> {
     now: Instant,
     timeouts: Timeouts,
     is_recovering: bool,
-    is_admitted: bool,
+    /// `u64::MAX` unless the caller has admissions.
+    join_version: u64,
+    /// The fence that this member requests or holds.
+    own_fence: Option<Fence>,
+    fences: BTreeMap<NodeId, AcceptedFence>,
     /// After a recovery that a poll has ended, covers every entry that may have been forgotten.
     required_position: LogPosition,
     /// The members that were declared lost, and since when each has been silent.
@@ -128,10 +136,10 @@ impl<S: StateMachine> Consensus<S> {
         self.is_recovering = true;
     }
 
-    /// Sets whether a committed command has admitted this process, so that every member which applies
-    /// it rejects earlier processes of this id. No barrier ends a recovery before that.
-    pub fn set_admitted(&mut self, is_admitted: bool) {
-        if !std::mem::replace(&mut self.is_admitted, is_admitted) && is_admitted {
+    /// Sets the version that last admitted this process, or 0. Every member which applies that version
+    /// rejects earlier processes of this id. No barrier ends a recovery before that.
+    pub fn set_join_version(&mut self, join_version: u64) {
+        if std::mem::replace(&mut self.join_version, join_version) == 0 && join_version > 0 {
             self.advance();
         }
     }
@@ -160,10 +168,16 @@ impl<S: StateMachine> Consensus<S> {
         if sender == self.node_id || sender.0 == INVALID_ID {
             return Err(DecodeError("consensus sender is zero or the recipient itself"));
         }
-        let Envelope { incarnation, is_recovering, is_admitted, body } = decode_value(message)?;
+        let Envelope { incarnation, is_recovering, join_version, body } = decode_value(message)?;
         body.validate()?;
-        let sender = Sender { node_id: sender, incarnation, is_recovering, is_admitted };
+        let sender = Sender { node_id: sender, incarnation, is_recovering, join_version };
         self.now = now;
+        if self.is_fenced(sender) {
+            if matches!(body, Body::Poll { .. }) {
+                self.send(sender.node_id, Body::Fenced { member: sender.incarnation });
+            }
+            return Ok(());
+        }
         self.lost_members.entry(sender.node_id).and_modify(|silent_since| *silent_since = now);
         match body {
             Body::Raft { term, message } => self.handle_raft_message(sender, term, message)?,
@@ -177,7 +191,8 @@ impl<S: StateMachine> Consensus<S> {
             Body::RecoveryComplete { member } if member == self.incarnation => {
                 self.is_recovering = false;
             }
-            Body::PollResponse { .. } | Body::RecoveryComplete { .. } => {}
+            Body::Fenced { member } if member == self.incarnation => self.handle_fenced(),
+            Body::PollResponse { .. } | Body::RecoveryComplete { .. } | Body::Fenced { .. } => {}
         }
         self.advance();
         Ok(())
@@ -337,7 +352,9 @@ impl<S: StateMachine> Consensus<S> {
             now,
             timeouts: Timeouts::default(),
             is_recovering: false,
-            is_admitted: true,
+            join_version: u64::MAX,
+            own_fence: None,
+            fences: BTreeMap::new(),
             required_position: LogPosition::default(),
             lost_members: BTreeMap::new(),
             overruled_voters: Vec::new(),
@@ -445,8 +462,8 @@ impl<S: StateMachine> Consensus<S> {
     }
 
     fn build_send(&self, recipient: NodeId, body: Body) -> Output {
-        let Self { incarnation, is_recovering, is_admitted, .. } = *self;
-        let envelope = Envelope { incarnation, is_recovering, is_admitted, body };
+        let Self { incarnation, is_recovering, join_version, .. } = *self;
+        let envelope = Envelope { incarnation, is_recovering, join_version, body };
         Output::Send { recipient, message: encode_value(&envelope) }
     }
 
@@ -478,5 +495,11 @@ struct Sender {
     node_id: NodeId,
     incarnation: Incarnation,
     is_recovering: bool,
-    is_admitted: bool,
+    join_version: u64,
+}
+
+impl Sender {
+    fn is_admitted(self) -> bool {
+        self.join_version > 0
+    }
 }

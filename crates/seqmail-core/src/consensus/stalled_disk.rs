@@ -3,7 +3,7 @@
 //! Every candidate and leader that this member may have answered before its restart is a voter. If
 //! all of them answer a poll and none leads, their terms and durable logs bound what it may have
 //! forgotten. It takes the highest term, and counts as confirmed unless it supports a log that ends
-//! before the best of theirs.
+//! before the best of theirs. Those answers must also exclude its earlier process (`fences`).
 
 use crc_fast::crc32_iscsi;
 use raft::INVALID_ID;
@@ -37,6 +37,9 @@ impl<S: StateMachine> Consensus<S> {
         }) else {
             return;
         };
+        if !self.acquire_fence(&reports) {
+            return;
+        }
         for report in reports {
             self.required_position = self.required_position.max(report.last);
             if report.term > self.node.raft.term {

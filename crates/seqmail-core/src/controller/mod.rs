@@ -107,6 +107,10 @@ impl StateMachine for Table {
         self.version
     }
 
+    fn get_join_version(&self, node_id: NodeId) -> u64 {
+        self.members.get(&node_id).map_or(0, |member| member.join_version)
+    }
+
     fn is_same_machine(&self, left: NodeId, right: NodeId) -> bool {
         let members = self.members.get(&left).zip(self.members.get(&right));
         members.is_some_and(|(left, right)| left.machine == right.machine)
@@ -166,7 +170,7 @@ impl Controller {
             // A founder that restarted before its state was durable looks like an old disk.
             if !is_joined {
                 consensus.start_recovery();
-                consensus.set_admitted(false);
+                consensus.set_join_version(0);
             }
             (self.consensus, self.unsynced) = (Some(consensus), VecDeque::new());
         }
@@ -281,7 +285,7 @@ impl Controller {
             consensus.handle_persisted();
         }
         consensus.handle_time(now);
-        consensus.set_admitted(links.get_last_join_version() > 0);
+        consensus.set_join_version(links.get_last_join_version());
         self.process_outputs(now, config, tables, links, storage);
         self.propose_generation(config, tables);
         self.propose_change(now, config, links, storage);
@@ -425,7 +429,7 @@ fn recover_consensus(
     let mut consensus =
         Consensus::recover(config.node_id, entries, config.incarnation.0 ^ seed, now)?;
     consensus.set_timeouts(config.controller_timeouts);
-    consensus.set_admitted(false);
+    consensus.set_join_version(0);
     Ok(consensus)
 }
 

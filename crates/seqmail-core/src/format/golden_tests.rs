@@ -273,17 +273,14 @@ impl Listing {
             can_vote: true,
             is_disk_stalled: false,
             stable_voters_checksum: Some(7),
+            fence: Some(raft::Fence { version: 8, sequence: 9, holder: INCARNATION }),
         };
         let joint_voters = Some([vec![NODE], vec![OTHER_NODE]]);
         let membership = Membership { voters: vec![NODE], learners: vec![], joint_voters };
         let snapshot = raft::Snapshot { position: last, membership, state: BODY };
         let body = Body::RecoveryComplete { member: Incarnation(7) };
-        let envelope = raft::Envelope {
-            incarnation: INCARNATION,
-            is_recovering: true,
-            is_admitted: false,
-            body,
-        };
+        let envelope =
+            raft::Envelope { incarnation: INCARNATION, is_recovering: true, join_version: 3, body };
         self.add_value("Envelope", &envelope);
         self.add_enum(&[
             Body::Raft { term: 7, message: RaftMessage::HeartbeatResponse },
@@ -291,6 +288,7 @@ impl Listing {
             Body::PollResponse { poller: INCARNATION, sent_at: 7, report },
             Body::Resignation { term: 7, successor: Some(NODE) },
             envelope.body,
+            Body::Fenced { member: INCARNATION },
         ]);
         let entries = vec![LogEntry { term: 8, data: BODY }];
         self.add_enum(&[

@@ -167,21 +167,22 @@ fn new_disk_joins_the_copy_although_it_meets_the_original_first() {
     );
 }
 
-/// A known issue: while a voter's disk hangs, a poll confirms the copy before its admission.
+/// While a voter's disk hangs, a poll confirms the copy before its admission.
 #[test]
-#[should_panic(expected = "the copy and the original each have a quorum")]
 fn copy_that_starts_beside_a_hung_disk_gives_no_second_quorum() {
-    assert_scenario(
-        |seed| WorldConfig::new(seed, 3),
-        |world| {
-            let blocks = start_copy(world, true)?;
-            let hang = Fault::Disk(1, DiskCondition::Hung);
-            world.inject(hang.clone())?;
-            world.run_for_at_most(seconds(10), |world| is_confirmed_voter(world, COPY))?;
-            world.lift(&hang)?;
-            let has_leaders = run_both_pairs(world, 2, blocks)?;
-            assert_ne!(has_leaders, [true, true], "the copy and the original each have a quorum");
-            restart_original(world)
-        },
-    );
+    for absent in [1, 2] {
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 3),
+            |world| {
+                let blocks = start_copy(world, true)?;
+                let hang = Fault::Disk(1, DiskCondition::Hung);
+                world.inject(hang.clone())?;
+                world
+                    .run_until("the copy is confirmed", |world| is_confirmed_voter(world, COPY))?;
+                world.lift(&hang)?;
+                assert_eq!(run_both_pairs(world, absent, blocks)?, [true, false]);
+                restart_original(world)
+            },
+        );
+    }
 }

@@ -28,6 +28,10 @@ pub const MACHINE_COUNT: u64 = 5;
 const TIMER_RESOLUTION: Duration = to_duration(2);
 
 impl StateMachine for HashChain {
+    fn get_join_version(&self, _: NodeId) -> u64 {
+        0
+    }
+
     /// A command that starts with a zero byte leaves the version unchanged.
     fn apply(&mut self, command: &[u8]) {
         let mut hasher = FxHasher::default();

@@ -111,7 +111,7 @@ impl Generator<'_> {
         encode_value(&Envelope {
             incarnation,
             is_recovering: self.random.u8(..8) == 0,
-            is_admitted: true,
+            join_version: u64::MAX,
             body,
         })
     }
@@ -169,6 +169,7 @@ impl Generator<'_> {
             can_vote: self.random.u8(..3) > 0,
             is_disk_stalled: self.random.bool(),
             stable_voters_checksum: self.process.compute_stable_voters_checksum(),
+            fence: None,
         }
     }
 
