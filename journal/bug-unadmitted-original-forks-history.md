@@ -11,9 +11,7 @@ without an admission was never rejected, and a confirmed copy had a quorum befor
 **Fix.** The barrier that ends a recovery is appended only after the admission has committed. Every member of the barrier's quorum has applied
 that admission, and that quorum overlaps every other in a member besides the restarted one.
 
-**Still open.** While a voter's disk hangs, a poll confirms a restarted voter without an admission (`consensus/stalled_disk.rs`). No admission
-can commit then, so requiring one would stop three machines after a restart beside a hung disk.
-`copy_that_starts_beside_a_hung_disk_gives_no_second_quorum` is expected to fail.
+A poll beside a hung disk also confirmed a voter without an admission: see `bug-copy-beside-hung-disk-forks-history.md`.
 
 **Cost.** One byte in each Raft message. A restarted voter is confirmed one or two commits later, and in a cold start only after its wait.
 

@@ -28,6 +28,8 @@ pub struct NodeStatus {
     pub awaited_addresses: Vec<String>,
     /// Whether a partner has seen this node's disk ahead of what this run of the process recovered.
     pub has_lost_writes: bool,
+    /// The node is not admitted, and knows of a commit that the history of its table lacks.
+    pub has_lost_commit: bool,
     /// 0 while the node has no table.
     pub table_version: u64,
     /// Journal bytes that recovery would read.

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
@@ -182,6 +183,31 @@ fn two_machines_recover_from_one_wiped_disk() {
         connect_anonymously(&cluster).wait_until_redundant().unwrap();
     }
     assert_eq!(increment_counter(&cluster), 3);
+}
+
+#[test]
+fn declaration_to_a_running_member_of_two_waits_for_a_listed_machine() {
+    let mut cluster = start_cluster(3);
+    let client = connect_anonymously(&cluster);
+    let [peer_id, third_id] = [1, 2].map(|index| get_node_id(&cluster, index));
+    cluster.stop_node(2);
+    client.declare_lost(&[third_id]).unwrap();
+    client.wait_until_redundant().unwrap();
+    cluster.stop_node(1);
+    wait_until_awaited(&client, third_id);
+
+    // Only the declaration tells node 0 that the lost machine is still listed.
+    let third_address = cluster.file.get_addresses()[2].clone();
+    client.set_timeout(Duration::from_secs(1));
+    wait_until("the declaration's error names the third machine", || {
+        let error = client.declare_lost(&[peer_id]).unwrap_err();
+        let status = client.get_status().ok()?.nodes.remove(0).status?;
+        (status.awaited_addresses.contains(&third_address)
+            && error.to_string().contains(&third_address))
+        .then_some(())
+    });
+    client.set_timeout(TIMEOUT);
+    client.declare_lost(&[peer_id, third_id]).unwrap();
 }
 
 #[test]

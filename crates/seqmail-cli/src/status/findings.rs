@@ -11,9 +11,10 @@ use crate::format::format_variant;
 use crate::launch::LaunchState;
 
 /// A cause precedes its effects.
-const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 11] = [
+const CHECKS: [fn(&Report, &ClusterStatus) -> Vec<Finding>; 12] = [
     check_run_phase,
     check_diverged_nodes,
+    check_other_histories,
     check_sequence_gaps,
     check_awaited_nodes,
     check_unavailable_shards,
@@ -123,6 +124,40 @@ fn check_diverged_nodes(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
         finding.with_location(None, [divergence.machine.clone()]).with_details([detail].into_iter())
     });
     findings.collect()
+}
+
+/// Finds the forks that the table has not recorded, as while the two histories cannot communicate.
+fn check_other_histories(_: &Report, cluster: &ClusterStatus) -> Vec<Finding> {
+    let Some(table) = &cluster.table else { return Vec::new() };
+    let (mut diverged_addresses, mut uncompared_addresses) = (Vec::new(), Vec::new());
+    for node in cluster.nodes.iter().chain(&cluster.duplicate_nodes) {
+        let Some(status) = &node.status else { continue };
+        let divergence = table.recovery.diverged_nodes.get(&status.node_id);
+        if status.has_lost_commit && divergence.is_none_or(|entry| !entry.has_lost_commit()) {
+            diverged_addresses.push(node.address.clone());
+        } else if status.is_joined && cluster.has_other_generation(status) {
+            uncompared_addresses.push(node.address.clone());
+        }
+    }
+    let mut findings = Vec::new();
+    if !diverged_addresses.is_empty() {
+        let names = format_names(&diverged_addresses);
+        let text =
+            format!("data is lost: the run's history lacks commits that are known at {names}");
+        findings.push(Finding::new(Health::Failed, text));
+    }
+    if !uncompared_addresses.is_empty() {
+        let text = format!(
+            "a table of another generation is in use at {}, so the history may have forked",
+            format_names(&uncompared_addresses)
+        );
+        let detail =
+            "connect those nodes to the others or restart them, which compares their commits";
+        findings.push(
+            Finding::new(Health::Degraded, text).with_details([detail.to_owned()].into_iter()),
+        );
+    }
+    findings
 }
 
 fn check_awaited_nodes(report: &Report, cluster: &ClusterStatus) -> Vec<Finding> {

@@ -56,7 +56,7 @@ impl Poller {
         // The ports of a launch that has ended may belong to another cluster by now.
         let has_ended = self.run.as_ref().is_some_and(|run| run.launch.outcome.is_some());
         let cluster = match result {
-            Err(_) if has_ended => ClusterStatus { table: None, nodes: Vec::new() },
+            Err(_) if has_ended => ClusterStatus::default(),
             result => result?,
         };
         Ok(Poll { time, cluster, history: self.history.clone(), run: self.run.clone() })

@@ -39,6 +39,37 @@ history: unknown, because no node answered
     assert_eq!(Fixture::new(3).build_report().to_string(), expected);
 }
 
+/// The process at `other:1` has an id that the table lacks, or runs on a copy of a member's disk.
+#[test]
+fn a_process_of_another_history_is_never_healthy() {
+    for is_duplicate in [false, true] {
+        for (is_compared, expected) in [(false, Health::Degraded), (true, Health::Failed)] {
+            let mut fixture = Fixture::new(3);
+            let mut other = fixture.build_cluster().nodes.remove(0);
+            let version = 1 << 32;
+            fixture.table.version = version;
+            (0..3).for_each(|index| fixture.get_node(index).table_version = version);
+            assert_eq!(fixture.build_report().verdict.state, Health::Healthy);
+            other.address = "other:1".to_owned();
+            let status = other.status.as_mut().unwrap();
+            if is_compared {
+                (status.table_version, status.is_joined, status.has_lost_commit) =
+                    (version, false, true);
+            }
+            let mut cluster = fixture.build_cluster();
+            if is_duplicate {
+                cluster.duplicate_nodes.push(other);
+            } else {
+                status.node_id = NodeId(9);
+                cluster.nodes.push(other);
+            }
+            let report = build_monitor().build_report(&build_poll(cluster));
+            assert_eq!(report.verdict.state, expected);
+            assert!(report.to_string().contains("at other:1"), "{report}");
+        }
+    }
+}
+
 #[test]
 fn unsettled_controller_membership_is_shown() {
     let mut fixture = Fixture::new(3);

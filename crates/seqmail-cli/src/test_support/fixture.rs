@@ -56,7 +56,7 @@ impl Fixture {
             failure: status.is_none().then_some(NodeFailure::Silent),
         };
         let nodes = (1..).zip(&self.statuses).map(build_node).collect();
-        ClusterStatus { table: Some(self.table.clone()), nodes }
+        ClusterStatus { table: Some(self.table.clone()), nodes, duplicate_nodes: Vec::new() }
     }
 }
 
@@ -89,6 +89,7 @@ fn build_status(table: &Table, node_id: NodeId) -> NodeStatus {
     NodeStatus {
         awaited_voters: Vec::new(),
         awaited_addresses: Vec::new(),
+        has_lost_commit: false,
         has_lost_writes: false,
         node_id,
         incarnation: Incarnation(node_id.0),

@@ -76,6 +76,8 @@ pub(crate) struct Controller {
     unresolved_version: u64,
     /// The last generation that this run has proposed.
     proposed_generation: Option<u64>,
+    next_probe_at: Instant,
+    probe_count: usize,
     /// Each node extends the wait of a cold start once, however often it restarts.
     join_requesters: BTreeSet<NodeId>,
     last_new_join_at: Instant,
@@ -257,6 +259,7 @@ impl Controller {
     ) {
         tables.report_rejection(links);
         self.update_lost_voters(now, tables, config, links);
+        self.probe_other_generations(now, tables, config, links);
         let table = self.consensus.as_ref().and_then(Consensus::get_state);
         let max_interval =
             REPORT_INTERVAL_PER_NODE * table.map_or(0, |table| table.members.len() as u32);

@@ -73,6 +73,10 @@ impl Reporter {
         self.lost_records = lost_records;
     }
 
+    pub fn has_lost_commit(&self) -> bool {
+        self.lost_records.iter().any(|records| records.is_committed)
+    }
+
     pub fn handle_eviction(&mut self, now: Instant) {
         self.eviction_count =
             if now - self.evicted_at < EVICTION_MEMORY { self.eviction_count + 1 } else { 1 };

@@ -1,6 +1,7 @@
 //! How a controller member continues without a lost voter, and what it does about other generations.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use super::generation::{draw_generation, start_generation};
 use super::{Controller, recover_consensus};
@@ -12,6 +13,8 @@ use crate::link::Links;
 use crate::placement::gossip::TableCopy;
 use crate::placement::{Stored, Table, TableDelta, get_generation};
 use crate::time::Instant;
+
+const GENERATION_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Controller {
     /// Omits the lost voters while the member waits only for other addresses.
@@ -83,6 +86,30 @@ impl Controller {
             false => Vec::new(),
         };
         consensus.set_lost_members(&lost_voters);
+    }
+
+    /// Probes the listed addresses without a member that is up, one at a time. If this generation
+    /// relies on a wrong declaration, another history may run there, whose nodes dial none of this one.
+    pub(super) fn probe_other_generations(
+        &mut self,
+        now: Instant,
+        tables: &TableCopy,
+        config: &NodeConfig,
+        links: &mut Links,
+    ) {
+        if !self.is_listed || tables.get_generation() == 0 || now < self.next_probe_at {
+            return;
+        }
+        self.next_probe_at = now + GENERATION_PROBE_INTERVAL;
+        let mut addresses: BTreeSet<_> = config.seed_addresses.iter().collect();
+        let members = tables.table.iter().flat_map(|table| table.members.values());
+        for member in members.filter(|member| member.is_up) {
+            addresses.remove(&member.address);
+        }
+        self.probe_count += 1;
+        if let Some(address) = addresses.iter().nth(self.probe_count % addresses.len().max(1)) {
+            links.probe_generation(now, address);
+        }
     }
 
     /// Makes the member blank if its log does not lead to the generation of `table`. That log may

@@ -582,6 +582,7 @@ fn build_status() -> NodeStatus {
     NodeStatus {
         awaited_voters: vec![OTHER_NODE],
         awaited_addresses: vec!["host:7400".to_owned()],
+        has_lost_commit: false,
         has_lost_writes: true,
         node_id: NODE,
         incarnation: INCARNATION,

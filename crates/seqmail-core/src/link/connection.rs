@@ -13,7 +13,7 @@ use crate::format::encode_value;
 use crate::format::handshake::{Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
-use crate::placement::{Member, Table};
+use crate::placement::{Member, Table, get_generation};
 use crate::time::Instant;
 
 const MIN_REDIAL_DELAY: Duration = Duration::from_millis(5);
@@ -38,6 +38,11 @@ enum State {
         peer: NodeId,
     },
     Control(NodeId),
+    /// An outbound connection that ends with the handshake, so that it replaces no link.
+    Probing {
+        since: Instant,
+        address: String,
+    },
     /// `unreported_since` is when the first unreported part of an incomplete frame arrived.
     Client {
         unreported_since: Option<Instant>,
@@ -46,7 +51,7 @@ enum State {
 
 impl Connection {
     pub fn is_handshake_expired(&self, now: Instant, timeout: Duration) -> bool {
-        matches!(self.state, State::Handshaking { since, .. } | State::DialingControl { since, .. } if now - since > timeout)
+        matches!(self.state, State::Handshaking { since, .. } | State::DialingControl { since, .. } | State::Probing { since, .. } if now - since > timeout)
     }
 }
 
@@ -106,6 +111,12 @@ impl Links {
         } else if !self.connections.values().any(is_dialing) {
             self.open_connection(now, Some(address), None);
         }
+    }
+
+    /// Contacts `address` only if its node has a table of another generation.
+    pub fn probe_generation(&mut self, now: Instant, address: &str) {
+        let state = State::Probing { since: now, address: address.to_owned() };
+        self.add_connection(Some(address.to_owned()), state);
     }
 
     pub fn get_connection_backlog(&self, connection: ConnectionId) -> usize {
@@ -173,6 +184,15 @@ impl Links {
             }
             State::Handshaking { ref address, peer, .. } => (address.is_some(), peer, false),
             State::DialingControl { peer, .. } => (true, Some(peer), true),
+            State::Probing { ref address, .. } => {
+                let address = address.clone();
+                self.close_connection(connection);
+                let version = self.hello.accept_peer(frame).ok()?.node?.table_version;
+                if version > 0 && get_generation(version) != table?.get_generation() {
+                    self.contact_address(now, &address);
+                }
+                return None;
+            }
         };
         let hello = self.hello.accept_peer(frame);
         if let Ok(Hello { node: Some(node), seed_addresses, .. }) = &hello
@@ -323,8 +343,12 @@ impl Links {
         self.commands
             .extend(address.map(|address| NetworkCommand::Connect { connection, address }));
         let is_control = matches!(state, State::DialingControl { .. });
-        let expected_node_id =
-            if let State::Handshaking { peer, .. } = state { peer } else { None };
+        let expected_node_id = match state {
+            State::Handshaking { peer, .. } => peer,
+            // The recipient opens no link for a dial of another node.
+            State::Probing { .. } => Some(self.node_id),
+            _ => None,
+        };
         self.connections.insert(connection, Connection { state, backlog: 0 });
         let is_joined = self.join_version > 0;
         let hello = Hello { is_control, expected_node_id, is_joined, ..self.hello.clone() };
@@ -441,7 +465,7 @@ impl Links {
             State::DialingControl { peer, .. } | State::Control(peer) => {
                 self.control.handle_closed(peer, connection)
             }
-            State::Handshaking { peer: None, .. } => {}
+            State::Handshaking { peer: None, .. } | State::Probing { .. } => {}
         }
         Some(state)
     }

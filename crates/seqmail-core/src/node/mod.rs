@@ -355,6 +355,7 @@ impl Node {
             awaited_voters: self.controller.list_awaited_voters(),
             awaited_addresses: self.controller.list_awaited_addresses(),
             has_lost_writes: self.evidence.has_lost_writes(),
+            has_lost_commit: !self.is_joined && self.reporter.has_lost_commit(),
             table_version: self.tables.get_version(),
             journal_bytes: self.storage.get_retained_bytes(),
             link_traffic: self.links.traffic,

@@ -34,9 +34,13 @@ fn nodes_find_each_other_soon_after_all_addresses_are_exchanged() {
 /// The node that runs on a copy of the disk of node 0, on its machine.
 const COPY: usize = 3;
 
-/// Cuts node 0 off and starts its copy. Returns the faults that isolate node 0.
 fn start_copy(world: &mut World, is_same_address: bool) -> Outcome<[Fault; 2]> {
     world.create_cluster()?;
+    replace_original(world, is_same_address)
+}
+
+/// Cuts node 0 off and starts its copy. Returns the faults that isolate node 0.
+fn replace_original(world: &mut World, is_same_address: bool) -> Outcome<[Fault; 2]> {
     let blocks = world.isolate_node(0)?;
     // At another address, the peers accept the copy only after a silence of the original.
     world.run_for(seconds(if is_same_address { 0 } else { 4 }))?;
@@ -185,4 +189,27 @@ fn copy_that_starts_beside_a_hung_disk_gives_no_second_quorum() {
             },
         );
     }
+}
+
+/// No table supersedes the original, because it is cut off between its poll and its admission.
+#[test]
+fn original_that_restarted_beside_a_hung_disk_gives_no_second_quorum() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 3),
+        |world| {
+            world.create_cluster()?;
+            let hang = Fault::Disk(1, DiskCondition::Hung);
+            world.inject_all([Fault::Kill(0), hang.clone()])?;
+            // The checkers must know that the copy makes this an old disk.
+            world.restore_disk(0, world.copy_disk(0));
+            world.lift(&Fault::Kill(0))?;
+            world.run_until("the original is confirmed", |world| is_confirmed_voter(world, 0))?;
+            let blocks = replace_original(world, true)?;
+            assert_eq!(get_join_version(world, 0), 1, "the original has been admitted");
+            world.lift(&hang)?;
+            world.run_until("the copy is confirmed", |world| is_confirmed_voter(world, COPY))?;
+            assert_eq!(run_both_pairs(world, find_follower(world), blocks)?, [true, false]);
+            restart_original(world)
+        },
+    );
 }

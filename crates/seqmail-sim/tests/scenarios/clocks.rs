@@ -239,3 +239,27 @@ fn relative_timer_keeps_its_delay_when_all_clocks_jump_ahead_during_a_power_loss
         Ok(())
     });
 }
+
+/// A known issue: no shard has measured the clock of the new node, which is the only correct one.
+#[test]
+#[should_panic(expected = "the timer has fired early")]
+fn relative_timer_keeps_its_delay_when_two_clocks_jump_ahead_beside_a_new_disk() {
+    assert_scenario(
+        |seed| seqmail_sim::WorldConfig::new(seed, 3),
+        |world| {
+            world.create_cluster()?;
+            let [actor, recipient] = [0, 1].map(|shard| world.add_actor(ShardId(shard)));
+            world.send_reaction(0, actor, Reaction::SendLater { recipient, delay: DELAY });
+            world.run_for(seconds(1))?;
+            world.inject_all((0..3).map(Fault::PowerLoss))?;
+            world
+                .inject_all([0, 2].map(|machine| Fault::ClockStep(machine, 60 * MINUTE_MICROS)))?;
+            world.wipe_disk(1);
+            (0..3).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+            world.run_for(seconds(10))?;
+            let sent_count = world.get_pair_totals(actor, recipient).admitted_count;
+            assert_eq!(sent_count, 0, "the timer has fired early");
+            Ok(())
+        },
+    );
+}

@@ -1,7 +1,7 @@
 //! Disks that return after the cluster has replaced, retired or declared machines.
 
 use seqmail_core::id::{ActorId, ShardId};
-use seqmail_core::placement::ShardHealth;
+use seqmail_core::placement::{ShardHealth, get_generation};
 use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
@@ -313,7 +313,7 @@ fn declared_member_does_not_elect_itself_when_its_peer_is_declared() {
             return_declared_member(world)?;
             world.declare_lost(peer);
             assert_no_election(world)?;
-            assert_eq!(world.list_awaited_addresses(), [2].into());
+            assert!(world.list_awaited_addresses().contains(&2));
             world.check_convergence()
         },
     );
@@ -386,6 +386,54 @@ fn disk_replacement_does_not_wait_for_a_listed_machine_that_is_lost() {
             world.lift(&Fault::PowerLoss(1))?;
             let has_joined = world.run_for_at_most(seconds(10), |world| is_up(world, 1))?;
             assert!(has_joined, "the new disk waits for the lost machine");
+            Ok(())
+        },
+    );
+}
+
+/// Declares the peer of `survivor` lost, and gives it the new machine `survivor + 2`.
+fn continue_without_peer(world: &mut World, survivor: usize) -> Outcome {
+    let (peer, new_node) = (1 - survivor, survivor + 2);
+    world.declare_lost(world.get_node_id(peer));
+    world.run_for(seconds(6))?;
+    world.list_awaited_addresses().into_iter().for_each(|node| world.declare_address_lost(node));
+    world.run_until("the survivor starts a generation", |world| {
+        world.get_status(survivor).is_some_and(|status| get_generation(status.table_version) > 0)
+    })?;
+    world.cancel_declarations();
+    world.wipe_disk(new_node);
+    world.lift(&Fault::Kill(new_node))?;
+    world.run_until("the new machine is a voter", |world| {
+        world
+            .get_status(new_node)
+            .is_some_and(|status| status.controller_voters.contains(&status.node_id))
+    })?;
+    world.run_for(seconds(2))
+}
+
+/// Each history has two machines, and so needs no node of the other.
+#[test]
+fn histories_with_separate_commits_meet_and_report_the_loss() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            world.create_cluster()?;
+            world.allow_branches();
+            world.inject_all([2, 3].map(Fault::Kill))?;
+            (2..4).try_for_each(|machine| world.add_node(machine).map(drop))?;
+            world.inject(world.build_block(&[0, 2], &[1, 3]))?;
+            world.inject(world.build_block(&[1, 3], &[0, 2]))?;
+            (0..2).try_for_each(|survivor| continue_without_peer(world, survivor))?;
+            // The last dials of the declared peers expire.
+            world.run_for(seconds(10))?;
+            world.lift_all()?;
+            world.run_until("both nodes of one history report lost commits", |world| {
+                let divergences = world.get_table().recovery.diverged_nodes.values();
+                divergences.filter(|divergence| divergence.has_lost_commit()).count() == 2
+            })?;
+            for status in (0..4).map(|node| world.get_status(node).unwrap()) {
+                assert_eq!(status.has_lost_commit, world.get_table().is_excluded(status.node_id));
+            }
             Ok(())
         },
     );

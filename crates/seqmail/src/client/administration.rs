@@ -213,7 +213,13 @@ impl Client {
             .collect();
         for operation in node_operations {
             operation.wait_with(deadline, |core| {
-                describe_controller(core, &self.shared.seed_addresses)
+                let cause = describe_controller(core, &self.shared.seed_addresses);
+                let mut undeclared = seed_addresses.clone();
+                undeclared.retain(|address| !addresses.contains(address));
+                match describe_node_failures(core, &undeclared) {
+                    failures if failures.is_empty() => cause,
+                    failures => format!("{cause}; it may also wait for {failures}"),
+                }
             })?;
         }
         self.poll_nodes(deadline, |_, answers| {

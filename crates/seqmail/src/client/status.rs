@@ -10,6 +10,7 @@ use seqmail_core::client::{NodeFailure, Reply};
 use seqmail_core::format::client::ReadKind;
 use seqmail_core::format::handshake::HandshakeError;
 use seqmail_core::format::{decode_value, encode_value};
+use seqmail_core::placement::get_generation;
 use seqmail_core::status::ShardStatus;
 
 use super::diagnosis::{
@@ -34,12 +35,14 @@ const TIME_PER_NODE: Duration = Duration::from_millis(1);
 const MAX_OUTAGE_RECIPIENT_COUNT: usize = 5;
 pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct ClusterStatus {
     /// The newest table that a node has shown. `None` if none that answered has one.
     pub table: Option<Table>,
     /// The addresses of the cluster file in its order, then those of other members.
     pub nodes: Vec<NodeReport>,
+    /// The processes that answer beside the one that `table` lists for their node id.
+    pub duplicate_nodes: Vec<NodeReport>,
 }
 
 #[derive(Clone, Debug)]
@@ -56,6 +59,12 @@ pub struct NodeReport {
 }
 
 impl ClusterStatus {
+    /// Whether the table of the node with `status` is of another generation than the newest one.
+    pub fn has_other_generation(&self, status: &NodeStatus) -> bool {
+        let generation = get_generation(status.table_version);
+        self.table.as_ref().is_some_and(|table| table.get_generation() != generation)
+    }
+
     /// Whether the controller's Raft group has caught up with the table's members. Until it has, the
     /// loss of one more disk can cost the quorum for good.
     pub fn is_controller_settled(&self) -> bool {
@@ -260,9 +269,10 @@ impl Client {
         mut decode_body: impl FnMut(&str, &Bytes) -> Option<(Usage, Option<String>)>,
     ) -> Result<ClusterStatus, ClientError> {
         let timeout = self.scale_by_nodes(NODE_TIMEOUT).min(self.shared.lock().timeout);
-        let (table, answers) = self.ask_nodes(|address| Some(build_query(address)), timeout)?;
+        let (table, [answers, duplicates]) =
+            self.ask_processes(|address| Some(build_query(address)), timeout)?;
         let listed_addresses: BTreeSet<_> = self.shared.seed_addresses.iter().collect();
-        let nodes = answers.into_iter().map(|answer| {
+        let mut build_report = |answer: Answer| {
             let body = answer.body.and_then(|body| decode_body(&answer.address, &body));
             let (usage, storage_outage) = body.unzip();
             NodeReport {
@@ -273,8 +283,12 @@ impl Client {
                 failure: answer.status.as_ref().err().cloned(),
                 status: answer.status.ok(),
             }
-        });
-        Ok(ClusterStatus { table: table.as_deref().cloned(), nodes: nodes.collect() })
+        };
+        Ok(ClusterStatus {
+            table: table.as_deref().cloned(),
+            nodes: answers.into_iter().map(&mut build_report).collect(),
+            duplicate_nodes: duplicates.into_iter().map(build_report).collect(),
+        })
     }
 
     /// Asks each listed node and each member for its status, and the query for its address if any.
@@ -283,6 +297,15 @@ impl Client {
         build_query: impl Fn(&str) -> Option<Query>,
         timeout: Duration,
     ) -> Result<(Option<Arc<Table>>, Vec<Answer>), ClientError> {
+        self.ask_processes(build_query, timeout).map(|(table, [answers, _])| (table, answers))
+    }
+
+    /// Returns the answers of [`Client::ask_nodes`], and then those of [`ClusterStatus::duplicate_nodes`].
+    fn ask_processes(
+        &self,
+        build_query: impl Fn(&str) -> Option<Query>,
+        timeout: Duration,
+    ) -> Result<(Option<Arc<Table>>, [Answers; 2]), ClientError> {
         let mut asked = BTreeSet::new();
         let mut answers: Vec<Answer> = Vec::new();
         // Each round may bring a table that names more nodes.
@@ -324,7 +347,7 @@ impl Client {
             matches!(answer.status, Err(NodeFailure::Handshake(HandshakeError::Creation { peer, .. }))
                 if Some(peer) == creation_id)
         }) {
-            return self.ask_nodes(build_query, timeout);
+            return self.ask_processes(build_query, timeout);
         }
         // A rejected process on a copy of a data directory must not answer for the admitted one.
         let is_other_run = |answer: &Answer| is_other_run(table.as_deref(), answer);
@@ -333,7 +356,9 @@ impl Client {
             .filter(|answer| !is_other_run(answer))
             .map(Answer::get_node_id)
             .collect();
-        answers.retain(|answer| !is_other_run(answer) || !admitted.contains(&answer.get_node_id()));
+        let (duplicates, mut answers): (Answers, Answers) = answers
+            .into_iter()
+            .partition(|answer| is_other_run(answer) && admitted.contains(&answer.get_node_id()));
         let mut node_ids = BTreeSet::new();
         answers.retain(|answer| answer.get_node_id().is_none_or(|id| node_ids.insert(id)));
         let mismatch = answers.iter().find_map(|answer| {
@@ -342,7 +367,7 @@ impl Client {
         });
         match mismatch {
             Some(error) if node_ids.is_empty() => Err(error),
-            _ => Ok((table, answers)),
+            _ => Ok((table, [answers, duplicates])),
         }
     }
 
@@ -453,6 +478,8 @@ struct Call<'a> {
     status: Operation<'a>,
     query: Option<Operation<'a>>,
 }
+
+type Answers = Vec<Answer>;
 
 pub(super) struct Answer {
     pub address: String,

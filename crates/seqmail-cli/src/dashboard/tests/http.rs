@@ -49,7 +49,7 @@ fn metrics_are_valid_and_name_no_actor() {
 
 #[test]
 fn metrics_are_valid_without_a_cluster() {
-    let cluster = ClusterStatus { table: None, nodes: Vec::new() };
+    let cluster = ClusterStatus::default();
     let text = fetch_metrics(&TestDashboard::start(&App::new("", 1), cluster));
     assert_contains(&text, &["\nseqmail_serving 0\n"]);
 }

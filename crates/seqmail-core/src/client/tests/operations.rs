@@ -51,6 +51,7 @@ impl Script {
                 awaited_voters: Vec::new(),
                 awaited_addresses: Vec::new(),
                 has_lost_writes: false,
+                has_lost_commit: false,
                 node_id: self.nodes[index].hello.node_id,
                 incarnation: self.nodes[index].hello.incarnation,
                 application: String::new(),
