@@ -7,6 +7,8 @@
 - **Fix.** The exemption is gone, and a declaration carries the addresses of the operator's cluster file.
 - **Rejected.** Surveying only the addresses that the member's table lacks. It would spare the cost below, but a third machine that the table
   lists as down or lost can rejoin in the role of d.
-- **Cost.** With two controller members, `declare-lost` also needs every other listed machine that is silent.
+- **Failed attempt.** At first the command failed while such an address was silent. That broke an ordinary order: list the replacement, declare the loss,
+  start the replacement. The command now returns once the member holds the declaration, and names the addresses.
+- **Cost.** With two controller members, a declaration takes effect only once every other listed machine has answered or is declared too.
 - **Tests.** `declared_member_does_not_elect_itself_when_its_peer_is_declared`, `declared_member_waits_for_a_machine_that_has_rejoined_without_it` and
   `declaration_to_a_running_member_of_two_waits_for_a_listed_machine`.

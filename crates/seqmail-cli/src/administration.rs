@@ -101,10 +101,21 @@ impl DeclareLostArguments {
              start the nodes there, or if their disks are gone for good, name them too",
             Vec::from_iter(awaited_addresses).join(", ")
         );
-        client.declare_lost_with_addresses(&Vec::from_iter(node_ids), &addresses)?;
+        let node_ids = Vec::from_iter(node_ids);
+        client.declare_lost_with_addresses(&node_ids, &addresses)?;
         subjects
             .iter()
-            .try_for_each(|name| write_output(format_args!("{name} is declared lost.\n")))
+            .try_for_each(|name| write_output(format_args!("{name} is declared lost.\n")))?;
+        let status = client.get_status()?;
+        let awaited_addresses = Vec::from_iter(status.list_awaited_addresses());
+        let is_pending = |table: &seqmail::Table| node_ids.iter().any(|id| !table.is_lost(*id));
+        if status.table.as_ref().is_some_and(is_pending) && !awaited_addresses.is_empty() {
+            write_output(format_args!(
+                "The cluster still waits for {}: start the nodes there, or declare them lost too.\n",
+                awaited_addresses.join(", ")
+            ))?;
+        }
+        Ok(())
     }
 }
 

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
+use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, CheckpointError, Client, Context, Limits, Mismatch, NodeId,
-    ReplyTo,
+    Actor, ActorId, Address, App, CheckpointError, Client, ClusterFile, Context, Limits, Mismatch,
+    NodeId, ReplyTo,
 };
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::encode_value;
@@ -187,27 +186,30 @@ fn two_machines_recover_from_one_wiped_disk() {
 
 #[test]
 fn declaration_to_a_running_member_of_two_waits_for_a_listed_machine() {
-    let mut cluster = start_cluster(3);
-    let client = connect_anonymously(&cluster);
-    let [peer_id, third_id] = [1, 2].map(|index| get_node_id(&cluster, index));
-    cluster.stop_node(2);
-    client.declare_lost(&[third_id]).unwrap();
-    client.wait_until_redundant().unwrap();
+    let mut cluster = start_cluster(2);
+    let peer_id = get_node_id(&cluster, 1);
     cluster.stop_node(1);
-    wait_until_awaited(&client, third_id);
+    // Only the declaration tells node 0 of the added address.
+    let (directory, added_address) = (tempfile::tempdir().unwrap(), allocate_address());
+    let path = directory.path().join("cluster.toml");
+    cluster.file.save_new(&path).unwrap();
+    let last_entry = format!("{:?}", cluster.file.get_addresses()[1]);
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, text.replace(&last_entry, &format!("{last_entry}, {added_address:?}")))
+        .unwrap();
+    cluster.file = ClusterFile::load(&path).unwrap();
 
-    // Only the declaration tells node 0 that the lost machine is still listed.
-    let third_address = cluster.file.get_addresses()[2].clone();
-    client.set_timeout(Duration::from_secs(1));
-    wait_until("the declaration's error names the third machine", || {
-        let error = client.declare_lost(&[peer_id]).unwrap_err();
-        let status = client.get_status().ok()?.nodes.remove(0).status?;
-        (status.awaited_addresses.contains(&third_address)
-            && error.to_string().contains(&third_address))
-        .then_some(())
+    let client = connect_anonymously(&cluster);
+    client.declare_lost(&[peer_id]).unwrap();
+    wait_until("the cluster waits for the added address", || {
+        client.get_status().ok()?.list_awaited_addresses().contains(&added_address).then_some(())
     });
-    client.set_timeout(TIMEOUT);
-    client.declare_lost(&[peer_id, third_id]).unwrap();
+    let is_peer_lost = || client.get_status().unwrap().table.unwrap().is_lost(peer_id);
+    assert!(!is_peer_lost());
+    cluster.nodes.push(None);
+    cluster.start_node(2);
+    wait_until("the pending declaration is recorded", || is_peer_lost().then_some(()));
+    assert_eq!(increment_counter(&cluster), 1);
 }
 
 #[test]

@@ -63,6 +63,7 @@ impl LostNodes {
 
     /// Advances the survey, and returns the nodes on whose loss a quorum may rely.
     /// `is_awaiting_voters` starts the survey early, so that an operator learns of every silent address.
+    /// A running member of two has no addresses to ask before a loss is reported.
     pub fn update(
         &mut self,
         now: Instant,
@@ -99,7 +100,7 @@ impl LostNodes {
         let announced = self.seed_addresses.iter().chain(&self.operator_addresses);
         let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
         let announced_addresses = announced.flat_map(|(_, addresses)| addresses);
-        if !is_follower && (is_awaiting_voters || !lost_voters.is_empty()) {
+        if !is_follower && ((may_be_outdated && is_awaiting_voters) || !lost_voters.is_empty()) {
             for member in self.declared.iter().filter_map(|node_id| table.members.get(node_id)) {
                 self.survey.declare_address(&member.address);
             }

@@ -46,6 +46,7 @@ fn old_disk_does_not_rely_on_a_loss_that_it_has_recorded() {
             world.inject(Fault::PowerLoss(2))?;
             world.run_for(seconds(4))?;
             world.inject(Fault::PowerLoss(1))?;
+            world.declare_lost(world.get_node_id(1));
             world.run_until("node 2 is awaited", |world| {
                 world.list_awaited_addresses().contains(&2)
             })?;

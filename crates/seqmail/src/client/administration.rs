@@ -8,7 +8,7 @@ use seqmail_core::format::client::Administration;
 
 use super::diagnosis::{describe_controller, describe_node_failures, join_limited};
 use super::driver::{Deadline, Operation};
-use super::status::is_controller_settled;
+use super::status::{Answer, is_controller_settled};
 use super::{Client, ClientError, ClusterStatus};
 use crate::{ActorId, ClusterFile, NodeId, NodeStatus, Table};
 
@@ -39,10 +39,12 @@ impl ClusterStatus {
         let mut addresses: BTreeSet<_> =
             statuses.flat_map(|status| status.awaited_addresses.iter().cloned()).collect();
         let is_waiting = !addresses.is_empty();
+        let members = self.table.iter().flat_map(|table| table.members.values());
+        let member_addresses: BTreeSet<_> = members.map(|member| &member.address).collect();
         for node in &self.nodes {
             if node.status.is_some() {
                 addresses.remove(&node.address);
-            } else if is_waiting && node.is_listed {
+            } else if is_waiting && !member_addresses.contains(&node.address) {
                 // The nodes may have started with an older cluster file than this client.
                 addresses.insert(node.address.clone());
             }
@@ -112,7 +114,8 @@ impl Client {
 
     /// Says that the node's disk is gone for good, so that no shard and no election waits for it.
     /// Returns once the table has recorded that, which it does only while the node is down. An election
-    /// also waits for each of [`ClusterStatus::list_awaited_addresses`].
+    /// also waits for each of [`ClusterStatus::list_awaited_addresses`]. If one is silent, the call returns
+    /// once a controller member that has kept running holds the declaration, which a restart forgets.
     ///
     /// If that is wrong and another disk is old, commits can be lost. The node then keeps them when
     /// it returns, and [`Client::audit`] reports them.
@@ -202,7 +205,7 @@ impl Client {
         let _address_operations: Vec<_> = (addresses.iter().cloned())
             .map(|address| start(Administration::DeclareAddressLost { address }))
             .collect();
-        let node_operations: Vec<_> = node_ids
+        let _node_operations: Vec<_> = node_ids
             .iter()
             .map(|&node_id| {
                 start(Administration::DeclareLost {
@@ -211,18 +214,16 @@ impl Client {
                 })
             })
             .collect();
-        for operation in node_operations {
-            operation.wait_with(deadline, |core| {
-                let cause = describe_controller(core, &self.shared.seed_addresses);
-                let mut undeclared = seed_addresses.clone();
-                undeclared.retain(|address| !addresses.contains(address));
-                match describe_node_failures(core, &undeclared) {
-                    failures if failures.is_empty() => cause,
-                    failures => format!("{cause}; it may also wait for {failures}"),
-                }
-            })?;
-        }
-        self.poll_nodes(deadline, |_, answers| {
+        self.poll_nodes(deadline, |table, answers| {
+            let is_recorded = |node_id: &NodeId| table.is_some_and(|table| table.is_lost(*node_id));
+            if !node_ids.iter().all(is_recorded)
+                && !is_declaration_pending(node_ids, addresses, answers)
+            {
+                return Some(describe_controller(
+                    &self.shared.lock().core,
+                    &self.shared.seed_addresses,
+                ));
+            }
             let statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
             let mut awaited = statuses.flat_map(|status| &status.awaited_addresses);
             let address = awaited.find(|address| addresses.contains(address))?;
@@ -242,6 +243,24 @@ impl Client {
             .wait_with(deadline, |core| describe_controller(core, &self.shared.seed_addresses))?;
         Ok(())
     }
+}
+
+/// Whether a controller member that has kept running has the declaration of `node_ids` and
+/// `addresses`, and will record it once another address answers, such as that of a replacement.
+fn is_declaration_pending(node_ids: &[NodeId], addresses: &[String], answers: &[Answer]) -> bool {
+    let mut statuses = answers.iter().filter_map(|answer| answer.status.as_ref().ok());
+    let mut silent_addresses: BTreeSet<_> = answers
+        .iter()
+        .filter(|answer| answer.status.is_err())
+        .map(|answer| &answer.address)
+        .collect();
+    silent_addresses.retain(|address| !addresses.contains(address));
+    !statuses.clone().any(|status| status.is_controller_leader)
+        && statuses.any(|status| {
+            status.is_joined
+                && !status.awaited_voters.iter().any(|voter| node_ids.contains(voter))
+                && status.awaited_addresses.iter().any(|address| silent_addresses.contains(address))
+        })
 }
 
 fn is_draining(table: &Table, node_id: NodeId) -> bool {
