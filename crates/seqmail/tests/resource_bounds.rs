@@ -16,6 +16,8 @@ const BURST_MIB: u64 = 24;
 
 static GATE: RwLock<()> = RwLock::new(());
 static MAX_HUNG_KEY: AtomicU64 = AtomicU64::new(0);
+static COMPUTE_GATE: RwLock<()> = RwLock::new(());
+static STARTED_TURN_COUNT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Serialize, Deserialize)]
 struct Cell {
@@ -60,6 +62,7 @@ enum Command {
     Hang,
     EmitBurst,
     Block,
+    BlockAndCompute,
     Get(ReplyTo<u64>),
 }
 
@@ -83,6 +86,14 @@ impl Actor for Worker {
                 std::thread::park();
             },
             Command::Block => drop(GATE.read()),
+            Command::BlockAndCompute => {
+                STARTED_TURN_COUNT.fetch_add(1, Relaxed);
+                drop(COMPUTE_GATE.read());
+                let start = Instant::now();
+                while start.elapsed() < Duration::from_millis(50) {
+                    std::thread::yield_now();
+                }
+            }
             Command::Get(reply_to) => context.reply(*reply_to, &self.count).unwrap(),
             Command::EmitBurst => {
                 (0..BURST_MIB).for_each(|_| context.send_to(sender, &vec![0; 1 << 20][..]).unwrap())
@@ -174,6 +185,33 @@ fn actors_that_block_together_do_not_delay_a_healthy_one() {
     client.request(workers.next().unwrap(), Command::Get).unwrap();
     let delay = start.elapsed();
     assert!(delay < Duration::from_millis(100), "the healthy turn has waited {delay:?}");
+}
+
+#[test]
+#[should_panic(expected = "more turns than cores")]
+fn turns_that_block_and_then_compute_get_one_thread_for_each_core() {
+    let (_cluster, client) = start_cluster();
+    let table = client.get_status().unwrap().table.unwrap();
+    let core_count = std::thread::available_parallelism().unwrap().get();
+    let is_local = |worker: &Address<Worker>| table.shard_map.get_shard((*worker).into()).0 == 0;
+    let workers: Vec<_> = (0..).map(Address::new).filter(is_local).take(core_count + 60).collect();
+    let start_round = || {
+        let gate = COMPUTE_GATE.write().unwrap();
+        STARTED_TURN_COUNT.store(0, Relaxed);
+        workers.iter().for_each(|it| client.send(*it, &Command::BlockAndCompute).unwrap());
+        gate
+    };
+    let gate = start_round();
+    wait_until("every first turn has started", || {
+        (STARTED_TURN_COUNT.load(Relaxed) >= workers.len() as u64).then_some(())
+    });
+    drop(gate);
+    workers.iter().for_each(|it| assert_eq!(client.request(*it, Command::Get).unwrap(), 0));
+    let (_gate, start) = (start_round(), Instant::now());
+    while start.elapsed() < Duration::from_secs(30) {
+        assert!(STARTED_TURN_COUNT.load(Relaxed) <= core_count as u64, "more turns than cores");
+        std::thread::sleep(Duration::from_millis(100));
+    }
 }
 
 #[test]

@@ -31,6 +31,11 @@ impl TurnBatch {
         self.turns[0].get_actor()
     }
 
+    /// Whether the first turn only saves its actor, and calls no handler.
+    pub fn is_first_turn_save_only(&self) -> bool {
+        self.turns[0].get_kind().is_none()
+    }
+
     pub fn iter_actors(&self) -> impl Iterator<Item = ActorId> {
         self.turns[..self.length].iter().map(Turn::get_actor)
     }

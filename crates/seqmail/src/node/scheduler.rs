@@ -58,8 +58,10 @@ pub(super) struct Scheduler {
     tasks: VecDeque<Task>,
     /// Indexed by worker.
     roles: Vec<Option<Role>>,
+    /// Indexed by worker: whether its task is one of the turns that get one thread per core.
+    has_assigned_core: Vec<bool>,
     /// The dispatched and running tasks of each role.
-    role_counts: [usize; 7],
+    role_counts: [usize; 8],
     /// This many more turns start outside the loop.
     pending_offload_count: usize,
     /// Whether a turn has ended since the last one blocked unexpectedly.
@@ -92,6 +94,8 @@ enum Role {
     Offloaded,
     Blocking,
     Computing,
+    /// Asleep after computing. The loop does not wait for it, but its actor's next turn needs a core.
+    Sleeping,
     /// Computing for so long that it may never return, so other turns do not wait for its core.
     Overdue,
     /// Blocking for that long, so other turns do not wait for its thread.
@@ -135,6 +139,7 @@ impl Scheduler {
     pub fn take_task(&mut self, worker: usize) -> Option<Task> {
         let task = self.tasks.pop_front()?;
         self.roles[worker] = Some(task.get_role());
+        self.has_assigned_core[worker] = task.get_role() == Role::Computing;
         Some(task)
     }
 
@@ -253,9 +258,16 @@ impl Scheduler {
         true
     }
 
-    pub fn handle_slow_turn_end(&mut self, worker: usize, actor: ActorId, duration: Duration) {
+    pub fn handle_slow_turn_end(
+        &mut self,
+        worker: usize,
+        actor: ActorId,
+        duration: Duration,
+        is_save_only: bool,
+    ) {
         self.has_turn_ended = true;
-        if self.roles[worker] == Some(Role::Offloaded) {
+        // The duration of a save says nothing about the actor's handlers.
+        if is_save_only || self.roles[worker] == Some(Role::Offloaded) {
             return;
         }
         if duration < SLICE_DURATION {
@@ -288,15 +300,16 @@ impl Scheduler {
 
     /// All of `list_computing_workers` have been asleep for several periods, as has `worker`.
     pub fn handle_sleep(&mut self, worker: usize) {
-        if self.roles[worker] == Some(Role::Computing) {
-            self.set_role(worker, Some(Role::Blocking));
+        // A turn keeps an assigned core, since it may compute again.
+        if self.roles[worker] == Some(Role::Computing) && !self.has_assigned_core[worker] {
+            self.set_role(worker, Some(Role::Sleeping));
         }
     }
 
     /// `worker` has been stalled for seconds.
     pub fn handle_overdue(&mut self, worker: usize) {
         match self.roles[worker] {
-            Some(Role::Computing) => self.set_role(worker, Some(Role::Overdue)),
+            Some(Role::Computing | Role::Sleeping) => self.set_role(worker, Some(Role::Overdue)),
             Some(Role::Blocking) => self.set_role(worker, Some(Role::OverdueBlocking)),
             _ => {}
         }
@@ -310,7 +323,8 @@ impl Scheduler {
             has_long_turns: false,
             tasks: VecDeque::new(),
             roles: vec![None; MAX_WORKER_COUNT],
-            role_counts: [0; 7],
+            has_assigned_core: vec![false; MAX_WORKER_COUNT],
+            role_counts: [0; 8],
             pending_offload_count: 0,
             has_turn_ended: true,
             slow_actors: SlowActors::default(),
@@ -484,10 +498,49 @@ mod tests {
         for (duration, expected) in [(LONG, Some(Workload::Blocking)), (SHORT, None)] {
             scheduler.defer_turn(Box::default(), scheduler.get_workload(ACTOR).unwrap());
             assert!(matches!(scheduler.take_task(0), Some(Task::SlowTurn(..))));
-            scheduler.handle_slow_turn_end(0, ACTOR, duration);
+            scheduler.handle_slow_turn_end(0, ACTOR, duration, false);
             scheduler.end_task(0);
             assert_eq!(scheduler.get_workload(ACTOR), expected);
         }
+    }
+
+    #[test]
+    fn actor_stays_slow_after_a_quick_save() {
+        let mut scheduler = start_scheduler(1);
+        for (duration, is_save_only) in [(LONG, false), (SHORT, true)] {
+            scheduler.defer_turn(Box::default(), Workload::Computing);
+            assert!(matches!(scheduler.take_task(1), Some(Task::SlowTurn(..))));
+            scheduler.handle_slow_turn_end(1, ACTOR, duration, is_save_only);
+            scheduler.end_task(1);
+            assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Computing));
+        }
+    }
+
+    #[test]
+    fn actor_that_computes_and_then_sleeps_is_recorded_as_computing() {
+        for is_overdue in [false, true] {
+            let mut scheduler = start_scheduler(1);
+            stall_until_refused(&mut scheduler, Workload::Computing);
+            scheduler.handle_sleep(0);
+            assert!(scheduler.allows_loop_turns());
+            if is_overdue {
+                scheduler.handle_overdue(0);
+            }
+            assert!(!scheduler.handle_slice_end(0, ACTOR, LONG, true));
+            assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Computing));
+        }
+    }
+
+    #[test]
+    fn turn_keeps_its_assigned_core_while_it_sleeps() {
+        let mut scheduler = start_scheduler(1);
+        (0..2).for_each(|_| scheduler.defer_turn(Box::default(), Workload::Computing));
+        assert!(scheduler.take_task(1).is_some());
+        scheduler.handle_stall(1, Workload::Computing);
+        scheduler.handle_sleep(1);
+        assert!(scheduler.tasks.is_empty() && scheduler.allows_loop_turns());
+        scheduler.handle_overdue(1);
+        assert_eq!(scheduler.tasks.len(), 1);
     }
 
     #[test]
@@ -585,7 +638,7 @@ mod tests {
         for _ in 0..OFFLOADS_PER_STALL {
             assert!(scheduler.try_offload_turns(&mut TurnBatch::default()));
             assert!(matches!(scheduler.take_task(2), Some(Task::OffloadedTurn(_))));
-            scheduler.handle_slow_turn_end(2, ACTOR, SLICE_DURATION);
+            scheduler.handle_slow_turn_end(2, ACTOR, SLICE_DURATION, false);
             scheduler.end_task(2);
         }
         assert!(!scheduler.try_offload_turns(&mut TurnBatch::default()));

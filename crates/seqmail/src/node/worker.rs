@@ -206,7 +206,7 @@ impl<'a> Worker<'a> {
         mut state: StateGuard<'a>,
         mut batch: Box<TurnBatch>,
     ) -> Result<StateGuard<'a>, Stopped> {
-        let actor = batch.get_first_actor();
+        let (actor, is_save_only) = (batch.get_first_actor(), batch.is_first_turn_save_only());
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
         let start_time = Instant::now();
@@ -217,7 +217,7 @@ impl<'a> Worker<'a> {
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
         state.finish_turns(&mut batch);
-        state.scheduler.handle_slow_turn_end(self.index, actor, duration);
+        state.scheduler.handle_slow_turn_end(self.index, actor, duration, is_save_only);
         Ok(state)
     }
 }
