@@ -101,7 +101,7 @@ fn build_records() -> Vec<Record> {
         Record::Parked {
             sender,
             payload: payload.clone(),
-            delivery: build_delivery(2, DeliveryKind::Next),
+            deliveries: vec![build_delivery(2, DeliveryKind::Next)],
         },
     ]
 }

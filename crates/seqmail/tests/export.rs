@@ -144,7 +144,7 @@ fn each_output_is_exported_once_wherever_it_is_stored() {
     let parked = (1..=2).map(|sequence| Record::Parked {
         sender,
         payload: get_payload(sequence),
-        delivery: get_delivery(sequence),
+        deliveries: vec![get_delivery(sequence)],
     });
     let directory = TempDir::new().unwrap();
     let path = directory.path().join("checkpoint");

@@ -171,11 +171,9 @@ fn convert_to_version_1(checkpoint: &Checkpoint, directory: &TempDir) -> Checkpo
                 }
                 (actor.vote_history, actor.edge_history, actor.step_progress) = (None, None, None);
             }
-            Record::Sent { sender, payload, deliveries } => {
+            Record::Sent { sender, payload, deliveries }
+            | Record::Parked { sender, payload, deliveries } => {
                 convert_message(*sender, payload, deliveries);
-            }
-            Record::Parked { sender, payload, delivery } => {
-                convert_message(*sender, payload, std::slice::from_mut(delivery));
             }
         }
         writer.write_records(&encode_value(&record)).unwrap();

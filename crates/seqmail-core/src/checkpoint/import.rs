@@ -1,13 +1,15 @@
 //! Divides a checkpoint's records among the shards of a new cluster.
 
+use std::collections::BTreeMap;
 use std::mem;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{PART_BYTES, Record};
+use super::{Delivery, DeliveryKind, PART_BYTES, Record};
 use crate::format::append_value;
-use crate::id::ShardId;
+use crate::format::chunk::MIN_SHARED_BYTES;
+use crate::id::{ActorId, ShardId};
 use crate::placement::ShardMap;
 
 /// Consecutive records of one shard.
@@ -37,6 +39,8 @@ struct OpenBatch {
     previous_item_count: u64,
     item_count: u64,
     records: Vec<u8>,
+    /// The parked message that follows `records`, and may still gain deliveries.
+    last_parked: Option<(ActorId, Bytes, Vec<Delivery>)>,
 }
 
 impl ImportRouter {
@@ -48,7 +52,76 @@ impl ImportRouter {
 
     /// Takes the checkpoint's records in order.
     pub fn add_record(&mut self, record: &Record) {
-        let shard = self.shard_map.get_shard(record.get_owner());
+        match record {
+            Record::Actor(actor) => self.encode_record(self.shard_map.get_shard(actor.id), record),
+            Record::Sent { sender, .. } => {
+                self.encode_record(self.shard_map.get_shard(*sender), record)
+            }
+            Record::Parked { sender, payload, deliveries } => {
+                let mut shard_deliveries = BTreeMap::<_, Vec<_>>::new();
+                for delivery in deliveries {
+                    let shard = self.shard_map.get_shard(delivery.recipient);
+                    shard_deliveries.entry(shard).or_default().push(*delivery);
+                }
+                for (shard, deliveries) in shard_deliveries {
+                    self.add_parked_message(shard, *sender, payload, deliveries);
+                }
+            }
+        }
+    }
+
+    pub fn get_buffered_bytes(&self) -> usize {
+        self.buffered_bytes
+    }
+
+    /// Returns the records added since the last call. Each shard's batches are in order.
+    pub fn take_batches(&mut self) -> Vec<ImportBatch> {
+        for shard in (0..self.shard_map.shard_count).map(ShardId) {
+            self.encode_last_parked(shard);
+            self.close_batch(shard);
+        }
+        self.buffered_bytes = 0;
+        mem::take(&mut self.full_batches)
+    }
+
+    /// Versions 1 and 2 repeat a shared message for each recipient, so a large message joins an equal
+    /// one directly before it. That keeps the order of the shard's deliveries.
+    fn add_parked_message(
+        &mut self,
+        shard: ShardId,
+        sender: ActorId,
+        payload: &Bytes,
+        deliveries: Vec<Delivery>,
+    ) {
+        let has_close = deliveries.iter().any(|delivery| delivery.kind == DeliveryKind::Close);
+        if payload.len() < MIN_SHARED_BYTES || has_close {
+            let record = Record::Parked { sender, payload: payload.clone(), deliveries };
+            return self.encode_record(shard, &record);
+        }
+        self.buffered_bytes += size_of_val(&deliveries[..]);
+        if let Some((last_sender, last_payload, last_deliveries)) =
+            &mut self.open_batches[shard.to_index()].last_parked
+            && (*last_sender, &*last_payload) == (sender, payload)
+            && size_of_val(&last_deliveries[..]) < PART_BYTES
+        {
+            return last_deliveries.extend(deliveries);
+        }
+        self.encode_last_parked(shard);
+        self.buffered_bytes += payload.len();
+        self.open_batches[shard.to_index()].last_parked =
+            Some((sender, payload.clone(), deliveries));
+    }
+
+    fn encode_last_parked(&mut self, shard: ShardId) {
+        let last_parked = self.open_batches[shard.to_index()].last_parked.take();
+        if let Some((sender, payload, deliveries)) = last_parked {
+            self.buffered_bytes -= payload.len() + size_of_val(&deliveries[..]);
+            self.encode_record(shard, &Record::Parked { sender, payload, deliveries });
+        }
+    }
+
+    fn encode_record(&mut self, shard: ShardId, record: &Record) {
+        self.encode_last_parked(shard);
         let batch = &mut self.open_batches[shard.to_index()];
         let previous_length = batch.records.len();
         append_value(&mut batch.records, record);
@@ -59,19 +132,8 @@ impl ImportRouter {
         }
     }
 
-    pub fn get_buffered_bytes(&self) -> usize {
-        self.buffered_bytes
-    }
-
-    /// Returns the records added since the last call. Each shard's batches are in order.
-    pub fn take_batches(&mut self) -> Vec<ImportBatch> {
-        (0..self.shard_map.shard_count).for_each(|shard| self.close_batch(ShardId(shard)));
-        self.buffered_bytes = 0;
-        mem::take(&mut self.full_batches)
-    }
-
     fn close_batch(&mut self, shard: ShardId) {
-        let OpenBatch { previous_item_count, item_count, records } =
+        let OpenBatch { previous_item_count, item_count, records, .. } =
             &mut self.open_batches[shard.to_index()];
         if !records.is_empty() {
             self.full_batches.push(ImportBatch {
@@ -83,3 +145,6 @@ impl ImportRouter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

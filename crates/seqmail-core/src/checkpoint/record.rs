@@ -26,11 +26,11 @@ pub enum Record {
         payload: Bytes,
         deliveries: Vec<Delivery>,
     },
-    /// A message in its recipient's inbox journal.
+    /// A message in its recipients' inbox journal.
     Parked {
         sender: ActorId,
         payload: Bytes,
-        delivery: Delivery,
+        deliveries: Vec<Delivery>,
     },
 }
 
@@ -70,6 +70,7 @@ enum StoredRecord {
     StepActor(ActorRecord, StepProgress),
     ActorWithHistory(ActorRecord, Option<StepProgress>, Box<VoteHistory>),
     ActorWithEdges(ActorRecord, Option<StepProgress>, Option<Box<VoteHistory>>, Box<EdgeHistory>),
+    ParkedMulticast(ActorId, Bytes, Vec<Delivery>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,26 +96,37 @@ pub fn decode_records(bytes: &[u8]) -> impl Iterator<Item = Result<Record, Decod
 }
 
 impl Record {
-    /// Returns the actor in whose shard the record is stored.
-    pub fn get_owner(&self) -> ActorId {
-        match self {
-            Self::Actor(actor) => actor.id,
-            Self::Sent { sender, .. } => *sender,
-            Self::Parked { delivery, .. } => delivery.recipient,
-        }
+    /// Iterates over the actors in whose shard the record is stored.
+    pub fn iter_owners(&self) -> impl Iterator<Item = ActorId> {
+        let (owner, parked) = match self {
+            Self::Actor(actor) => (Some(actor.id), &[][..]),
+            Self::Sent { sender, .. } => (Some(*sender), &[][..]),
+            Self::Parked { deliveries, .. } => (None, &deliveries[..]),
+        };
+        owner.into_iter().chain(parked.iter().map(|delivery| delivery.recipient))
     }
 
     pub fn get_deliveries(&self) -> &[Delivery] {
         match self {
             Self::Actor(_) => &[],
-            Self::Sent { deliveries, .. } => deliveries,
-            Self::Parked { delivery, .. } => std::slice::from_ref(delivery),
+            Self::Sent { deliveries, .. } | Self::Parked { deliveries, .. } => deliveries,
         }
     }
 
     /// An item is an actor or a delivery. A shard's image shows how many it has imported.
     pub(crate) fn get_item_count(&self) -> u64 {
         self.get_deliveries().len().max(1) as u64
+    }
+
+    /// Returns the record without its first `item_count` items, or `None` if it has no others.
+    pub(crate) fn skip_items(mut self, item_count: u64) -> Option<Self> {
+        if item_count >= self.get_item_count() {
+            return None;
+        }
+        if let Self::Sent { deliveries, .. } | Self::Parked { deliveries, .. } = &mut self {
+            deliveries.drain(..item_count as usize);
+        }
+        Some(self)
     }
 
     pub(super) fn read(reader: &mut Reader<'_>) -> Result<Self, DecodeError> {
@@ -184,7 +196,10 @@ impl From<StoredRecord> for Record {
                 Self::Sent { sender, payload, deliveries }
             }
             StoredRecord::Parked(sender, payload, delivery) => {
-                Self::Parked { sender, payload, delivery }
+                Self::Parked { sender, payload, deliveries: vec![delivery] }
+            }
+            StoredRecord::ParkedMulticast(sender, payload, deliveries) => {
+                Self::Parked { sender, payload, deliveries }
             }
             StoredRecord::StepActor(actor, progress) => {
                 Self::Actor(ActorRecord { step_progress: Some(progress), ..actor })
@@ -220,7 +235,10 @@ impl From<Record> for StoredRecord {
                 }
             }
             Record::Sent { sender, payload, deliveries } => Self::Sent(sender, payload, deliveries),
-            Record::Parked { sender, payload, delivery } => Self::Parked(sender, payload, delivery),
+            Record::Parked { sender, payload, deliveries } => match deliveries[..] {
+                [delivery] => Self::Parked(sender, payload, delivery),
+                _ => Self::ParkedMulticast(sender, payload, deliveries),
+            },
         }
     }
 }

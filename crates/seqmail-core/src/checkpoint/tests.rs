@@ -27,7 +27,7 @@ fn build_sent(sender: ActorId, recipient: ActorId, sequence: u64, kind: Delivery
 
 fn build_parked(sender: ActorId, recipient: ActorId, sequence: u64) -> Record {
     let delivery = Delivery { recipient, sequence, kind: Next };
-    Record::Parked { sender, payload: Bytes::new(), delivery }
+    Record::Parked { sender, payload: Bytes::new(), deliveries: vec![delivery] }
 }
 
 impl Cut {

@@ -30,18 +30,17 @@ pub enum ValidationError {
 impl Inventory {
     /// Takes the checkpoint's records in order.
     pub fn add_record(&mut self, record: &Record) -> Result<(), ValidationError> {
-        let owner = record.get_owner();
-        match record {
-            Record::Actor(_) if !self.actors.insert(owner) => {
-                Err(ValidationError::DuplicateActor(owner))
-            }
-            _ if !self.actors.contains(&owner) => Err(ValidationError::MissingActor(owner)),
-            _ => {
-                let recipients = record.get_deliveries().iter().map(|delivery| delivery.recipient);
-                self.groups.extend(recipients.chain([owner]).map(|actor| actor.group));
-                Ok(())
-            }
+        if let Record::Actor(actor) = record
+            && !self.actors.insert(actor.id)
+        {
+            return Err(ValidationError::DuplicateActor(actor.id));
         }
+        if let Some(owner) = record.iter_owners().find(|owner| !self.actors.contains(owner)) {
+            return Err(ValidationError::MissingActor(owner));
+        }
+        let recipients = record.get_deliveries().iter().map(|delivery| delivery.recipient);
+        self.groups.extend(recipients.chain(record.iter_owners()).map(|actor| actor.group));
+        Ok(())
     }
 
     /// Checks that `application` can run the checkpoint whose map is `shard_map`. Returns the groups

@@ -8,6 +8,8 @@ use super::codec::{Reader, Writer};
 use super::message::Message;
 use super::tag::{DeliveryTag, TagCodec, skip_equal_short_tags};
 
+/// Copying a shorter parked payload costs about as much as the chunks that sharing it would add.
+pub(crate) const MIN_SHARED_BYTES: usize = 1024;
 const TRAILER_BYTES: usize = 4;
 /// The most directory capacity that a writer keeps for its next chunk.
 const MAX_RETAINED_BYTES: usize = 64 << 10;

@@ -75,7 +75,8 @@ impl ShardSnapshot {
         ChunkView::parse_valid(chunk).visit_deliveries(|message, offset, tag| {
             let (sender, delivery) = (message.actor, Delivery::from(tag));
             if last_offset.replace(offset) == Some(offset)
-                && let Some(Record::Sent { deliveries, .. }) = self.records.back_mut()
+                && let Some(Record::Sent { deliveries, .. } | Record::Parked { deliveries, .. }) =
+                    self.records.back_mut()
             {
                 return deliveries.push(delivery);
             }
@@ -89,7 +90,7 @@ impl ShardSnapshot {
             };
             self.records.push_back(match is_outbox {
                 true => Record::Sent { sender, payload, deliveries: vec![delivery] },
-                false => Record::Parked { sender, payload, delivery },
+                false => Record::Parked { sender, payload, deliveries: vec![delivery] },
             });
         });
     }
@@ -136,11 +137,12 @@ impl ShardLog {
         self.request_commit();
         // No primary of this cluster can resend a message of a pair that was closed before it.
         let close_notice = encode_value(&0_u64);
-        // As when they were parked, a chunk has one recipient's messages, or one close.
+        // As when they were parked, a chunk has one recipient's messages, one multicast or one close.
         let get_parked_recipient = |record: &Record| match record {
-            Record::Parked { delivery, .. } if delivery.kind != DeliveryKind::Close => {
-                Some(delivery.recipient)
-            }
+            Record::Parked { deliveries, .. } => match deliveries[..] {
+                [delivery] if delivery.kind != DeliveryKind::Close => Some(delivery.recipient),
+                _ => None,
+            },
             _ => None,
         };
         let shares_chunk = |left: &Record, right: &Record| {
@@ -162,9 +164,9 @@ impl ShardLog {
                         let tags = deliveries.iter().map(|delivery| (*delivery).into());
                         self.insert_send(build_message(sender, &payload[..]), tags);
                     }
-                    Record::Parked { sender, payload, delivery } => {
-                        let message = build_message(sender, &payload[..]);
-                        inbox_chunk.write_message(message, [(*delivery).into()]);
+                    Record::Parked { sender, payload, deliveries } => {
+                        let tags = deliveries.iter().map(|delivery| (*delivery).into());
+                        inbox_chunk.write_message(build_message(sender, &payload[..]), tags);
                     }
                 }
             }

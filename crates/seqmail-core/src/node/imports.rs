@@ -49,11 +49,12 @@ impl Node {
         let (mut item_count, mut records) = (batch.previous_item_count, Vec::new());
         for record in decode_records(&batch.records) {
             let record = record?;
-            if table.shard_map.get_shard(record.get_owner()) != batch.shard {
+            if record.iter_owners().any(|owner| table.shard_map.get_shard(owner) != batch.shard) {
                 return Err(DecodeError("an import batch has a record of another shard"));
             }
+            let imported_count = import.item_count.saturating_sub(item_count);
             item_count += record.get_item_count();
-            records.extend((item_count > import.item_count).then_some(record));
+            records.extend(record.skip_items(imported_count));
         }
         log.import_records(&records);
         import.item_count = import.item_count.max(item_count);

@@ -7,14 +7,13 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
 
+use crate::format::chunk::MIN_SHARED_BYTES;
 use crate::format::message::DELIVERY_OVERHEAD_BYTES;
 use crate::format::tag::DeliveryTag;
 use crate::image::Slot;
 use crate::shard::mailbox::SectionKey;
 use crate::time::Instant;
 
-/// Copying a shorter payload costs about as much as the chunks that sharing it would add.
-const MIN_SHARED_BYTES: usize = 1024;
 /// Bounds what one unhandled message keeps stored, and what the restart of its pair rewrites.
 const MAX_CHUNK_BYTES: usize = 64 << 10;
 
