@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use seqmail::testing::{TIMEOUT, TestCluster, wait_until};
 use seqmail::{
-    Actor, ActorId, Address, App, Client, ClientError, Context, Limits, Node, NodeError,
-    NodeOptions, Placement, ReplyTo,
+    Actor, ActorId, Address, App, Client, ClientError, Context, GraphError, Limits, Node,
+    NodeError, NodeOptions, Placement, ReplyTo,
 };
 use serde::{Deserialize, Serialize};
 
@@ -222,10 +222,18 @@ fn a_data_directory_without_data_takes_any_application() {
 #[test]
 fn a_graph_for_a_hashed_group_moves_no_actor() {
     let cluster = TestCluster::start(build_app());
-    increment_counters(&cluster.connect("test"), 1);
     let client = Client::connect_anonymous(&cluster.file).unwrap();
+    let place_graph = || client.place_graph::<Vertex>((0..99).map(|key| (key, key + 1)));
+    // The nodes ignore the graph, and once the group has actors, the client refuses it.
     client.set_timeout(Duration::from_millis(500));
-    let result = client.place_graph::<Vertex>((0..99).map(|key| (key, key + 1)));
+    let result = place_graph();
     assert!(matches!(result, Err(ClientError::Timeout { .. })), "{result:?}");
+    increment_counters(&cluster.connect("test"), 1);
+    client.set_timeout(TIMEOUT);
+    let result = place_graph();
+    assert!(
+        matches!(result, Err(ClientError::Graph(GraphError::HasHashedActors(_)))),
+        "{result:?}"
+    );
     increment_counters(&cluster.connect("test"), 2);
 }
