@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import IO, Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from seqmail._edges import (
     Column,
@@ -34,6 +35,12 @@ _TABLE_READERS = {".feather": "read_feather", ".parquet": "read_parquet"}
 _GRAPH_SUFFIXES = (".gexf", ".gml", ".graphml")
 # A square array of at most this many columns may be a table of edges.
 _MAX_TABLE_WIDTH = 4
+# An integer, or what a program may have made of one: a float, grouped digits or a missing value
+_INTEGER_FIELD = re.compile(
+    r"[-+]?(\d+([.,]0*)?|[\d.,]+e[-+]\d+|[1-9]\d{0,2}([., ]\d{3})+|inf)"
+    r"|na|nan|n/a|<na>|null|none|\\n|#n/a|#[a-z/0]+[!?]",
+    re.IGNORECASE,
+)
 
 
 class LoadOptions(NamedTuple):
@@ -131,7 +138,8 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
     options.check_applicable("an edge list", *(name for name in options._fields if name != "rows"))
     if isinstance(options.weight, int) and options.weight < 0:
         raise ValueError(f"weight must be a name or an index from 0, not {options.weight}")
-    edges, weights, text_ids, attributes = read_edge_list(
+    read_rows = functools.partial(
+        read_edge_list,
         stream,
         options.columns,
         options.skipped_line_count or 0,
@@ -139,6 +147,19 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
         options.has_text_header,
         functools.partial(find_weight_index, weight=options.weight),
     )
+    try:
+        edges, weights, text_ids, attributes = read_rows(requires_text_ids=False)
+    except ValueError as error:
+        # Text ids may resemble numbers in the lines from which the layout is detected.
+        try:
+            stream.seek(0)
+            edges, weights, text_ids, attributes = read_rows(requires_text_ids=True)
+        except ValueError as text_error:
+            raise (error if options.has_text_header is None else text_error) from None
+        if all(re.fullmatch("0|[1-9][0-9]*", text) for text in text_ids):
+            raise
+        if options.has_text_header is None and not _has_text_ids(edges, text_ids, options):
+            raise ValueError(f"{error}; if the ids are text, set `has_text_header`") from None
     if attributes:
         # The dictionaries are column 2.
         name = "weight" if options.weight in (None, 2) else options.weight
@@ -146,6 +167,17 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
         weights = convert_attribute_weights([values[text] for text in attributes], options.weight)
     return Edges(
         edges[:, 0], edges[:, 1], weights, np.array(text_ids, object) if text_ids else None
+    )
+
+
+def _has_text_ids(edges: NDArray[np.uint64], ids: list[str], options: LoadOptions) -> bool:
+    """Tells text `ids` from integers of which some are damaged. `edges` has indexes into `ids`."""
+    is_integer = np.array([text.isdigit() for text in ids])[edges]
+    has_named_column = any(isinstance(column, str) for column in options.columns or ())
+    return (
+        not is_integer.all(axis=0).any()
+        and (has_named_column or bool(is_integer[:, 0].mean() <= 0.5))
+        and not all(map(_INTEGER_FIELD.fullmatch, ids))
     )
 
 

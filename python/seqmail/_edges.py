@@ -106,7 +106,9 @@ def _find_dense_entries(matrix: Any) -> tuple[tuple[Any, ...], NDArray[Any]]:
 def _convert_graph(graph: Any, weight: Column | None) -> Edges:
     indexes = {node: index for index, node in enumerate(graph)}
     directed = graph.to_directed(as_view=True)
-    edges = list(directed.edges(data="weight" if weight is None else weight))
+    name = "weight" if weight is None else weight
+    # NetworkX does not apply the defaults of a GraphML or GEXF file to the edges.
+    edges = list(directed.edges(data=name, default=graph.graph.get("edge_default", {}).get(name)))
     sources, targets = (np.array([indexes[edge[end]] for edge in edges], int) for end in (0, 1))
     weights = convert_attribute_weights([value for _, _, value in edges], weight)
     nodes = np.fromiter(graph, object)
@@ -180,9 +182,16 @@ def _convert_table(table: Any, columns: Sequence[Column] | None, weight: Column 
             )
     if sources.dtype.kind != "O":
         sources, targets = sources.astype(np.uint64), targets.astype(np.uint64)
-    return Edges(
-        sources, targets, None if weight_index is None else np.asarray(values[weight_index])
-    )
+    if weight_index is None:
+        return Edges(sources, targets)
+    column = values[weight_index]
+    if _has_masked_values(column):
+        column = column.astype(float).filled(np.nan)
+    return Edges(sources, targets, np.asarray(column))
+
+
+def _has_masked_values(column: Any) -> bool:
+    return isinstance(column, np.ma.MaskedArray) and bool(column.mask.any())
 
 
 def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
@@ -197,7 +206,8 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
     if labels:
         return list(map(str, labels)), [table[label] for label in labels]
     if hasattr(table, "__array__"):
-        if (array := np.asarray(table)).size and array.ndim != 2:
+        array = table if isinstance(table, np.ma.MaskedArray) else np.asarray(table)
+        if array.size and array.ndim != 2:
             raise ValueError(f"edges must have the shape (edge_count, 2), not {array.shape}")
         return [], list(array.T) if array.size else []
     if not (rows := list(table)):
@@ -221,6 +231,8 @@ def _find_index(names: Sequence[str], column: Column) -> int:
 
 def _convert_ids(column: Any) -> NDArray[Any]:
     """Returns numbers, or strings as objects."""
+    if _has_masked_values(column):
+        raise ValueError(f"edge {column.mask.argmax()} has a masked id")
     if hasattr(column, "factorize") and column.dtype.kind == "O" and not column.hasnans:
         # pandas would create an object for each repetition of a string.
         codes, distinct_ids = column.factorize()

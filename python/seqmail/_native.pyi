@@ -260,6 +260,7 @@ def read_edge_list(
     has_numeric_header: bool | None,
     has_text_header: bool | None,
     find_weight_index: Callable[[list[str]], int | None],
+    requires_text_ids: bool,
 ) -> tuple[NDArray[np.uint64], NDArray[np.float64] | None, list[str], list[str]]: ...
 
 @final

@@ -41,6 +41,19 @@ def _convert_table(name: str, table: dict[str, Any], table_type: Any) -> Any:
     return table_type(**_convert_fields(name, table, table_type, list(fields), required_keys))
 
 
+def _find_required_keys(table_type: Any) -> set[str]:
+    """A `TypedDict` omits from `__required_keys__` the qualifiers in string annotations."""
+    keys = set(table_type.__required_keys__)
+    for key, hint in typing.get_type_hints(table_type, include_extras=True).items():
+        is_annotated = typing.get_origin(hint) is typing.Annotated
+        qualifier: Any = typing.get_origin(typing.get_args(hint)[0] if is_annotated else hint)
+        if qualifier is typing.Required:
+            keys.add(key)
+        elif qualifier is typing.NotRequired:
+            keys.discard(key)
+    return keys
+
+
 def _convert_fields(
     name: str,
     table: dict[str, Any],
@@ -78,7 +91,7 @@ def _convert_value(name: str, value: Any, value_type: Any) -> Any:
         return _convert_table(name, value, origin)
     if type(value) is dict and typing.is_typeddict(origin):
         keys = typing.get_type_hints(origin)
-        return _convert_fields(name, value, origin, list(keys), vars(origin)["__required_keys__"])
+        return _convert_fields(name, value, origin, list(keys), _find_required_keys(origin))
     if type(value) is dict and origin in (dict, abc.Mapping, abc.MutableMapping):
         key_type, item_type = arguments or (Any, Any)
         return {

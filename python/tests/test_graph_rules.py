@@ -1,5 +1,6 @@
 """The rules for graphs hold on every path: columns by name or index, and integer or text ids."""
 
+import contextlib
 import subprocess
 import sys
 from pathlib import Path
@@ -68,6 +69,28 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         ("# columns: post,pre,weight\n5,1,0.5\n5,2,0.25\n", {}, WEIGHTED_EDGES),
         ("source,target\ncell #1,cell #2\n", {}, [("cell #1", "cell #2")]),
         ("source,target\n2,10\n#2,5\n10,3\n", {}, EDGES),
+        ('from,to\n"% fat",A\nA,"B # 1"\n', {}, [("% fat", "A"), ("A", "B # 1")]),
+        ('from,to\nA,B\n# a note\nB,"C" # weak\n', {}, TEXT_EDGES),
+        (",from,to\n0,2,10\n# 1,4,5\n2,10,3\n", {}, EDGES),
+        ("kind,from,to\ngap,2,10\n# gap,4,5\ngap,10,3\n", {}, EDGES),
+        ("#node1\tnode2\nA\tB\nB\tC\n", {"columns": ("#node1", "node2")}, TEXT_EDGES),
+        ("#node1,kind,node2\n2,x,10\n10,x,3\n", {"columns": ("#node1", "node2")}, EDGES),
+        # Partly numeric headers
+        ("0,1,weight\n1,5,0.5\n2,5,0.25\n", {}, WEIGHTED_EDGES),
+        ("0 1 weight\n1 5 0.5\n2 5 0.25\n", {}, WEIGHTED_EDGES),
+        (",0,1,weight\n0,1,5,0.5\n1,2,5,0.25\n", {}, WEIGHTED_EDGES),
+        ("0,1,gap\n5,6,gap\n", {}, [(0, 1), (5, 6)]),
+        ("0,1,gap\n1,2,chemical\n", {}, [(0, 1), (1, 2)]),
+        ("0,1,NA\n5,6,0.5\n", {}, [(0, 1), (5, 6)]),
+        # Ids that resemble numbers
+        ("from,to\n002,010\n010,03\n", {}, EDGES),
+        ("from,to\n0,00\n0,01\n", {"has_text_header": True}, [("0", "00"), ("0", "01")]),
+        ("i,j\n1,2\n2,V1\nV1,1\n", BY_NAME, [("1", "2"), ("2", "V1"), ("V1", "1")]),
+        pytest.param(
+            "i,j\n" + "1,2\n" * 1500 + "V1,V2\n", BY_NAME, [("1", "2"), ("V1", "V2")], id="sorted"
+        ),
+        ("i,j\n6140.05,5329.03\n", BY_NAME, [("6140.05", "5329.03")]),
+        ('from,to\n"0,0","3,4"\n', {}, [("0,0", "3,4")]),
         # Weights
         ('from,to,weight\n1,5,"1,125"\n2,5,"0,25"\n', {}, [(1, 5, 1.125), (2, 5, 0.25)]),
         ("1 5 {'weight': np.float64(0.5)}\n2 5 {}\n", {}, [(1, 5, 0.5), (2, 5, 1)]),
@@ -102,6 +125,18 @@ def test_edge_list_loads_as_written(
         ("#00ff00,2,5\nred,1,5\n", {"columns": (1, 2)}, "line 1: .* an edge or a comment"),
         ("from,to\nA,B\n#tag,B\n", {}, "line 3: .* an edge or a comment"),
         ("from,to\nA,cell #2\n", {}, "may be part of an id"),
+        ("from,to\nage,BMI\n# of visits,age\n", {}, 'line 3: "# of visits" may be an id'),
+        ("from,to\nfat,% fat\n% fat,BMI\n", {}, 'line 3: "% fat" may be an id'),
+        ("from,to\nA,Room # 1\nA,Room # 2\n", {}, 'line 2: "Room # 1" may be an id'),
+        ("from\tto\nA\tB\n%\tA\n", {}, "line 3: .* an edge or a comment"),
+        ("kind,i,j\ngap,1,2\n% gain,2,3\n", BY_NAME, "line 3: .* an edge or a comment"),
+        ("from,to,label,weight\n1,2,5 #a,0.5\n", {}, "line 2: `#` may be part of a label"),
+        ("|from|to|\n|:---|---:|\n|A|B|\n", {}, "line 2: .* a table's separator"),
+        ("from,to\nA,B\nFrom,To\n", {}, "line 3: the row may be an edge or a header"),
+        ("0,1,size\n1,5,0.5\n2,5,0.25\n", {}, "the header that pandas writes"),
+        ("0,1,kind\n5,6,gap\n6,7,gap\n", {}, "the header that pandas writes"),
+        ("from,to\n0,00\n0,01\n", {}, 'line 2: the target "00" .* zeros.*has_text_header'),
+        ("from,to\n09000000,1\n9000000,1\n", {}, 'line 3: .* "09000000" only in leading zeros'),
         ("from to color weight\n1 5 red 2\n2 5 #00ff00 3\n", {}, "line 3: expected 4 fields"),
         ("# The target, then its source cell\n5,1\n", {}, "names the target before the source"),
         ('from,to,weight\n0,1,999\n1,2,"1,204"\n', {}, "line 3: .* thousands separator"),
@@ -299,3 +334,34 @@ def test_quoted_array_may_span_lines(tmp_path: Path) -> None:
     text = pd.DataFrame({"i": [2, 10], "j": [10, 3], "trace": [np.linspace(0, 1, 40)] * 2}).to_csv()
     assert text.count("\n") > 3
     assert list_edges(load_text(tmp_path, text, **BY_NAME)) == EDGES
+
+
+def test_default_weight_of_a_graph_file_applies(tmp_path: Path) -> None:
+    graph: Any = nx.DiGraph([(1, 5, {"weight": 0.5}), (2, 5, {})], edge_default={"weight": 0.25})
+    nx.write_graphml(graph, path := tmp_path / "graph.graphml")
+    assert list_edges(Topology.load(path)) == WEIGHTED_EDGES
+
+
+def test_masked_weight_is_nan_and_masked_id_is_refused() -> None:
+    table: Any = np.ma.MaskedArray([[1, 5, 3], [2, 5, 4]], [[0, 0, 0], [0, 0, 1]])
+    records = table.view([(name, table.dtype) for name in "ijw"]).ravel()
+    for source in (table, records):
+        np.testing.assert_equal(Topology(source, columns=(0, 1), weight=2).weights, [3, np.nan])
+        with pytest.raises(ValueError, match="edge 1 has a masked id"):
+            Topology(source, columns=(0, 2))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of another graph")
+@pytest.mark.parametrize(
+    "frame",
+    [
+        pd.DataFrame([("A", "B"), ("# B", "D")], columns=["source", "target"]),
+        pd.DataFrame([(1, 2), (2, 0)]).assign(kind=["gap", "chemical"]),
+    ],
+    ids=["disabled edge", "labeled edge"],
+)
+def test_pandas_file_with_the_bytes_of_another_edge_list(
+    tmp_path: Path, frame: pd.DataFrame
+) -> None:
+    with contextlib.suppress(ValueError):
+        assert len(load_text(tmp_path, frame.to_csv(index=False)).edges) == len(frame)

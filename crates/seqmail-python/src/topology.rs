@@ -78,6 +78,7 @@ pub fn read_edge_list<'py>(
     has_numeric_header: Option<bool>,
     has_text_header: Option<bool>,
     find_weight_index: Bound<'py, PyAny>,
+    requires_text_ids: bool,
 ) -> PyResult<EdgeList<'py>> {
     let py = stream.py();
     let convert_column = |column| match column {
@@ -89,6 +90,7 @@ pub fn read_edge_list<'py>(
         skipped_line_count,
         has_numeric_header,
         allows_text_ids: true,
+        requires_text_ids,
         has_text_header,
     };
     let (ids, weights, text_ids, attributes) = Default::default();

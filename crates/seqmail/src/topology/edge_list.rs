@@ -2,8 +2,11 @@
 
 use std::io::Read;
 
+use super::ambiguous_comments::AmbiguousComments;
 use super::columns::Selection;
-use super::fields::{WHITESPACE, parse_key};
+use super::direction::find_named_columns;
+use super::fields::{WHITESPACE, parse_key, parse_number};
+use super::key_widths::KeyWidths;
 use super::layout::{Layout, detect_layout};
 use super::lines::{Line, LineReader, quote_text};
 use super::numeric_header::FirstEdge;
@@ -40,8 +43,9 @@ pub(super) fn read_edges(
         || options.skipped_line_count > 0
         || layout.has_text_ids
         || layout.header.is_some();
-    let first_row = rows.iter().find(|row| row.get_comment().is_none());
-    let first_row = first_row.map(|row| (row, layout.splitter.split_to_strings(&row.text)));
+    let mut edge_lines = rows.iter().filter(|row| row.get_comment().is_none());
+    let sample_rows: Vec<_> =
+        edge_lines.clone().map(|row| layout.splitter.split_to_strings(&row.text)).collect();
     let mut parser = RowParser {
         weights: WeightParser::new(layout.splitter.delimiter),
         layout,
@@ -49,14 +53,17 @@ pub(super) fn read_edges(
         first_edge: FirstEdge::default(),
         text_ids: IdInterner::default(),
         repeated_header: None,
+        sample_rows: &sample_rows,
+        ambiguous_comments: AmbiguousComments::default(),
+        key_widths: KeyWidths::default(),
     };
     rows.iter().try_for_each(|line| parser.add_row(line))?;
     while reader.read_row(&mut line)? {
         parser.add_row(&line)?;
     }
     let first_edge = parser.finish()?;
-    let Some((row, fields)) = first_row.filter(|_| !is_settled) else { return Ok(()) };
-    first_edge.find_header(&row.text, &fields).map_or(Ok(()), |header| {
+    let Some(row) = edge_lines.next().filter(|_| !is_settled) else { return Ok(()) };
+    first_edge.find_header(&row.text, &sample_rows).map_or(Ok(()), |header| {
         Err(row.build_error(format!(
             "{} may be an edge, or {header}; start the file with the header `source,target`, in \
              place of that line if it is not an edge, or set `has_numeric_header`",
@@ -76,8 +83,15 @@ fn choose_layout(
     }
     let selection = Selection(options.columns.as_ref());
     let start = find_named_header(sample, selection, options.has_text_header);
+    if options.requires_text_ids {
+        let has_header = options.has_text_header;
+        let start = start.or_else(|| find_first_line(sample, selection, Some(has_header?)));
+        let reason = "expected two columns of text ids; set `columns` and `has_text_header`";
+        return detect_text_layout(sample, start, selection, true, sink)?
+            .ok_or_else(|| TopologyError::Format(reason.to_owned()));
+    }
     let has_named_header = start.is_some();
-    if let Some(layout) = detect_text_layout(sample, start, selection, sink)? {
+    if let Some(layout) = detect_text_layout(sample, start, selection, false, sink)? {
         return Ok(layout);
     }
     let integer_layout = detect_layout(sample, options, sink);
@@ -85,7 +99,7 @@ fn choose_layout(
     let has_no_integers = matches!(integer_layout, Err(TopologyError::NoIntegerEdge { .. }));
     if !has_named_header && (has_header.is_some() || has_no_integers) {
         let start = find_first_line(sample, selection, has_header);
-        if let Some(layout) = detect_text_layout(sample, start, selection, sink)? {
+        if let Some(layout) = detect_text_layout(sample, start, selection, false, sink)? {
             return Ok(layout);
         }
     }
@@ -115,6 +129,9 @@ struct RowParser<'a, S> {
     first_edge: FirstEdge,
     text_ids: IdInterner,
     repeated_header: Option<Line>,
+    sample_rows: &'a [Vec<String>],
+    ambiguous_comments: AmbiguousComments,
+    key_widths: KeyWidths,
 }
 
 impl<S: EdgeSink> RowParser<'_, S> {
@@ -148,6 +165,7 @@ impl<S: EdgeSink> RowParser<'_, S> {
 
     fn finish(self) -> Result<FirstEdge, TopologyError> {
         self.weights.finish()?;
+        self.ambiguous_comments.check_ids(&self.text_ids)?;
         let Layout { columns, names, has_text_ids, .. } = &self.layout;
         let is_id =
             |column: &usize| names.get(*column).is_some_and(|name| self.text_ids.contains(name));
@@ -172,7 +190,8 @@ impl<S: EdgeSink> RowParser<'_, S> {
     /// Fails if the comment marker may be the start of a label or a text id, as in `#00ff00,2,5`.
     fn check_comment(&mut self, row: &Line, comment: &[u8]) -> Result<(), TopologyError> {
         let first_byte = comment.iter().find(|byte| !b"#%".contains(byte));
-        if first_byte.is_none_or(u8::is_ascii_whitespace) || self.is_header(row) {
+        let has_space = first_byte.is_none_or(u8::is_ascii_whitespace);
+        if (has_space && !self.has_all_delimiters(row)) || self.is_header(row) {
             return Ok(());
         }
         let Layout { splitter, columns, field_count, has_text_ids, .. } = &mut self.layout;
@@ -184,18 +203,67 @@ impl<S: EdgeSink> RowParser<'_, S> {
         if !columns.iter().all(|column| is_id(splitter.get_field(*column))) {
             return Ok(());
         }
+        if has_space {
+            let marked_field = String::from_utf8_lossy(splitter.get_field(0)).into_owned();
+            splitter.split(comment.trim_ascii_start());
+            let bare_field = String::from_utf8_lossy(splitter.get_field(0)).into_owned();
+            // Before a tab, the marker is the whole field.
+            let is_prefix = marked_field.contains(' ');
+            let is_known_label =
+                || self.sample_rows.iter().any(|row| row.first() == Some(&bare_field));
+            if is_prefix && columns.contains(&0) {
+                self.ambiguous_comments.add_row(row, bare_field, marked_field, &self.text_ids);
+                return Ok(());
+            } else if is_prefix && (parse_number(&bare_field).is_some() || is_known_label()) {
+                return Ok(());
+            }
+        }
         Err(row.build_error(format!(
-            "{} may be an edge or a comment; quote its first field, or put a space after the \
-             comment marker",
+            "{} may be an edge or a comment; quote its first field, or remove the comment",
             quote_text(&row.text)
         )))
+    }
+
+    /// Whether `row`, with its comment, can fill every column. Between spaces, any prose can.
+    fn has_all_delimiters(&self, row: &Line) -> bool {
+        let delimiter = self.layout.splitter.delimiter;
+        delimiter != WHITESPACE
+            && memchr::memchr_iter(delimiter, &row.text).count() + 1 >= self.layout.field_count
+    }
+
+    /// Records whether a comment may be the end of an id of `row`, as in `lobby,Room # 1`.
+    fn record_text_ids(&mut self, row: &Line) {
+        let Layout { splitter, columns, .. } = &self.layout;
+        let comment_offset = splitter.comment_offset.filter(|_| splitter.delimiter != WHITESPACE);
+        let [first, last] = [columns[0].min(columns[1]), columns[0].max(columns[1])];
+        match comment_offset.map(|offset| row.text.split_at(offset)) {
+            Some((text, comment))
+                if last + 1 == splitter.get_field_count()
+                    && text.trim_ascii_end().ends_with(splitter.get_field(last)) =>
+            {
+                let bare_id = String::from_utf8_lossy(splitter.get_field(last)).into_owned();
+                let marked_id = format!("{bare_id} {}", String::from_utf8_lossy(comment).trim());
+                self.ambiguous_comments.add_row(row, bare_id, marked_id, &self.text_ids);
+            }
+            _ => self.ambiguous_comments.confirm_id(splitter.get_field(last)),
+        }
+        self.ambiguous_comments.confirm_id(splitter.get_field(first));
     }
 
     /// Any text is an id, so these rows would add a node instead of failing to parse.
     fn check_text_row(&self, row: &Line) -> Result<(), String> {
         let Layout { splitter, columns, names, field_count, .. } = &self.layout;
         let count = splitter.get_field_count();
-        let is_name = |index| names.iter().any(|name| name.as_bytes() == splitter.get_field(index));
+        let has_only_names = |is_equal: fn(&[u8], &[u8]) -> bool| {
+            let is_name = |field| names.iter().any(|name| is_equal(name.as_bytes(), field));
+            count == names.len() && (0..count).map(|index| splitter.get_field(index)).all(is_name)
+        };
+        // Under the header `a,b`, the row `A,B` is an edge.
+        let may_be_header = has_only_names(<[u8]>::eq_ignore_ascii_case)
+            && (has_only_names(<[u8]>::eq) || find_named_columns(names).is_some());
+        let is_separator = |field: &[u8]| field.iter().all(|byte| b"-:".contains(byte));
+        let may_be_separator = (0..count).all(|index| is_separator(splitter.get_field(index)))
+            && columns.iter().all(|column| splitter.get_field(*column).len() >= 3);
         let may_cut_id = splitter.delimiter != WHITESPACE
             && columns.iter().any(|column| column + 1 == count)
             && splitter.comment_offset.is_some_and(|offset| !row.text[offset..].starts_with(b"# "));
@@ -203,8 +271,10 @@ impl<S: EdgeSink> RowParser<'_, S> {
             Err(format!("expected {field_count} fields like the first edge, not {count}"))
         } else if may_cut_id {
             Err("`#` may be part of an id or start a comment; quote the id, or put a space after `#`".to_owned())
-        } else if count == names.len() && (0..count).all(is_name) {
-            Err("the row may be an edge or a header with another order or quoting".to_owned())
+        } else if may_be_separator {
+            Err("the row may be an edge or a table's separator; remove it".to_owned())
+        } else if may_be_header {
+            Err("the row may be an edge or a header with another order, case or quoting".to_owned())
         } else {
             Ok(())
         }
@@ -213,6 +283,16 @@ impl<S: EdgeSink> RowParser<'_, S> {
     fn parse_edge(&mut self, row: &Line) -> Result<[u64; 2], String> {
         if self.layout.has_text_ids {
             self.check_text_row(row)?;
+            self.record_text_ids(row);
+        }
+        let Layout { splitter, weight_index, .. } = &self.layout;
+        if weight_index.is_some_and(|index| index >= splitter.get_field_count())
+            && splitter
+                .comment_offset
+                .is_some_and(|offset| row.text[offset..].contains(&splitter.delimiter))
+            && self.has_all_delimiters(row)
+        {
+            return Err("`#` may be part of a label or start a comment; quote the label".to_owned());
         }
         let Layout { splitter, columns, field_count, is_last_field_required, has_text_ids, .. } =
             &self.layout;
@@ -229,7 +309,11 @@ impl<S: EdgeSink> RowParser<'_, S> {
         }
         let mut parse = |name, column| {
             let field = splitter.get_field(column);
-            let id = if *has_text_ids { self.text_ids.intern_id(field) } else { parse_key(field) };
+            let id = if *has_text_ids {
+                self.text_ids.intern_id(field)
+            } else {
+                parse_key(field).and_then(|key| self.key_widths.check_key(key, field))
+            };
             id.map_err(|reason| format!("the {name} {reason}"))
         };
         let edge = [parse("source", columns[0])?, parse("target", columns[1])?];

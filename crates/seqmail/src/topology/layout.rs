@@ -8,6 +8,7 @@ use super::columns::{Selection, Table, is_other_name, is_unique};
 use super::direction::{find_direction, find_named_columns, has_reversed_direction};
 use super::fields::{Splitter, WHITESPACE, is_attributes, parse_key, parse_number};
 use super::lines::{Line, quote_text};
+use super::numeric_header::{is_name_of_numbers, may_be_pandas_header};
 use super::{EdgeSink, RowOptions, TopologyError};
 
 pub struct Layout {
@@ -70,6 +71,7 @@ pub fn detect_layout(
         data_lines.clone().map(|line| splitter.split_to_strings(&line.text)).collect();
     let has_numeric_header = options.has_numeric_header == Some(true)
         || has_numbered_header(&rows)
+        || (options.has_numeric_header.is_none() && has_weight_header(&rows))
         || (selection.has_names() && selection.find_named_columns(&rows[0]).is_some());
     let header_index = if has_numeric_header {
         if rows.len() == 1 {
@@ -173,6 +175,10 @@ fn find_first_row(
                 return Ok((Splitter::new(splitter.delimiter), index));
             }
             *known_columns = columns.or(selection.find_named_columns(&fields)).or(*known_columns);
+            if known_columns.is_none() && selection.has_names() {
+                *known_columns =
+                    selection.find_named_columns(&splitter.split_to_strings(&line.text));
+            }
         }
     }
     // The first line may be a header.
@@ -189,9 +195,16 @@ fn find_first_row(
 /// pandas names unnamed columns by number, after an empty name for its index: `,0,1`.
 fn has_numbered_header(rows: &[Vec<String>]) -> bool {
     let [first, second, ..] = rows else { return false };
-    let numbers = (0..).map(|number: usize| number.to_string());
-    first.iter().cloned().eq([String::new()].into_iter().chain(numbers).take(first.len()))
+    first.split_first().is_some_and(|(name, names)| name.is_empty() && may_be_pandas_header(names))
         && second.first().is_some_and(|field| !field.is_empty())
+}
+
+/// Whether the first row is `0,1,weight`, of a data frame whose key columns have no names.
+fn has_weight_header(rows: &[Vec<String>]) -> bool {
+    may_be_pandas_header(&rows[0])
+        && rows[0].iter().enumerate().any(|(column, name)| {
+            name.eq_ignore_ascii_case("weight") && is_name_of_numbers(rows, column)
+        })
 }
 
 /// Returns the header's index in `preamble`. Fails if a line there may be a damaged edge.
@@ -284,7 +297,15 @@ pub fn split_header(
         .and_then(|text| find_names(&text[memchr::memmem::find(text, b": ")? + 1..]));
     let text = line.get_comment().unwrap_or(&line.text);
     let fields = unprefixed.unwrap_or_else(|| splitter.split_to_strings(text));
-    if has_key_names(&fields) { fields } else { find_names(text).unwrap_or(fields) }
+    if has_key_names(&fields) {
+        return fields;
+    }
+    // pandas keeps the comment marker in the first name, as in `#node1`.
+    let find_marked_names = || {
+        find_names(&line.text)
+            .filter(|names| selection.has_names() && selection.find_named_columns(names).is_some())
+    };
+    find_names(text).or_else(find_marked_names).unwrap_or(fields)
 }
 
 fn choose_columns(

@@ -1,9 +1,11 @@
 //! A directed graph of actor keys, from code or from an edge list.
 
+mod ambiguous_comments;
 mod columns;
 mod direction;
 mod edge_list;
 mod fields;
+mod key_widths;
 mod layout;
 mod lines;
 mod numeric_header;
@@ -57,6 +59,8 @@ pub struct RowOptions {
     pub has_numeric_header: Option<bool>,
     /// Whether the sink implements [`EdgeSink::set_text_ids`].
     pub allows_text_ids: bool,
+    /// With `allows_text_ids`: whether ids are text even if they are numbers.
+    pub requires_text_ids: bool,
     /// Whether the first row of a file with text ids is a header, and not an edge.
     pub has_text_header: Option<bool>,
 }

@@ -4,6 +4,29 @@
 //! No property of the graph proves that such a row is an edge, so it is refused.
 //! `journal/edge-lists.md` has the other rules that were considered.
 
+use super::fields::{is_attributes, parse_number};
+use super::weights::is_missing_value;
+
+/// Whether each field is its own index or, after the first two, the name of an added column.
+pub(super) fn may_be_pandas_header(fields: &[String]) -> bool {
+    (fields.iter().enumerate())
+        .all(|(index, field)| *field == index.to_string() || (index >= 2 && is_name(field)))
+}
+
+/// Whether `column` has text in the first row, and numbers but no text below it.
+pub(super) fn is_name_of_numbers(rows: &[Vec<String>], column: usize) -> bool {
+    let mut fields = rows[1..].iter().filter_map(|row| row.get(column));
+    is_name(&rows[0][column])
+        && fields.clone().any(|field| parse_number(&field.replace(',', ".")).is_some())
+        && !fields.any(|field| is_name(field))
+}
+
+fn is_name(field: &str) -> bool {
+    field.replace(',', ".").parse::<f64>().is_err()
+        && !is_missing_value(field)
+        && !is_attributes(field.as_bytes())
+}
+
 /// The first edge, and a summary of the others.
 #[derive(Default)]
 pub(super) struct FirstEdge {
@@ -27,12 +50,22 @@ impl FirstEdge {
         self.max_other_key = self.max_other_key.max(edge[0]).max(edge[1]);
     }
 
-    /// Returns the header that the edge may be. `text` is its line, and `fields` are its fields.
-    pub fn find_header(&self, text: &[u8], fields: &[String]) -> Option<&'static str> {
+    /// Returns the header that the edge may be. `text` is its line, and `rows` are the sample,
+    /// which starts with it.
+    pub fn find_header(&self, text: &[u8], rows: &[Vec<String>]) -> Option<&'static str> {
         let [key_count, edge_count] = self.edge?;
+        let fields = &rows.first()?[..];
+        let mut text_columns = (0..fields.len()).filter(|column| is_name(&fields[*column]));
+        let is_label = |column| {
+            rows[1..].iter().any(|row| row.get(column) == fields.get(column) && row != fields)
+        };
         // `0 1` is the first line of most files from NetworkX and `numpy.savetxt`.
-        let is_from_pandas = (text != b"0 1" || !self.is_numbered_from_zero())
-            && fields.iter().enumerate().all(|(index, field)| *field == index.to_string());
+        let is_usual_edge = text == b"0 1" || text_columns.clone().next().is_some();
+        let is_from_pandas = may_be_pandas_header(fields)
+            && !text_columns.clone().any(is_label)
+            && (!is_usual_edge
+                || !self.is_numbered_from_zero()
+                || text_columns.any(|column| is_name_of_numbers(rows, column)));
         let has_counts =
             edge_count == self.other_count && edge_count > 1 && self.max_other_key <= key_count;
         let has_matrix_size = key_count == edge_count

@@ -89,11 +89,13 @@ pub fn find_first_line(
     Some(TextStart { delimiter: splitter.delimiter, header_index, is_ambiguous })
 }
 
-/// `None` unless most ids in each key column are text: `NA` among integers is a damaged key.
+/// `None` unless most ids in each key column are text: `NA` among integers is a damaged key. With
+/// `allows_numbers`, a number is text too.
 pub fn detect_text_layout(
     sample: &[Line],
     start: Option<TextStart>,
     selection: Selection,
+    allows_numbers: bool,
     sink: &mut impl EdgeSink,
 ) -> Result<Option<Layout>, TopologyError> {
     let Some(TextStart { delimiter, header_index, is_ambiguous }) = start else { return Ok(None) };
@@ -104,14 +106,17 @@ pub fn detect_text_layout(
     let header = header_index.map(|index| sample[index].clone());
     splitter.allows_attributes = header.as_ref().is_none_or(|line| line.get_comment().is_some());
     let rows: Vec<_> = lines.map(|line| splitter.split_to_strings(&line.text)).collect();
-    let table = Table { first_line, rows: &rows, delimiter, is_id: is_text };
+    let is_id = if allows_numbers { is_valid_id } else { is_text };
+    let table = Table { first_line, rows: &rows, delimiter, is_id };
     let mut names = Vec::new();
     if let Some(header) = &header {
         names = split_header(header, &mut splitter, rows[0].len(), selection);
         // Labels after integer ids are not the ids of rows with an index.
         let numbers = Table { is_id: |field| parse_number(field).is_some(), ..table };
         let columns = selection.get_indexes().or(selection.find_named_columns(&names));
-        if columns.is_some_and(|columns| columns.iter().all(|column| numbers.has_ids(*column))) {
+        if !allows_numbers
+            && columns.is_some_and(|columns| columns.iter().all(|column| numbers.has_ids(*column)))
+        {
             return Ok(None);
         }
         table.align_names(header, &mut names, selection)?;
@@ -160,9 +165,11 @@ fn find_splitter(line: &Line) -> Option<Splitter> {
 
 /// A number with a decimal comma or digit grouping, such as `7,20576E+17`, is a damaged key.
 fn is_text(field: &str) -> bool {
-    !field.is_empty()
-        && parse_number(&field.replace(',', "")).is_none()
-        && !is_attributes(field.as_bytes())
+    is_valid_id(field) && parse_number(&field.replace(',', "")).is_none()
+}
+
+fn is_valid_id(field: &str) -> bool {
+    !field.is_empty() && !is_attributes(field.as_bytes())
 }
 
 /// Numbers text ids in the order of their first occurrence.

@@ -58,6 +58,10 @@ impl WeightParser {
     }
 }
 
+pub fn is_missing_value(field: &str) -> bool {
+    MISSING_VALUES.iter().chain(&["nan"]).any(|value| field.eq_ignore_ascii_case(value))
+}
+
 fn may_be_grouped(text: &str, mark: char) -> bool {
     text.trim_start_matches(['+', '-']).split_once(mark).is_some_and(|(first, second)| {
         (1..=3).contains(&first.len())
