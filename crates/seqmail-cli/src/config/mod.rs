@@ -1,5 +1,6 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
+mod buffered_keys;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -17,6 +18,7 @@ use seqmail::NodeOptions;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use self::buffered_keys::find_unread_key;
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -51,6 +53,9 @@ impl Config {
         let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
         let table = self.document.application.clone();
         let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
+        if result.is_ok() && unknown_keys.is_empty() {
+            unknown_keys.extend(find_unread_key::<T>(&self.document.application, self.text.len()));
+        }
         // A misspelled key also causes a missing one, which is the less helpful error.
         ensure!(unknown_keys.is_empty(), "unknown key `{}` in [application]", unknown_keys[0]);
         let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };

@@ -63,3 +63,54 @@ fn application_errors_name_the_key() {
         assert!(error.contains(expected), "{text}: {error}");
     }
 }
+
+#[test]
+#[expect(dead_code, reason = "only the keys that the types read matter")]
+fn unknown_key_in_a_buffered_table_is_refused() {
+    #[derive(Deserialize)]
+    #[serde(tag = "kind")]
+    enum Optimizer {
+        Sgd { momentum: Option<f64> },
+    }
+    #[derive(Deserialize)]
+    #[serde(untagged)]
+    enum Bounds {
+        Closed { low: u64, high: u64 },
+        Open { low: u64 },
+    }
+    #[derive(Deserialize)]
+    struct Label(String);
+    #[derive(Deserialize)]
+    struct Extras {
+        #[serde(flatten)]
+        values: toml::Table,
+    }
+    #[derive(Deserialize)]
+    struct Inner {
+        label: Option<Label>,
+        date: Option<toml::value::Datetime>,
+        json: Option<serde_json::Value>,
+    }
+    #[derive(Deserialize)]
+    struct Outer {
+        #[serde(flatten)]
+        inner: Inner,
+        #[serde(flatten)]
+        model: Option<Model>,
+        optimizers: Option<Vec<Optimizer>>,
+        bounds: Option<Bounds>,
+        extras: Option<Extras>,
+    }
+    let find_error = |text: &str| {
+        let config = Config::parse(&format!("[application]\n{text}")).unwrap();
+        config.parse_parameters::<Outer>().err().map(|error| error.to_string())
+    };
+    let valid_text = "label = 'a'\ndate = 2027-01-01\njson.a = [{b = 1}]\nrate = 0.5\n\
+                      optimizers = [{kind = 'Sgd', momentum = 1}]\nbounds = {low = 1, high = 2}\n\
+                      extras = {a = 1, b.c = 2027-01-01}\n";
+    assert_eq!(find_error(valid_text), None);
+    for (key, path) in [("label", ""), ("momentum", "optimizers.0."), ("high", "bounds.")] {
+        let expected = format!("unknown key `{path}typo` in [application]");
+        assert_eq!(find_error(&valid_text.replace(key, "typo")), Some(expected));
+    }
+}
