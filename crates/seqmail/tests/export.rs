@@ -169,3 +169,39 @@ fn each_output_is_exported_once_wherever_it_is_stored() {
     });
     assert_eq!(read_rows(&directory.path().join("outputs/poses.parquet")), expected);
 }
+
+#[derive(Default, Serialize, Deserialize)]
+struct Tree {
+    children: Vec<Tree>,
+}
+
+impl Actor for Tree {
+    const GROUP: u16 = 2;
+    type Message = u64;
+
+    fn create(_: u64) -> Self {
+        Self::default()
+    }
+
+    fn handle(&mut self, _: &mut Context, _: ActorId, depth: &u64) {
+        (0..*depth).for_each(|_| *self = Self { children: vec![std::mem::take(self)] });
+    }
+}
+
+#[test]
+fn very_deep_state_is_exported_as_its_bytes() {
+    let cluster = TestCluster::start(build_app().register::<Tree>());
+    let (client, directory) = (cluster.connect("poses"), TempDir::new().unwrap());
+    for (key, depth) in [(0, 1), (1, 600)] {
+        client.send(Address::<Tree>::new(key), &depth).unwrap();
+    }
+    wait_until("every message is handled", || {
+        (client.audit().unwrap().queued_count == 0).then_some(())
+    });
+    let tables = client.export_results(&cluster.app, directory.path()).unwrap();
+    let table = tables.iter().find(|table| table.name == "Tree").unwrap();
+    assert!(table.render_error.as_ref().unwrap().contains("levels deep"));
+    let rows = read_rows(&directory.path().join(&table.path));
+    let is_encoded: Vec<_> = rows.iter().map(|row| row.contains("encoded_hex: \"")).collect();
+    assert_eq!(is_encoded, [false, true], "{rows:?}");
+}

@@ -10,7 +10,7 @@ use seqmail_core::id::{CLIENT_GROUP, GroupId};
 use serde_json::{Value, json};
 
 use super::shape::ScalarType;
-use super::table::{RowLocation, Spool, Table};
+use super::table::{RowLocation, Spool, Table, check_depth};
 use super::{ExportedTable, TableKind};
 use crate::reply::split_reply;
 use crate::{ActorId, App, CodecError, Received};
@@ -169,7 +169,7 @@ impl TableBuilder {
 
     /// What cannot be rendered is exported as its bytes, so that it is not lost.
     fn choose_value(&mut self, rendered: Result<Value, CodecError>, bytes: &[u8]) -> Value {
-        rendered.unwrap_or_else(|error| {
+        rendered.and_then(check_depth).unwrap_or_else(|error| {
             self.summary.render_error.get_or_insert_with(|| error.to_string());
             json!({"encoded_hex": hex::encode(bytes)})
         })

@@ -18,6 +18,7 @@ use serde_json::{Value, json};
 use super::column::Column;
 use super::shape::{ColumnType, ScalarType, Shape};
 use super::source::{ColumnSource, Property};
+use crate::CodecError;
 use crate::render::claim_name;
 
 /// pyarrow adds these columns when it reads a file, and fails if the file has one.
@@ -26,6 +27,25 @@ const RESERVED_NAMES: [&str; 4] =
 
 /// Bounds the writer's memory, by the spooled size of a row group.
 const ROW_GROUP_BYTES: usize = 16 << 20;
+
+/// `rmp_serde` reads a spooled row only up to a depth of 1,024.
+const MAX_DEPTH: usize = 1020;
+
+/// Fails if the spool cannot return `value`.
+pub(super) fn check_depth(value: Value) -> Result<Value, CodecError> {
+    fn exceeds_depth(value: &Value, max_depth: usize) -> bool {
+        let is_too_deep = |child| max_depth == 0 || exceeds_depth(child, max_depth - 1);
+        match value {
+            Value::Array(elements) => elements.iter().any(is_too_deep),
+            Value::Object(fields) => fields.values().any(is_too_deep),
+            _ => false,
+        }
+    }
+    if exceeds_depth(&value, MAX_DEPTH) {
+        return Err(CodecError::new(format!("a value is more than {MAX_DEPTH} levels deep")));
+    }
+    Ok(value)
+}
 
 /// The rows of all tables, in an unnamed file.
 pub(super) struct Spool {
