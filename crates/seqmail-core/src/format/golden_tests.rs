@@ -192,6 +192,7 @@ impl Listing {
             PacingProperty::StepRate,
             PacingProperty::VoteTimer,
             PacingProperty::BlockedVoteTimer,
+            PacingProperty::NextStep(5),
         ]);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },

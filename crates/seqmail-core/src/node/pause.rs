@@ -15,8 +15,11 @@ impl Node {
             tracing::info!(phase = ?run.phase, "the run changed its phase");
         }
         (self.run, self.run_changed_at) = (run, self.now);
-        if !run.is_running() {
-            for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+        let wall_time = self.get_now().wall;
+        for (host, log) in self.shards.iter_mut().filter_map(LocalShard::get_host) {
+            if run.is_running() {
+                host.reset_rate_lags(wall_time);
+            } else {
                 host.end_sessions(log);
             }
         }

@@ -3,6 +3,7 @@
 
 use std::time::Duration;
 
+use super::ShardHost;
 use super::mailbox::Mailbox;
 use super::steps::StepState;
 use crate::image::ActorImage;
@@ -47,6 +48,15 @@ impl StepState {
         if let Some(oldest) = mailbox.envelopes.front() {
             let vote_count = actor.inbound.get_pending_count(oldest.pair_index as usize);
             self.backlog_trend.record_count(now.monotonic, vote_count);
+        }
+    }
+}
+
+impl ShardHost {
+    /// Call when the run continues: the periods in which it was stopped are not lost.
+    pub fn reset_rate_lags(&mut self, now: WallTime) {
+        for step in self.cells.iter_mut().filter_map(|cell| cell.step.as_deref_mut()) {
+            (step.rate_lag.last_step.0, step.rate_lag.lost_time) = (now, Duration::ZERO);
         }
     }
 }

@@ -43,7 +43,7 @@ pub(super) struct StepState {
     pub is_waiting_for_room: bool,
     /// The end of the period in which the actor has run a step, if its steps have a rate.
     pub deferred_until: Option<WallTime>,
-    /// When the actor last ran a step or set its voters.
+    /// When the actor last ran a step, or set its voters while it lacked no vote.
     pub waiting_since: Instant,
     /// The longest recent time between steps.
     pub interval: Duration,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use super::batch_budget::{self, BatchBudget};
 use super::failures::Retry;
 use super::inbox::Origin;
+use super::inspection::iter_missing_pairs;
 use super::mailbox::Envelope;
 use super::scheduler::TurnState;
 use super::{Cell, Room, ShardHost};
@@ -247,7 +248,10 @@ impl ShardHost {
                         step.record_lag(now, started_at, &cell.mailbox, actor);
                     }
                     step.finish_turn(turn.is_step, turn.handled_count, &mut cell.mailbox);
-                    if turn.is_step || turn.context.voters.is_some() {
+                    // New voters do not end a wait that has begun.
+                    let is_waiting =
+                        || iter_missing_pairs(&log.image.actors[slot as usize]).next().is_some();
+                    if turn.is_step || (turn.context.voters.is_some() && !is_waiting()) {
                         step.restart_wait(now.monotonic, self.started_at, turn.is_step);
                     }
                 }

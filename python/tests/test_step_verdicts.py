@@ -1,0 +1,133 @@
+"""The verdict for step models with several types, changing voters or a stop."""
+
+import json
+import time
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import seqmail
+from seqmail import Address, Batch, Context
+from seqmail.testing import LocalCluster
+
+app = seqmail.App("step verdicts")
+
+ACTOR_COUNT = 12
+STALL_SECONDS = 10
+
+
+@app.actor(1)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, frame_count: int) -> None:
+        for frame in range(frame_count):
+            context.send_vote(Encoder, [context.key], frame)
+
+
+@app.actor(2, voter_groups=[1])
+class Encoder:
+    def __init__(self, key: int) -> None:
+        self.step_count = 0
+
+    def handle(self, context: Context, sender: Address, has_timer: bool) -> None:
+        context.set_voters({Sensor: [context.key]})
+        if has_timer:
+            context.set_timer(0, 0.5)
+
+    def handle_timer(self, context: Context, timer: seqmail.Timer) -> None:
+        context.set_voters({Sensor: [context.key]})
+        context.set_timer(0, 0.5)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        context.send_vote(Readout, [0], 0, step=self.step_count)
+        self.step_count += 1
+
+
+@app.actor(3, voter_groups=[2])
+class Readout:
+    def __init__(self, key: int) -> None:
+        self.step_count = 0
+
+    def handle(self, context: Context, sender: Address, message: tuple[float, int]) -> None:
+        rate, voter_count = message
+        context.set_step_rate(rate)
+        if voter_count:
+            context.set_voters({Encoder: range(voter_count)})
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.step_count += 1
+
+
+def read_report(cluster: LocalCluster, command: str) -> Any:
+    return json.loads(
+        cluster.wait_until(
+            lambda: cluster.run_command(command, "--json").stdout, allow_failures=True
+        )
+    )
+
+
+def is_stalled_on_sensor(cluster: LocalCluster) -> bool:
+    verdict = read_report(cluster, "status")["verdict"]
+    return verdict["state"] == "stalled" and "Sensor" in verdict["headline"]
+
+
+def start_model(client: seqmail.Client, rate: float, frame_count: int) -> None:
+    for key in range(ACTOR_COUNT):
+        client.send(Address(Encoder, key), False)
+        client.send(Address(Sensor, key), frame_count)
+    client.send(Address(Readout, 0), (rate, ACTOR_COUNT))
+
+
+def count_steps(client: seqmail.Client) -> int:
+    readout = client.read(Address(Readout, 0))
+    return 0 if readout is None else int(readout.step_count)
+
+
+@pytest.mark.parametrize("has_timer", [True, False], ids=["timer", "voterless recipients"])
+def test_missing_vote_is_a_stall(has_timer: bool) -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        for key in range(0 if has_timer else 4 * ACTOR_COUNT):
+            client.send(Address(Readout, key), (0.001, 0))
+        for key in range(ACTOR_COUNT):
+            client.send(Address(Encoder, key), has_timer)
+        cluster.wait_until(lambda: is_stalled_on_sensor(cluster), allow_failures=True)
+
+
+def test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled() -> None:
+    with LocalCluster(app) as cluster:
+        start_model(cluster.connect(), 0.2, 60)
+        time.sleep(2 * STALL_SECONDS)
+        cluster.wait_until(lambda: not is_stalled_on_sensor(cluster), allow_failures=True)
+
+
+def test_layer_is_stalled_once_its_remote_recipient_has_caught_up() -> None:
+    with LocalCluster(app) as cluster:
+        start_model(cluster.connect(), 1, 6)
+        cluster.wait_until(lambda: is_stalled_on_sensor(cluster), allow_failures=True)
+
+
+def test_stopped_time_is_not_lost_against_the_step_rate(tmp_path: Path) -> None:
+    period = 6
+    with LocalCluster(app) as cluster:
+        start_model(client := cluster.connect(), 1 / period, 60)
+        cluster.wait_until(lambda: count_steps(client) > 0)
+        cluster.run_command("checkpoint", "--stop", str(tmp_path)).check_returncode()
+        time.sleep(2 * period)
+        start_time = time.monotonic()
+        cluster.run_command("continue").check_returncode()
+        time.sleep(1.5)
+        findings = json.dumps(read_report(cluster, "status")["verdict"])
+        assert "step rate" not in findings or time.monotonic() - start_time >= period
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the node asks only after 2.5 s")
+def test_layer_that_is_ahead_of_a_remote_recipient_is_never_behind() -> None:
+    with LocalCluster(app) as cluster:
+        start_model(cluster.connect(), 0.2, 60)
+        deadline = time.monotonic() + STALL_SECONDS / 2
+        while time.monotonic() < deadline:
+            assert "Sensor" not in json.dumps(read_report(cluster, "status")["verdict"])
