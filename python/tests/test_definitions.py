@@ -5,7 +5,7 @@ import enum
 import pickle
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 import numpy as np
 import pandas as pd
@@ -151,6 +151,7 @@ class Rule(enum.Enum):
 
 class Bounds(TypedDict):
     low: float
+    high: "NotRequired[float]"
 
 
 @pytest.mark.parametrize(
