@@ -49,7 +49,7 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         ("i,j,count\n2,10,4,\n10,3,7,\n", BY_NAME, EDGES),
         ("kind,j,i\ngap,10,2\ngap,3,10\n", {"columns": ("i", 1)}, EDGES),
         # Text ids
-        ("source,target\nA,B\n\ufeffsource,target\n# B,D\nB,C # weak\n", {}, TEXT_EDGES),
+        ("source,target\nA,B # weak\n\ufeffsource,target\n# B,D\nB,C\n", {}, TEXT_EDGES),
         ("Run 7\n\n# note\nto;from\nB;A\nC;B\n", {}, TEXT_EDGES),
         ("# target source\nB A\nC B\n", {}, TEXT_EDGES),
         ("A B\nB C\n", {"has_text_header": False}, TEXT_EDGES),
@@ -128,6 +128,7 @@ def test_edge_list_loads_as_written(
         ("from,to\nage,BMI\n# of visits,age\n", {}, 'line 3: "# of visits" may be an id'),
         ("from,to\nfat,% fat\n% fat,BMI\n", {}, 'line 3: "% fat" may be an id'),
         ("from,to\nA,Room # 1\nA,Room # 2\n", {}, 'line 2: "Room # 1" may be an id'),
+        ("from,to\nA,B\nB,C # weak\n", {}, 'line 3: "C # weak" may be an id'),
         ("from\tto\nA\tB\n%\tA\n", {}, "line 3: .* an edge or a comment"),
         ("kind,i,j\ngap,1,2\n% gain,2,3\n", BY_NAME, "line 3: .* an edge or a comment"),
         ("from,to,label,weight\n1,2,5 #a,0.5\n", {}, "line 2: `#` may be part of a label"),
@@ -343,7 +344,7 @@ def test_default_weight_of_a_graph_file_applies(tmp_path: Path) -> None:
 
 
 def test_masked_weight_is_nan_and_masked_id_is_refused() -> None:
-    table: Any = np.ma.MaskedArray([[1, 5, 3], [2, 5, 4]], [[0, 0, 0], [0, 0, 1]])
+    table: Any = np.ma.masked_equal([[1, 5, 3], [2, 5, 4]], 4)
     records = table.view([(name, table.dtype) for name in "ijw"]).ravel()
     for source in (table, records):
         np.testing.assert_equal(Topology(source, columns=(0, 1), weight=2).weights, [3, np.nan])
