@@ -8,6 +8,7 @@ use std::cell::Cell;
 use std::collections::VecDeque;
 use std::fmt::{self, Display};
 
+use serde::Deserialize;
 use serde::de::{self, DeserializeOwned, Expected, Unexpected};
 use serde_value::{Value, ValueDeserializer};
 
@@ -23,7 +24,7 @@ pub fn find_unread_key<T: DeserializeOwned>(
     table: &toml::Table,
     file_bytes: usize,
 ) -> Option<String> {
-    let root = serde_value::to_value(table).ok()?;
+    let root = Value::deserialize(table.clone()).ok()?;
     let mut probe_budget = MAX_PARSED_BYTES / file_bytes.max(1);
     let mut pending = VecDeque::from([(&root, Vec::new(), String::new())]);
     while let Some((parent, indexes, prefix)) = pending.pop_front() {

@@ -88,7 +88,7 @@ fn unknown_key_in_a_buffered_table_is_refused() {
     #[derive(Deserialize)]
     struct Inner {
         label: Option<Label>,
-        date: Option<toml::value::Datetime>,
+        date: Option<String>,
         json: Option<serde_json::Value>,
     }
     #[derive(Deserialize)]

@@ -309,11 +309,7 @@ impl<S: EdgeSink> RowParser<'_, S> {
         }
         let mut parse = |name, column| {
             let field = splitter.get_field(column);
-            let id = if *has_text_ids {
-                self.text_ids.intern_id(field)
-            } else {
-                parse_key(field).and_then(|key| self.key_widths.check_key(key, field))
-            };
+            let id = if *has_text_ids { self.text_ids.intern_id(field) } else { parse_key(field) };
             id.map_err(|reason| format!("the {name} {reason}"))
         };
         let edge = [parse("source", columns[0])?, parse("target", columns[1])?];
@@ -329,6 +325,10 @@ impl<S: EdgeSink> RowParser<'_, S> {
         if has_more_keys || (count < *field_count && (*is_last_field_required || may_be_shifted()))
         {
             return Err(format!("expected {field_count} fields like the first edge, not {count}"));
+        }
+        for (index, name) in ["source", "target"].iter().enumerate().filter(|_| !has_text_ids) {
+            let result = self.key_widths.check_key(edge[index], splitter.get_field(columns[index]));
+            result.map_err(|reason| format!("the {name} {reason}"))?;
         }
         Ok(edge)
     }

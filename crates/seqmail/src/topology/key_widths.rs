@@ -14,9 +14,9 @@ pub struct KeyWidths {
 
 impl KeyWidths {
     /// `key` is the value of `field`. The error follows the field's name.
-    pub fn check_key(&mut self, key: u64, field: &[u8]) -> Result<u64, String> {
+    pub fn check_key(&mut self, key: u64, field: &[u8]) -> Result<(), String> {
         if !field.iter().all(u8::is_ascii_digit) {
-            return Ok(key);
+            return Ok(());
         }
         let entry = if key <= Topology::MAX_KEY {
             self.small_keys.resize(self.small_keys.len().max(key as usize + 1), 0);
@@ -27,7 +27,7 @@ impl KeyWidths {
         let width = u8::try_from(field.len()).unwrap_or(u8::MAX);
         let earlier_width = usize::from(std::mem::replace(entry, width));
         if earlier_width == 0 || earlier_width == usize::from(width) {
-            return Ok(key);
+            return Ok(());
         }
         Err(format!(
             "{} differs from the earlier id \"{key:0earlier_width$}\" only in leading zeros",
