@@ -1,11 +1,13 @@
 """Tells apart the input hook's reads, records and waits, by what is equal in every driver."""
 
 import contextlib
+import dataclasses
 import enum
 import functools
 import inspect
 import itertools
 import numbers
+import re
 import sys
 import threading
 import weakref
@@ -21,9 +23,19 @@ _MAX_TUPLE_LENGTH = 16
 _MAX_TUPLE_DEPTH = 3
 _MAX_STRING_LENGTH = 1024
 _MAX_FIELD_COUNT = 32
+# `run.results_directory`, which differs in each driver.
+_RESULTS_DIRECTORY = re.compile(r"^.*\bdrivers/\d+-\d+\.results")
 
-# By an object's id: the thread whose calls it has described, or `None` after a second one.
-_owner_threads: dict[int, int | None] = {}
+
+@dataclasses.dataclass
+class _ObjectHistory:
+    first_fields: dict[str, list[str]]
+    thread_ids: set[int] = dataclasses.field(default_factory=set)
+    changed_names: set[str] = dataclasses.field(default_factory=set)
+
+
+# By the id of an object that has described a call.
+_histories: dict[int, _ObjectHistory] = {}
 
 
 def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str, list[list[str]]]:
@@ -51,35 +63,46 @@ def describe_call(function: Any, is_worker: bool) -> tuple[str, str, str, str, l
     scalars = _list_scalars(values) or _list_scalars(_list_attributes(values))
     thread = frames[-1].f_code.co_qualname if frames else "worker"
     features = [
-        [f"{key}={text}" for key, value in source.items() for text in _list_features(value)]
+        [f"{key}.{text}" for key, value in source.items() for text in _list_features(value)]
         for source in (bound_values, arguments)
     ]
     return site, name, thread, " ".join([thread, name, *scalars]), features
 
 
 def _list_features(value: Any) -> list[str]:
-    fields = itertools.islice(_copy_own_fields(value).items(), _MAX_FIELD_COUNT)
-    return [
-        f"{name}.{index}:{text}"
-        for name, field in [("", value), *fields]
+    """A name without a value makes the next driver ignore that name in the other calls too."""
+    items = itertools.islice(_copy_fields(value).items(), _MAX_FIELD_COUNT)
+    fields = {
+        name: _list_scalars([field])
+        for name, field in [("", value), *items]
         if isinstance(name, str)
-        for index, text in enumerate(_list_scalars([field]))
+    }
+    shared_names = _find_shared_variables(value, fields)
+    return [
+        f"{name}.{index}" if name in shared_names else f"{name}.{index}={text}"
+        for name, texts in fields.items()
+        for index, text in enumerate(texts)
     ]
 
 
-def _copy_own_fields(value: Any) -> dict[Any, Any]:
-    """An object that threads share has none, since its counters say nothing about one task."""
-    if type(value) is dict:
-        return value.copy()
-    thread_id = threading.get_ident()
+def _copy_fields(value: Any) -> dict[Any, Any]:
     with contextlib.suppress(AttributeError, TypeError):
-        fields = dict(object.__getattribute__(value, "__dict__"))
-        if id(value) not in _owner_threads:
-            weakref.finalize(value, _owner_threads.pop, id(value), None)
-        if _owner_threads.setdefault(id(value), thread_id) == thread_id:
-            return fields
-        _owner_threads[id(value)] = None
+        return dict(value if type(value) is dict else object.__getattribute__(value, "__dict__"))
     return {}
+
+
+def _find_shared_variables(value: Any, fields: dict[str, list[str]]) -> set[str]:
+    """Returns the changed fields of an object that threads share. A counter identifies no task."""
+    if id(value) not in _histories:
+        if not type(value).__weakrefoffset__:
+            return set()
+        weakref.finalize(value, _histories.pop, id(value), None)
+    history = _histories.setdefault(id(value), _ObjectHistory(fields))
+    history.thread_ids.add(threading.get_ident())
+    history.changed_names.update(
+        [name for name, texts in fields.items() if history.first_fields.get(name) != texts]
+    )
+    return history.changed_names if len(history.thread_ids) > 1 else set()
 
 
 def _inspect_function(function: Any) -> tuple[str, list[Any]]:
@@ -112,7 +135,7 @@ def _list_scalars(values: list[Any], depth: int = 0) -> list[str]:
             scalars.append(hex(value) if isinstance(value, int) else ascii(value))
         elif isinstance(value, tuple) and depth < _MAX_TUPLE_DEPTH:
             scalars += _list_scalars(list(value[:_MAX_TUPLE_LENGTH]), depth + 1)
-    return scalars
+    return [_RESULTS_DIRECTORY.sub("", text) for text in scalars]
 
 
 def _list_attributes(values: list[Any]) -> list[Any]:

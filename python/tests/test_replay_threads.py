@@ -290,6 +290,50 @@ def record_on_other_workers(run: Run, variant: str) -> None:
     run.send(Address(Cell, 0), gains)
 
 
+def record_with_shared_objects(run: Run, variant: str) -> None:
+    """The second driver runs the tasks in reverse. In its second round, a job has another thread."""
+
+    class Settings:
+        def __init__(self, value: int) -> None:
+            self.value = value
+
+    def record_job(job: Settings, shared: Settings, round_index: int) -> list[str]:
+        shared.value += variant == "counter"
+        return [
+            run.record(lambda: secrets.token_hex(8 + job.value + shared.value + round_index))
+            for _ in range(2)
+        ]
+
+    jobs, shared, values = [Settings(key) for key in range(3)], Settings(0), {}
+    pools = [ThreadPoolExecutor(1) for _ in range(4)]
+    for round_index in range(2):
+        for job in jobs[:: -1 if is_resumed() else 1]:
+            future = pools[job.value + round_index].submit(record_job, job, shared, round_index)
+            values[job.value, round_index] = future.result()
+    run.send(Address(Cell, 0), sorted(values.items()))
+
+
+def wait_with_the_results_directory(run: Run) -> None:
+    """The wait of task 0 is open, and that of task 1 has ended and no longer holds."""
+    is_polled = threading.Event()
+
+    def is_due(key: int) -> bool:
+        is_polled.set()
+        return (key == 0) == was_resumed
+
+    def train_cell(key: int, log_directory: Path) -> None:
+        run.send(Address(Cell, key), 0)
+        run.wait_until(lambda: is_due(key))
+
+    was_resumed, directory = is_resumed(), run.results_directory / "logs"
+    ThreadPoolExecutor(1).submit(train_cell, 0, directory)
+    is_polled.wait()
+    POOL.submit(train_cell, 1, directory).result()
+    run.send(Address(Cell, 1), 1)
+    interrupt_first_launch(run)
+    POOL.submit(run.send, Address(Cell, 2), 0).result()
+
+
 def record_around_a_timed_wait(run: Run) -> None:
     values = []
     for index in range(4):
@@ -390,6 +434,15 @@ def test_wait_of_a_new_pool_task_is_not_skipped(tmp_path: Path, hook: Callable[.
 @pytest.mark.parametrize("variant", ["object", "device"])
 def test_record_follows_its_job_to_another_worker(tmp_path: Path, variant: str) -> None:
     interrupt_hook(tmp_path, record_on_other_workers, variant).launch_run("run", 0)
+
+
+@pytest.mark.parametrize("variant", ["constant", "counter"])
+def test_shared_object_does_not_swap_records(tmp_path: Path, variant: str) -> None:
+    interrupt_hook(tmp_path, record_with_shared_objects, variant).launch_run("run", 0)
+
+
+def test_results_directory_does_not_hide_the_task_of_a_wait(tmp_path: Path) -> None:
+    interrupt_hook(tmp_path, wait_with_the_results_directory).launch_run("run", 0)
 
 
 def test_replay_waits_for_a_slow_worker(tmp_path: Path) -> None:

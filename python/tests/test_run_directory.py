@@ -37,6 +37,20 @@ def test_copy_cannot_take_the_journals_outside_the_original(tmp_path: Path) -> N
     assert not list((tmp_path / "journals").iterdir())
 
 
+def test_copy_cannot_take_the_journals_of_an_earlier_release(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    workspace.kill_run("run", "--data-dir=journals")
+    (owner_path,) = (tmp_path / "journals").glob(".*.owner")
+    owner_path.unlink()
+    for name, copy_file in [("archive", shutil.copy2), ("copy", shutil.copy)]:
+        shutil.copytree(tmp_path / "run", tmp_path / name, symlinks=True, copy_function=copy_file)
+        assert "is a copy" in workspace.launch_run(name, 1, "--data-dir=journals")
+    shutil.copytree(tmp_path / "journals", tmp_path / "copied-journals")
+    workspace.launch_run("copy", 0, "--data-dir=copied-journals")
+    (tmp_path / "run").rename(tmp_path / "moved")
+    workspace.launch_run("moved", 0, "--data-dir=journals")
+
+
 @pytest.mark.parametrize(
     "name", ["cluster.toml", "results/export/a", "checkpoints/checkpoint-000001.seqmail"]
 )

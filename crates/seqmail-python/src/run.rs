@@ -232,18 +232,13 @@ impl Run {
     /// For the start hook: waits until the input so far is accepted, and then until `condition()`
     /// is true. Returns at once if an earlier run of the hook has sent input after this point.
     fn wait_until(&self, py: Python<'_>, condition: Py<PyAny>) -> PyResult<()> {
-        let [check, retained_check] = [(); 2].map(|()| {
-            let condition = condition.clone_ref(py);
-            move || {
-                Python::attach(|py| {
-                    py.check_signals()?;
-                    Ok(check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()?)
-                })
-            }
-        });
+        let check = |py: Python<'_>| {
+            py.check_signals()?;
+            check_call_result("condition", condition.bind(py).call0()?)?.is_truthy()
+        };
         let describe = |is_worker| describe_call(Some(&condition), is_worker);
         run_blocking(py, || {
-            self.run.wait_with_description(describe, check, Some(Box::new(retained_check)))
+            self.run.wait_with_description(describe, || Ok(Python::attach(check)?))
         })?
         .map_err(convert_error)
     }

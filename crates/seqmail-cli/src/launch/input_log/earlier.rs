@@ -57,6 +57,9 @@ pub struct EarlierInput {
     pub overtaken_count: u64,
     /// One for each `digest_interval` messages. 0 is unknown.
     digests: Vec<u32>,
+    /// The number of each later file with a message, and its first count. No earlier file's message
+    /// with that count or a higher one has been accepted, except in an abandoned launch.
+    first_counts: Vec<(u32, u64)>,
 }
 
 #[derive(Default)]
@@ -116,7 +119,18 @@ impl EarlierFiles {
             digest_interval: accepted_counts.values().sum::<u64>() / MAX_DIGEST_COUNT + 1,
             ..Self::default()
         };
-        for number in list_numbers(directory, "", SUFFIX)? {
+        let numbers = list_numbers(directory, "", SUFFIX)?;
+        for &number in numbers.iter().skip(1) {
+            read_entries(&build_path(directory, number), |_, entry| {
+                if let Entry::Digest(recipient, prefix) = entry
+                    && let Some(input) = files.recipients.get_mut(&recipient)
+                    && input.first_counts.last().is_none_or(|(last, _)| *last != number)
+                {
+                    input.first_counts.push((number, prefix.count));
+                }
+            })?;
+        }
+        for number in numbers {
             let mut scan =
                 FileScan { number, provisional_calls: Some(BTreeMap::new()), ..Default::default() };
             let visit = |offset, entry: Entry| files.add_entry(&mut scan, offset, entry);
@@ -256,6 +270,11 @@ impl EarlierFiles {
         }
         input.main_thread_count =
             if scan.is_worker { input.main_thread_count.min(count - 1) } else { count };
+        if input.first_counts.iter().any(|&(number, first)| number > scan.number && first <= count)
+        {
+            scan.unaccepted_counts.insert(recipient, count);
+            return;
+        }
         for (key, ended_count) in scan.ended_wait_counts.drain(..) {
             let total = self.wait_counts.entry(key).or_default();
             total.ended_count = total.ended_count.max(ended_count);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use super::earlier::{CallSource, EarlierCall, EarlierCalls};
 use super::file::{CallKey, FEATURE_LIST_COUNT, Features};
+use super::{FeatureTexts, compute_digest};
 
 /// A poll that waits for another value must reach the cluster in the end.
 const MAX_REUSE_COUNT: u32 = 16;
@@ -17,6 +18,10 @@ pub struct CallMatcher {
     code: u64,
     /// Those of all candidates. Any other differs in each driver, as a deadline does.
     known_features: HashSet<u64>,
+    /// The function digests of the candidates that have a stack, which survive an edit elsewhere.
+    known_functions: HashSet<u64>,
+    /// Changed code has taken a value that is likely to be another call's.
+    has_conflict: bool,
     /// By their argument digest, in the order of their starts.
     candidates: HashMap<u64, VecDeque<Candidate>>,
     /// The number of candidates for each argument digest and task digest.
@@ -24,6 +29,9 @@ pub struct CallMatcher {
     /// For each inexact match, the checksum of its values, or `None` if they differ.
     inexact_matches: HashMap<(CallKey, Features, Rank), Option<u32>>,
     unmatched_keys: HashSet<CallKey>,
+    /// For each site without a stack in the hook's own thread, the checksums of its recorded values
+    /// and of those that were returned.
+    site_checksums: HashMap<CallKey, (Vec<u32>, Vec<u32>)>,
     /// For each argument digest, the last call of version 2 that was matched, and its reuses.
     last_matches: HashMap<u64, (EarlierCall, u32)>,
 }
@@ -37,6 +45,8 @@ struct Candidate {
     is_borrowed: bool,
     /// The same for a call of another thread, which must not affect the matches of its own.
     is_borrowed_by_other_thread: bool,
+    /// A call has taken a later, different value instead, because of its wait count.
+    is_skipped: bool,
 }
 
 /// The number of feature lists from the first that the candidate does not fit, whether it is another
@@ -85,6 +95,10 @@ impl CallMatcher {
             *matcher.task_counts.entry(get_task(call.key)).or_default() += 1;
             let candidates = matcher.candidates.entry(call.key.argument_digest).or_default();
             matcher.known_features.extend(features.iter().flat_map(|lists| lists.concat()));
+            matcher.known_functions.extend(features.is_some().then_some(call.key.function_digest));
+            if features.is_none() && call.key.thread_digest == compute_digest(&[]) {
+                matcher.site_checksums.entry(get_site(call.key)).or_default().0.push(call.checksum);
+            }
             candidates.push_back(Candidate { features, ..Candidate::new(call) });
         }
         for candidate in matcher.candidates.values_mut().flatten() {
@@ -99,15 +113,13 @@ impl CallMatcher {
     pub fn take_match(
         &mut self,
         key: CallKey,
-        mut features: Features,
+        features: Option<&FeatureTexts>,
         is_read: bool,
         is_observer: bool,
     ) -> Option<EarlierCall> {
+        let features = features.map(|lists| self.select_features(lists)).unwrap_or_default();
         let candidates = self.candidates.get_mut(&key.argument_digest)?;
         let has_task = self.task_counts.get(&get_task(key)).is_some_and(|count| *count > 0);
-        for list in &mut features {
-            list.retain(|feature| self.known_features.contains(feature));
-        }
         let mut best: Option<(Rank, usize)> = None;
         for (index, candidate) in candidates.iter().enumerate() {
             let Some(rank) = candidate.compute_rank(key, &features, self.code) else { continue };
@@ -121,14 +133,40 @@ impl CallMatcher {
                 break;
             }
         }
-        let Some((rank @ (.., similarity), index)) = best else {
+        let Some((mut rank, mut index)) = best else {
             self.unmatched_keys.extend((!is_observer).then_some(key));
             // In version 2, a progress report may have taken the value of this read.
             let (call, reuse_count) = self.last_matches.get_mut(&key.argument_digest)?;
             *reuse_count += 1;
             return (is_read && *reuse_count <= MAX_REUSE_COUNT).then_some(*call);
         };
-        let call = candidates[index].call;
+        if let Some(similarity) = rank.2.ignore_wait_count() {
+            // These candidates have started before the best one, and lack only its wait count.
+            let fallback_rank = (rank.0, rank.1, similarity);
+            let checksum = candidates[index].call.checksum;
+            let may_skip = candidates[index].is_identified_by_wait_count(key, is_read);
+            for (earlier_index, earlier) in candidates.iter_mut().enumerate().take(index) {
+                if earlier.compute_rank(key, &features, self.code) != Some(fallback_rank) {
+                    continue;
+                } else if !may_skip {
+                    (rank, index) = (fallback_rank, earlier_index);
+                    break;
+                }
+                earlier.is_skipped |= earlier.call.checksum != checksum;
+            }
+        }
+        let (Candidate { call, is_skipped, .. }, (.., similarity)) = (&candidates[index], rank);
+        let call = *call;
+        if let Some((_, returned)) = self.site_checksums.get_mut(&get_site(key))
+            && matches!(similarity, Similarity::Exact | Similarity::SameSite)
+        {
+            returned.push(call.checksum);
+        }
+        if matches!(similarity, Similarity::SameWaitCount | Similarity::SameArguments) {
+            let is_other_function = call.key.function_digest != key.function_digest
+                && self.known_functions.contains(&key.function_digest);
+            self.has_conflict |= !is_observer && (*is_skipped || is_other_function);
+        }
         if similarity == Similarity::OtherThread {
             candidates[index].is_borrowed_by_other_thread = true;
             // Both threads may report progress, with any number of reads.
@@ -137,7 +175,9 @@ impl CallMatcher {
             {
                 return Some(call);
             }
-        } else if matches!(similarity, Similarity::SameSite | Similarity::SameFunction) {
+        } else if similarity == Similarity::SameFunction
+            || (similarity == Similarity::SameSite && is_read)
+        {
             candidates[index].is_borrowed = true;
         } else {
             candidates.remove(index);
@@ -159,6 +199,13 @@ impl CallMatcher {
     /// call has run although a value fits it as well as the call that got it.
     pub fn is_ambiguous(&self) -> bool {
         let list_candidates = |key: CallKey| self.candidates[&key.argument_digest].iter();
+        // With equally many calls, a timed wait explains other wait counts as well as a timed read.
+        let is_permuted = |(recorded, returned): &(Vec<u32>, Vec<u32>)| {
+            recorded.len() == returned.len() && recorded != returned
+        };
+        if self.has_conflict || self.site_checksums.values().any(is_permuted) {
+            return true;
+        }
         self.inexact_matches.iter().any(|(&(key, ref features, rank), checksum)| {
             list_candidates(key).any(|candidate| {
                 candidate.compute_rank(key, features, self.code) == Some(rank)
@@ -170,6 +217,27 @@ impl CallMatcher {
             })
         })
     }
+
+    /// Returns the digests of the features that can identify a candidate.
+    fn select_features(&self, lists: &FeatureTexts) -> Features {
+        let find_digest = |text: &str| self.known_features.get(&compute_digest(text.as_bytes()));
+        lists.each_ref().map(|list| {
+            (list.iter())
+                .filter(|text| text.split('=').next().and_then(find_digest).is_none())
+                .filter_map(|text| find_digest(text).copied())
+                .collect()
+        })
+    }
+}
+
+impl Similarity {
+    fn ignore_wait_count(self) -> Option<Self> {
+        match self {
+            Self::Exact => Some(Self::SameSite),
+            Self::SameWaitCount => Some(Self::SameArguments),
+            _ => None,
+        }
+    }
 }
 
 impl Candidate {
@@ -180,7 +248,14 @@ impl Candidate {
             has_unique_task: false,
             is_borrowed: false,
             is_borrowed_by_other_thread: false,
+            is_skipped: false,
         }
+    }
+
+    /// An edit or the clock can add a wait, so an equal wait count alone does not override the
+    /// order. It needs an equal stack, or without stacks a read, which progress reports share.
+    fn is_identified_by_wait_count(&self, key: CallKey, is_read: bool) -> bool {
+        if self.features.is_some() { self.call.key.site_digest == key.site_digest } else { is_read }
     }
 
     fn compute_rank(&self, key: CallKey, features: &Features, own_code: u64) -> Option<Rank> {
@@ -225,4 +300,8 @@ impl Candidate {
 
 fn get_task(key: CallKey) -> (u64, u64) {
     (key.argument_digest, key.task_digest)
+}
+
+fn get_site(key: CallKey) -> CallKey {
+    CallKey { wait_count: 0, ..key }
 }

@@ -50,9 +50,8 @@ pub struct InputLog {
     error: Option<String>,
     /// For each thread, the count of its last message to each recipient since its last wait.
     unawaited_counts: HashMap<ThreadId, HashMap<ActorId, u64>>,
-    /// By recipient, or under `None` in a run that release `606d2c2` has numbered across them.
-    request_counts: HashMap<Option<ActorId>, u64>,
-    has_version_2_messages: bool,
+    request_counts: HashMap<ActorId, u64>,
+    total_request_count: u64,
     /// The hook's own thread. Any other is a worker.
     main_thread: ThreadId,
     is_last_sender_worker: bool,
@@ -112,11 +111,10 @@ pub struct LiveWait {
     status: WaitStatus,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum WaitSkip {
-    Certain,
-    /// It was right if the thread's next message is one that an earlier driver has sent.
-    Provisional,
+impl LiveWait {
+    pub fn is_presumed_ended(&self) -> bool {
+        self.status == WaitStatus::PresumedEnded
+    }
 }
 
 /// Tells a read, a record or a wait of the input hook from its others, equally in every driver.
@@ -131,9 +129,12 @@ pub struct CallDescription {
     /// What a worker thread is working on, such as its arguments. Empty in the hook's own.
     pub task: String,
     /// If `site` is a stack: the values that describe a worker's function, and those of its task.
-    /// Unlike with `task`, some may differ in each driver.
-    pub features: Option<[Vec<String>; FEATURE_LIST_COUNT]>,
+    /// Unlike with `task`, some may differ in each driver. Each is `NAME=VALUE`, or only `NAME` if
+    /// no value of that name identifies a call.
+    pub features: Option<FeatureTexts>,
 }
+
+type FeatureTexts = [Vec<String>; FEATURE_LIST_COUNT];
 
 /// The encoded value, or the encoded error.
 pub type CallResult = Result<Vec<u8>, Vec<u8>>;
@@ -179,7 +180,6 @@ impl InputLog {
             Entry::Unverified(recipient, count).append_to(&mut content);
             earlier.add_unverified_input(recipient, count);
         }
-        let has_version_2_messages = earlier.has_version_2_messages;
         let replay = Replay::start(earlier, hook);
         if replay.is_none() {
             Entry::ReplayEnd { message_count: 0 }.append_to(&mut content);
@@ -198,7 +198,7 @@ impl InputLog {
             error: None,
             unawaited_counts: HashMap::new(),
             request_counts: HashMap::new(),
-            has_version_2_messages,
+            total_request_count: 0,
             main_thread: thread::current().id(),
             is_last_sender_worker: false,
             wait_counter: WaitCounter::default(),
@@ -268,18 +268,16 @@ impl InputLog {
             thread_digest: compute_digest(description.thread.as_bytes()),
             task_digest: compute_digest(description.task.as_bytes()),
         };
-        let list_digests = |list: &Vec<String>| {
-            let mut digests: Vec<_> =
-                list.iter().map(|text| compute_digest(text.as_bytes())).collect();
-            digests.sort_unstable();
-            digests
-        };
-        let features =
-            description.features.as_ref().map(|lists| lists.each_ref().map(list_digests));
-        let call = self.check_replay(|replay| {
-            replay.find_call(key, features.clone().unwrap_or_default(), kind)
-        })?;
+        let features = description.features.as_ref();
+        let call = self.check_replay(|replay| replay.find_call(key, features, kind))?;
         let Some(call) = call.flatten() else {
+            let list_digests = |list: &Vec<String>| {
+                let mut digests: Vec<_> =
+                    list.iter().map(|text| compute_digest(text.as_bytes())).collect();
+                digests.sort_unstable();
+                digests
+            };
+            let features = features.map(|lists| lists.each_ref().map(list_digests));
             let start_index = self.live_call_count;
             self.live_call_count += 1;
             return Ok(Err(LiveCall { position: self.position, key, features, start_index }));
@@ -350,23 +348,29 @@ impl InputLog {
         wait: &LiveWait,
         idle_time: Option<Duration>,
         timeout: Duration,
-    ) -> Option<WaitSkip> {
-        let (replay, function_key) = (self.replay.as_mut()?, *wait.keys.get(1)?);
+    ) -> bool {
+        let (Some(replay), Some(&function_key)) = (&mut self.replay, wait.keys.get(1)) else {
+            return false;
+        };
         let counts = self.wait_counter.get_counts(function_key);
-        let is_skipped = match wait.status {
-            WaitStatus::Unknown(id) => {
-                let stall = replay.assess_stall(idle_time?, timeout);
+        let is_certain = replay.wait_matcher.have_all_ended(function_key, counts);
+        let is_skipped = match (wait.status, idle_time) {
+            (WaitStatus::Unknown(id), Some(idle_time)) => {
+                let stall = replay.assess_stall(idle_time, timeout);
                 replay.wait_matcher.skip_unknown_wait(id, counts, stall)
             }
-            status => status == WaitStatus::PresumedEnded,
+            _ => wait.is_presumed_ended() && (is_certain || idle_time.is_some()),
         };
-        let is_certain =
-            is_skipped.then(|| replay.wait_matcher.have_all_ended(function_key, counts))?;
+        if !is_skipped {
+            return false;
+        } else if !is_certain {
+            replay.add_provisional_skip();
+        }
         self.remove_wait(wait);
         for &key in &wait.keys {
             self.wait_counter.end_wait(key);
         }
-        Some(if is_certain { WaitSkip::Certain } else { WaitSkip::Provisional })
+        true
     }
 
     /// Call it if the condition has failed.
@@ -374,12 +378,6 @@ impl InputLog {
         if let (Some(replay), WaitStatus::Unknown(id)) = (&mut self.replay, wait.status) {
             replay.wait_matcher.remove_unknown_wait(id);
         }
-    }
-
-    /// Whether an earlier driver has sent the next message to `recipient`.
-    pub fn is_next_message_repeated(&self, recipient: ActorId) -> bool {
-        let count = self.prefixes.get(&recipient).map_or(0, |prefix| prefix.count) + 1;
-        self.replay.as_ref().is_some_and(|replay| replay.has_message(recipient, count))
     }
 
     pub fn count_wait(&mut self) {
@@ -414,10 +412,17 @@ impl InputLog {
         {
             return None;
         }
-        let scope = Some(recipient).filter(|_| !self.has_version_2_messages);
-        let count = self.request_counts.entry(scope).or_default();
+        let count = self.request_counts.entry(recipient).or_default();
         *count += 1;
-        Some(scope.map_or(*count - 1, |recipient| hash_message(recipient, *count)))
+        self.total_request_count += 1;
+        // Release `606d2c2` has numbered its requests across recipients.
+        let is_version_2_request =
+            self.replay.as_ref().is_some_and(|replay| replay.has_payload_digest(recipient));
+        Some(if is_version_2_request {
+            self.total_request_count - 1
+        } else {
+            hash_message(recipient, *count)
+        })
     }
 
     /// Returns the number of messages so far, while the hook is repeating accepted input.

@@ -12,10 +12,10 @@ use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::ActorId;
 
 use super::earlier::{EarlierCall, EarlierFiles};
-use super::file::{CallKey, Features, HookVersion, Position, Prefix, WaitCounts};
+use super::file::{CallKey, HookVersion, Position, Prefix, WaitCounts};
 use super::matching::CallMatcher;
 use super::waits::{Stall, WaitMatcher, WaitStatus};
-use super::{CallKind, Hook};
+use super::{CallKind, FeatureTexts, Hook};
 
 pub struct Replay {
     earlier: EarlierFiles,
@@ -34,6 +34,8 @@ pub struct Replay {
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
+    /// The threads that have skipped a possibly open wait since their last message.
+    unconfirmed_threads: HashSet<ThreadId>,
     /// The first message that no earlier driver has sent before its last accepted one.
     inserted_message: Option<(ActorId, u64)>,
     /// An earlier driver has made a call after other messages than this one had sent by then.
@@ -79,6 +81,7 @@ impl Replay {
             wait_matcher,
             main_thread: thread::current().id(),
             threads: HashMap::new(),
+            unconfirmed_threads: HashSet::new(),
             inserted_message: None,
             has_other_order: false,
             displaced_functions: HashSet::new(),
@@ -126,11 +129,13 @@ impl Replay {
                 self.inserted_message.get_or_insert((recipient, count));
             }
         }
+        self.confirm_skips(recipient, count)?;
         ensure!(
             !self.matcher.is_ambiguous(),
             "before message {count} to actor {recipient}, the input hook makes fewer reads or calls \
-             of run.record than an earlier driver, or makes them from other call sites, so their \
-             recorded values cannot be assigned. Restore those calls, or pass another --run-dir"
+             of run.record than an earlier driver, or makes them from other call sites or in another \
+             order, so their recorded values cannot be assigned. Restore those calls and the waits \
+             before them, or pass another --run-dir"
         );
         self.position = position;
         if !self.is_complete() {
@@ -143,7 +148,7 @@ impl Replay {
     pub fn find_call(
         &mut self,
         key: CallKey,
-        features: Features,
+        features: Option<&FeatureTexts>,
         kind: CallKind,
     ) -> Result<Option<EarlierCall>> {
         let thread = thread::current().id();
@@ -213,10 +218,25 @@ impl Replay {
         }
     }
 
-    /// Whether an earlier driver has sent message `count` before its last accepted one.
-    pub fn has_message(&self, recipient: ActorId, count: u64) -> bool {
-        let input = self.earlier.recipients.get(&recipient);
-        input.is_some_and(|input| count <= input.accepted_count.max(input.overtaken_count))
+    pub fn add_provisional_skip(&mut self) {
+        self.unconfirmed_threads.insert(thread::current().id());
+    }
+
+    /// A provisional skip was right if an earlier driver has sent the thread's next message. The
+    /// replay cannot end without that, so no new input follows a wait that may be open.
+    fn confirm_skips(&mut self, recipient: ActorId, count: u64) -> Result<()> {
+        let is_repeated = (self.earlier.recipients.get(&recipient))
+            .is_some_and(|input| count <= input.accepted_count.max(input.overtaken_count));
+        let has_skipped = self.unconfirmed_threads.remove(&thread::current().id());
+        ensure!(
+            (is_repeated || !has_skipped)
+                && (self.unconfirmed_threads.is_empty() || !self.is_complete()),
+            "the condition of a thread's run.wait_until does not hold, and that wait cannot be told \
+             from those that have ended in an earlier driver. Nothing new has been sent. Launch \
+             again with the earlier number of threads, a higher launch.client_timeout, or \
+             conditions that stay true once they hold, such as >= instead of =="
+        );
+        Ok(())
     }
 
     pub fn assess_stall(&self, idle_time: Duration, timeout: Duration) -> Stall {

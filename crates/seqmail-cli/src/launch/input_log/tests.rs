@@ -171,3 +171,126 @@ fn wait_that_has_ended_only_in_an_abandoned_launch_is_open() {
         start_worker_wait(&mut log, "task").is_some_and(|wait| wait.status == WaitStatus::Open)
     );
 }
+
+const OTHER_RECIPIENT: ActorId = ActorId { group: 1, key: 1 };
+
+#[test]
+fn message_of_an_abandoned_launch_ends_no_wait_of_the_main_thread() {
+    let directory = tempdir().unwrap();
+    let directory = directory.path();
+    for is_abandoned in [true, false] {
+        let mut log = open_log(directory, 0, false).unwrap();
+        let wait = log.start_wait(&CallDescription::default()).unwrap();
+        if is_abandoned {
+            log.record_wait(&wait);
+        }
+        thread::scope(|scope| _ = scope.spawn(|| log.record_message(RECIPIENT, "a").unwrap()));
+        log.sync_file().unwrap();
+    }
+    let mut log = open_log(directory, 1, false).unwrap();
+    assert!(log.start_wait(&CallDescription::default()).is_some());
+}
+
+#[test]
+fn only_a_repeated_message_of_its_thread_confirms_a_provisional_skip() {
+    for next_recipient in [Some(RECIPIENT), Some(OTHER_RECIPIENT), None] {
+        let directory = tempdir().unwrap();
+        let mut log = open_log(directory.path(), 0, false).unwrap();
+        start_worker_wait(&mut log, "open");
+        let wait = start_worker_wait(&mut log, "ended").unwrap();
+        log.record_wait(&wait);
+        log.record_message(RECIPIENT, "a").unwrap();
+        log.sync_file().unwrap();
+
+        let mut log = open_log(directory.path(), 1, false).unwrap();
+        let wait = start_worker_wait(&mut log, "unknown").unwrap();
+        let skip_and_send = || {
+            assert!(log.skip_wait(&wait, Some(Duration::MAX), Duration::ZERO));
+            next_recipient.map(|recipient| log.verify_message(recipient, "a"))
+        };
+        let result = thread::scope(|scope| scope.spawn(skip_and_send).join().unwrap());
+        let result = result.unwrap_or_else(|| log.verify_message(RECIPIENT, "a"));
+        assert_eq!(result.is_ok(), next_recipient == Some(RECIPIENT));
+        assert!(result.err().is_none_or(|error| error.to_string().contains("run.wait_until")));
+    }
+}
+
+/// Runs `steps`, in which `.` is a wait and a letter is a call from the site and function of that
+/// name, and then sends a message. A call that runs returns its index.
+fn run_calls(
+    directory: &Path,
+    (kind, has_stack): (CallKind, bool),
+    code: u64,
+    steps: &str,
+) -> Result<Vec<u8>> {
+    let is_resumed = InputLog::has_messages(directory)?;
+    let counts = [(RECIPIENT, u64::from(is_resumed))].into();
+    let hook = Hook { version: HookVersion { code, parameters: 0 }, ..Hook::default() };
+    let mut log = InputLog::open(directory, &Writer::default(), &counts, false, hook)?;
+    let mut values = Vec::new();
+    for step in steps.chars() {
+        if step == '.' {
+            log.count_wait();
+            continue;
+        }
+        let description = CallDescription {
+            site: if has_stack { format!("{step}:{code}") } else { step.to_string() },
+            function: step.to_string(),
+            features: has_stack.then(Default::default),
+            ..Default::default()
+        };
+        let index = values.len() as u8;
+        match log.start_call(kind, b"", &description)? {
+            Ok(result) => values.extend(result.unwrap()),
+            Err(call) => {
+                assert!(!is_resumed);
+                log.record_result(call, Ok(&[index]));
+                values.push(index);
+            }
+        }
+    }
+    match is_resumed {
+        true => log.verify_message(RECIPIENT, "a")?,
+        false => log.record_message(RECIPIENT, "a")?,
+    }
+    log.sync_file().map(|()| values)
+}
+
+#[test]
+fn other_waits_never_permute_the_values_of_one_thread() {
+    let cases = [("aaa.a", 0, "aa.aa"), ("aa.aa", 0, "aaa.a"), ("a.b.c.d", 1, ".a.b.c.d")];
+    for (earlier_steps, code, steps) in cases {
+        for kind in [CallKind::Record, CallKind::Read] {
+            for has_stack in [false, true] {
+                let directory = tempdir().unwrap();
+                let run = |code, steps| run_calls(directory.path(), (kind, has_stack), code, steps);
+                let expected = run(0, earlier_steps).unwrap();
+                // Without a stack, a timed read through the same helper looks the same.
+                let is_ambiguous = kind == CallKind::Read && !has_stack;
+                assert_eq!(run(code, steps).ok(), (!is_ambiguous).then(|| expected.clone()));
+                assert_eq!(run(0, earlier_steps).unwrap(), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn edit_that_reorders_two_records_is_refused() {
+    let directory = tempdir().unwrap();
+    let run = |code, steps| run_calls(directory.path(), (CallKind::Record, true), code, steps);
+    run(0, "ab").unwrap();
+    assert!(run(1, "ba").unwrap_err().to_string().contains("in another order"));
+    assert_eq!(run(1, "cb").unwrap(), [0, 1]);
+}
+
+#[test]
+fn request_after_the_input_of_version_2_is_numbered_by_its_recipient() {
+    let directory = tempdir().unwrap();
+    let mut content = b"seqmail input digests, version 2\n".to_vec();
+    Entry::Predecessor { number: 0, byte_count: 0 }.append_to(&mut content);
+    Entry::Digest(RECIPIENT, Prefix { count: 1, digest: 1 }).append_to(&mut content);
+    fs::write(directory.path().join("1.digests"), content).unwrap();
+    let mut log = open_log(directory.path(), 1, false).unwrap();
+    assert_eq!(log.start_request(RECIPIENT), Some(0));
+    assert_eq!(log.start_request(OTHER_RECIPIENT), Some(hash_message(OTHER_RECIPIENT, 1)));
+}

@@ -140,7 +140,6 @@ impl Run {
         fingerprint: Option<u64>,
     ) -> Result<()> {
         check_not_skippable()?;
-        self.repeat_skipped_waits(recipient)?;
         HAS_SENT.set(true);
         message.encode_with(|payload| {
             self.lock_input().send_payload(recipient, MessageContent { payload, fingerprint })
@@ -273,7 +272,7 @@ impl Run {
     /// For the input hook: waits until the input so far is accepted, and then until `condition`
     /// holds. Returns at once if an earlier run of the hook has sent input after this point.
     pub fn wait_until(&self, condition: impl FnMut() -> Result<bool>) -> Result<()> {
-        self.wait_with_description(describe_rust_call(&condition), condition, None)
+        self.wait_with_description(describe_rust_call(&condition), condition)
     }
 
     /// Waits until all input is accepted. No more can be sent.
