@@ -291,7 +291,7 @@ def record_on_other_workers(run: Run, variant: str) -> None:
 
 
 def record_with_shared_objects(run: Run, variant: str) -> None:
-    """The second driver runs the tasks in reverse. In its second round, a job has another thread."""
+    """The second driver runs the tasks in reverse. A job has another thread in each round."""
 
     class Settings:
         def __init__(self, value: int) -> None:
@@ -313,7 +313,7 @@ def record_with_shared_objects(run: Run, variant: str) -> None:
     run.send(Address(Cell, 0), sorted(values.items()))
 
 
-def wait_with_the_results_directory(run: Run) -> None:
+def wait_with_the_results_directory(run: Run, has_random_name: bool) -> None:
     """The wait of task 0 is open, and that of task 1 has ended and no longer holds."""
     is_polled = threading.Event()
 
@@ -325,7 +325,8 @@ def wait_with_the_results_directory(run: Run) -> None:
         run.send(Address(Cell, key), 0)
         run.wait_until(lambda: is_due(key))
 
-    was_resumed, directory = is_resumed(), run.results_directory / "logs"
+    was_resumed = is_resumed()
+    directory = run.results_directory / (secrets.token_hex() if has_random_name else "logs")
     ThreadPoolExecutor(1).submit(train_cell, 0, directory)
     is_polled.wait()
     POOL.submit(train_cell, 1, directory).result()
@@ -442,7 +443,21 @@ def test_shared_object_does_not_swap_records(tmp_path: Path, variant: str) -> No
 
 
 def test_results_directory_does_not_hide_the_task_of_a_wait(tmp_path: Path) -> None:
-    interrupt_hook(tmp_path, wait_with_the_results_directory).launch_run("run", 0)
+    interrupt_hook(tmp_path, wait_with_the_results_directory, False).launch_run("run", 0)
+
+
+@pytest.mark.xfail(strict=True, reason="the ended wait cannot be told from the open one")
+def test_ended_wait_of_an_unidentified_task_needs_no_true_condition(tmp_path: Path) -> None:
+    interrupt_hook(tmp_path, wait_with_the_results_directory, True).launch_run("run", 0)
+
+
+def test_unconfirmed_skip_is_refused_and_the_run_stays_resumable(tmp_path: Path) -> None:
+    workspace = interrupt_hook(tmp_path, wait_with_the_results_directory, True)
+    assert "conditions that stay true" in workspace.launch_run("run", 1)
+    assert workspace.count_accepted("run") == 3
+    workspace.edit_model("(key == 0) == was_resumed", "key == 1 or was_resumed")
+    workspace.launch_run("run", 0, "--upgrade-from", workspace.read_code_id("run"))
+    assert workspace.count_accepted("run") == 4
 
 
 def test_replay_waits_for_a_slow_worker(tmp_path: Path) -> None:
