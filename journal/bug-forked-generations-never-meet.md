@@ -9,6 +9,8 @@
   another generation. The existing comparison then records the lost commits. Independently, `status` says `degraded` for an admitted process
   of another generation, and `failed` for one that knows of a lost commit, even if no controller has recorded it.
 - **Rejected.** An ordinary dial as the probe. A member that is listed under another spelling would lose its link to each one.
+- **Also found.** The test at first passed without the probe. A member that had received a declaration of itself never ended its survey, whose dials
+  connected the histories. It now ignores that declaration.
 - **Cost.** At most one handshake a second for each controller member.
 - **Limit.** Histories whose cluster files share no address do not meet, and `status` sees only the addresses of its own file and table.
 - **Tests.** `histories_with_separate_commits_meet_and_report_the_loss` and `a_process_of_another_history_is_never_healthy`.

@@ -80,6 +80,8 @@ impl LostNodes {
         let is_foreign = |version| tables.is_generation_rejected(version);
         let foreign = links.iter_links().filter(|(_, link)| is_foreign(link.table_version));
         self.declared.extend(foreign.map(|(node_id, _)| node_id));
+        // A declaration of this member would keep its survey, and so old answers, for good.
+        self.declared.remove(&config.node_id);
         self.declared.retain(|node_id| {
             let link = links.get_link(*node_id).filter(|link| link.get_hello().is_some());
             !table.is_lost(*node_id) && link.is_none_or(|link| is_foreign(link.table_version))
