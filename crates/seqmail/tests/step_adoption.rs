@@ -1,4 +1,4 @@
-//! A voter whose type gains a step handler counts only its votes as votes.
+//! An upgrade that adds step handlers does not shift counted votes.
 
 use std::time::Duration;
 
@@ -10,6 +10,7 @@ use tempfile::TempDir;
 const SENSOR: Address<Sensor> = Address::new(0);
 const NEIGHBOR: Address<Sensor> = Address::new(1);
 const CELL: Address<Cell> = Address::new(0);
+const READOUT: Address<Readout> = Address::new(0);
 
 #[derive(Serialize, Deserialize)]
 enum Command {
@@ -18,18 +19,22 @@ enum Command {
     VoteForCell,
     VoteForNeighbor,
     SetVoters,
+    SetVoter(u64),
+    PingReadout,
+    VoteForReadout(u64),
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Module<const GROUP: u16> {
+struct Module<const GROUP: u16, const VOTER_GROUP: u16 = 1> {
     message_count: u64,
     step_count: u64,
 }
 
 type Sensor = Module<1>;
 type Cell = Module<2>;
+type Readout = Module<3>;
 
-impl<const GROUP: u16> Actor for Module<GROUP> {
+impl<const GROUP: u16, const VOTER_GROUP: u16> Actor for Module<GROUP, VOTER_GROUP> {
     const GROUP: u16 = GROUP;
     type Message = Command;
 
@@ -45,12 +50,17 @@ impl<const GROUP: u16> Actor for Module<GROUP> {
             Command::VoteForCell => context.send_empty_vote([CELL]).unwrap(),
             Command::VoteForNeighbor => context.send_empty_vote([NEIGHBOR]).unwrap(),
             Command::SetVoters => context.set_voters([SENSOR]),
+            Command::SetVoter(key) => context.set_voters([Address::<Sensor>::new(*key)]),
+            Command::PingReadout => context.send(READOUT, &Command::Ping).unwrap(),
+            Command::VoteForReadout(key) => {
+                context.send_empty_vote([Address::<Readout>::new(*key)]).unwrap()
+            }
         }
     }
 }
 
-impl<const GROUP: u16> StepActor for Module<GROUP> {
-    const VOTER_GROUPS: &[u16] = &[Sensor::GROUP];
+impl<const GROUP: u16, const VOTER_GROUP: u16> StepActor for Module<GROUP, VOTER_GROUP> {
+    const VOTER_GROUPS: &[u16] = &[VOTER_GROUP];
     type Vote = ();
 
     fn handle_step(&mut self, _: &mut Context, _: &mut Votes<'_, ()>) {
@@ -112,4 +122,99 @@ fn messages_to_the_own_type_are_not_counted_as_votes() {
     let client = cluster.connect("driver");
     ping_neighbor(&client);
     check_upgrade(&client);
+}
+
+#[test]
+fn messages_to_another_type_that_gains_steps_are_not_counted_as_votes() {
+    let cluster = TestCluster::start(build_app().register::<Sensor>().register::<Readout>());
+    let client = cluster.connect("driver");
+    client.send(SENSOR, &Command::VoteForCell).unwrap();
+    client.send(SENSOR, &Command::PingReadout).unwrap();
+    wait_until("the ping is handled", || client.read(READOUT).unwrap());
+    let directory = TempDir::new().unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let app = build_app().register_step_actor::<Sensor>().register_step_actor::<Readout>();
+    let cluster = TestCluster::restore(app, &checkpoint, 2);
+    let client = cluster.connect("driver");
+    client.send(READOUT, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForReadout(0)).unwrap();
+    wait_for_steps(&client, READOUT, 1);
+}
+
+#[test]
+fn vote_keeps_its_step_on_a_node_without_the_type_of_its_recipient() {
+    let build_new_app = || build_app().register::<Sensor>().register_step_actor::<Readout>();
+    let mut cluster = TestCluster::prepare(build_app().register::<Sensor>(), Limits::default());
+    cluster.timeouts.idle_pair = Duration::from_millis(100);
+    // No shard may move between the versions of the code.
+    (cluster.timeouts.failure, cluster.timeouts.overload) =
+        (Duration::from_secs(60), Duration::MAX);
+    (1..3).for_each(|index| cluster.start_node(index));
+    cluster.app = build_new_app();
+    cluster.start_node(0);
+    Client::create_cluster(&cluster.file, Duration::from_secs(120)).unwrap();
+    let client = cluster.connect("driver");
+    let has_new_code = |group, key| cluster.find_primary(&client, ActorId { group, key }) == 0;
+    let sensor_key = (2..1000).find(|key| has_new_code(Sensor::GROUP, *key)).unwrap();
+    let readout_key = (0..1000).find(|key| !has_new_code(Readout::GROUP, *key)).unwrap();
+    let (sensor, readout) =
+        (Address::<Sensor>::new(sensor_key), Address::<Readout>::new(readout_key));
+    client.send(sensor, &Command::PingNeighbor).unwrap();
+    wait_until("the sensor has forgotten its pair", || {
+        let report = client.inspect(sensor).unwrap();
+        report.filter(|report| report.accepted_total == 1 && report.recipients.is_empty())
+    });
+    client.send(sensor, &Command::VoteForReadout(readout_key)).unwrap();
+    wait_until("the vote is parked", || {
+        client.inspect(readout).unwrap().filter(|report| report.parked_count == 1)
+    });
+    let directory = TempDir::new().unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let cluster = TestCluster::restore(build_new_app(), &checkpoint, 2);
+    let client = cluster.connect("driver");
+    client.send(readout, &Command::SetVoter(sensor_key)).unwrap();
+    wait_for_steps(&client, readout, 1);
+}
+
+#[test]
+fn code_without_an_edge_keeps_its_counted_pair() {
+    let mut cluster = TestCluster::start(build_app().register::<Sensor>());
+    let client = cluster.connect("driver");
+    client.send(CELL, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForCell).unwrap();
+    wait_for_steps(&client, CELL, 1);
+    cluster.stop_all();
+    cluster.app = App::new("step-adoption", 1).register::<Cell>().register::<Sensor>();
+    cluster.timeouts.idle_pair = Duration::from_millis(100);
+    cluster.start_all();
+    // The second ping's pair is closed at least one sweep after the vote's pair is idle.
+    for accepted_total in 2..4 {
+        client.send(SENSOR, &Command::PingNeighbor).unwrap();
+        let report = wait_until("the sensor has forgotten its neighbor", || {
+            client.inspect(SENSOR).unwrap().filter(|report| {
+                let mut groups = report.recipients.iter().map(|(recipient, _)| recipient.group);
+                report.accepted_total == accepted_total && groups.all(|it| it == Cell::GROUP)
+            })
+        });
+        assert_eq!(report.recipients, [(CELL.into(), 1)]);
+    }
+}
+
+/// An expected failure: a step actor does not record which types were its voter groups.
+#[test]
+#[should_panic(expected = "no vote for step 0")]
+fn messages_from_a_new_voter_group_are_not_counted_as_votes() {
+    let cluster =
+        TestCluster::start(build_app().register::<Sensor>().register_step_actor::<Module<3, 3>>());
+    let client = cluster.connect("driver");
+    client.send(SENSOR, &Command::PingReadout).unwrap();
+    wait_until("the ping is handled", || client.read(Address::<Module<3, 3>>::new(0)).unwrap());
+    let directory = TempDir::new().unwrap();
+    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let app = build_app().register::<Sensor>().register_step_actor::<Readout>();
+    let cluster = TestCluster::restore(app, &checkpoint, 2);
+    let client = cluster.connect("driver");
+    client.send(READOUT, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForReadout(0)).unwrap();
+    wait_for_steps(&client, READOUT, 1);
 }

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::{ActorImage, ShardLog, Slot};
+use super::{ActorImage, EdgeChange, ShardLog, Slot};
 use crate::id::ActorId;
-use crate::turn::{Application, StepProgress, VoteHistory};
+use crate::turn::{Application, SendSource, StepProgress, VoteHistory};
 
 impl ShardLog {
     /// Call before the first turn of a primary. The result is recorded, so that it does not depend on
@@ -12,6 +12,7 @@ impl ShardLog {
     pub fn adopt_step_actors(&mut self, application: &Application) {
         let mut unnumbered_actor = None;
         for slot in 0..self.image.actors.len() {
+            self.adopt_vote_pairs(slot as Slot, application);
             let actor = &self.image.actors[slot];
             let is_adopted = (actor.vote_history.as_ref()).is_some_and(|history| {
                 actor.step_progress.is_some() || history.summary.is_unnumbered
@@ -36,6 +37,26 @@ impl ShardLog {
                  Until it calls skip_to_step, a vote from or for it that a step does not name waits \
                  for a later step, and is not discarded"
             );
+        }
+    }
+
+    /// Starts the vote count of each outbound pair whose ordinary messages `application` makes votes.
+    fn adopt_vote_pairs(&mut self, slot: Slot, application: &Application) {
+        let actor = &self.image.actors[slot as usize];
+        let entries: Vec<_> = (actor.get_vote_history().send_sources.iter().copied())
+            .filter(|it| !it.is_vote && application.is_vote(actor.id.group, it.recipient_group))
+            .collect();
+        if entries.is_empty() {
+            return;
+        }
+        let pairs: Vec<_> = (actor.outbound.iter_pairs())
+            .filter(|(recipient, _)| entries.iter().any(|it| it.recipient_group == recipient.group))
+            .collect();
+        for (recipient, sequence) in pairs {
+            self.record_edge_change(slot, EdgeChange::SetRecipientBase(recipient, sequence));
+        }
+        for entry in entries {
+            self.record_send_source(slot, SendSource { is_vote: true, ..entry });
         }
     }
 }

@@ -163,7 +163,10 @@ impl ShardHost {
     }
 
     fn is_reclaimable(&self, sender: &ActorImage, recipient: ActorId) -> bool {
-        if self.application.is_vote(sender.id.group, recipient.group) {
+        let mut sources = sender.get_vote_history().send_sources.iter();
+        if self.application.is_vote(sender.id.group, recipient.group)
+            || sources.any(|entry| entry.is_vote && entry.recipient_group == recipient.group)
+        {
             let edges = sender.get_edge_history();
             return edges.is_some_and(|edges| edges.reclaimable_recipients.contains(&recipient));
         }
@@ -204,7 +207,8 @@ impl ShardHost {
         self.close_postponed_pairs(slot, MAX_TICK_CLOSE_COUNT, log);
     }
 
-    /// Records that the pair's first message follows number `base_count`, if it carries votes.
+    /// Records that the pair's first message follows number `base_count`, if it may carry votes.
+    /// During an upgrade, the sender's code may have a step actor type or a voter group that ours lacks.
     pub(super) fn record_base_count(
         &mut self,
         slot: Slot,
@@ -212,11 +216,13 @@ impl ShardHost {
         base_count: u64,
         log: &mut ShardLog,
     ) {
-        if let Some(step) = &mut self.cells[slot as usize].step
-            && step.is_voter_group(sender.group)
-            && base_count > 0
-        {
-            step.scan.has_base_counts = true;
+        if base_count == 0 {
+            return;
+        }
+        let (step, group) =
+            (&mut self.cells[slot as usize].step, log.image.actors[slot as usize].id.group);
+        step.iter_mut().for_each(|it| it.scan.has_base_counts |= it.is_voter_group(sender.group));
+        if step.is_some() || !self.application.groups.contains_key(&group) {
             log.record_edge_change(slot, EdgeChange::SetSenderBase(sender, base_count));
         }
     }

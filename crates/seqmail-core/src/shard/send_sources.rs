@@ -37,7 +37,7 @@ impl ShardHost {
             }
         });
         for group in groups {
-            self.record_group_sources(slot, group, &sources, log);
+            self.record_group_sources(slot, group, &sources, turn, log);
             if !turn.is_step {
                 self.record_non_step_sends(slot, group, turn, log);
             }
@@ -59,11 +59,16 @@ impl ShardHost {
             return;
         }
         let old_count = (actor.get_vote_history().send_sources.iter())
-            .filter(|entry| entry.recipient_group == recipient_group)
-            .find_map(|entry| entry.get_non_step_send_count());
-        let count = turn.context.recipients.iter().filter(|it| it.group == recipient_group).count();
-        let (source, sender_key) = (VoteSource::Mixed, old_count.unwrap_or(0) + count as u64);
-        let entry = SendSource { recipient_group, source, sender_key, has_other_senders: false };
+            .find(|entry| entry.get_key() == (recipient_group, VoteSource::Mixed))
+            .map_or(0, |entry| entry.send_count);
+        let entry = SendSource {
+            recipient_group,
+            source: VoteSource::Mixed,
+            sender_key: 0,
+            has_other_senders: false,
+            is_vote: false,
+            send_count: old_count.saturating_add(compute_fan_out(turn, recipient_group, 1)),
+        };
         log.record_send_source(slot, entry);
     }
 
@@ -72,6 +77,7 @@ impl ShardHost {
         slot: Slot,
         recipient_group: GroupId,
         sources: &TurnSources,
+        turn: &Turn,
         log: &mut ShardLog,
     ) {
         let id = log.image.actors[slot as usize].id;
@@ -84,14 +90,25 @@ impl ShardHost {
             let is_other_sender = |sender: ActorId| {
                 source == VoteSource::ActorMessages(sender.group) && sender.key != sender_key
             };
-            let has_other_senders =
-                old_entry.is_some() || self.iter_senders(slot, log).any(is_other_sender);
-            let entry = SendSource { recipient_group, source, sender_key, has_other_senders };
             let is_in_turn = |sender| self.iter_senders(slot, log).any(|other| other == sender);
-            let is_recorded = old_entry.is_some_and(|it| it.get_sender().is_none_or(is_in_turn));
+            let current_entry = old_entry.filter(|it| it.get_sender().is_none_or(is_in_turn));
+            let mut entry = current_entry.unwrap_or_else(|| SendSource {
+                recipient_group,
+                source,
+                sender_key,
+                has_other_senders: old_entry.is_some()
+                    || self.iter_senders(slot, log).any(is_other_sender),
+                is_vote: self.application.is_vote(id.group, recipient_group),
+                send_count: old_entry.map_or(0, |it| it.send_count),
+            });
+            if let VoteSource::ActorMessages(group) = source {
+                let senders = self.iter_senders(slot, log).filter(|sender| sender.group == group);
+                let fan_out = compute_fan_out(turn, recipient_group, senders.count());
+                entry.send_count = entry.send_count.max(fan_out);
+            }
             // A series of messages to itself has the cause of its first.
             let is_continuation = recipient_group == id.group && entry.get_sender() == Some(id);
-            if !is_recorded && !is_continuation {
+            if old_entry != Some(entry) && !is_continuation {
                 log.record_send_source(slot, entry);
             }
         }
@@ -123,6 +140,18 @@ impl ShardHost {
         (mailbox.envelopes.range(..mailbox.handled_count as usize))
             .map(|envelope| actor.inbound.get_peer(envelope.pair_index as usize))
     }
+}
+
+/// Returns the turn's most sends to one actor of `group`, divided by `message_count` and rounded up.
+fn compute_fan_out(turn: &Turn, group: GroupId, message_count: usize) -> u32 {
+    let keys = turn.context.recipients.iter().filter(|it| it.group == group).map(|it| it.key);
+    if turn.context.recipients.len() <= message_count || keys.clone().is_sorted_by(u64::lt) {
+        return 1;
+    }
+    let mut keys: SmallVec<[u64; 32]> = keys.collect();
+    keys.sort_unstable();
+    let count = keys.chunk_by(u64::eq).map(<[u64]>::len).max().unwrap_or(0);
+    count.div_ceil(message_count).try_into().unwrap_or(u32::MAX)
 }
 
 /// Returns the `sources` that are known to cause such a send, or all if none is. So an unrelated

@@ -15,11 +15,15 @@ pub struct SendSource {
     pub recipient_group: GroupId,
     /// `VoteSource::Mixed` stands for all turns of a step actor other than its steps.
     pub source: VoteSource,
-    /// For `VoteSource::ActorMessages`, a sender in the last such turn. For `VoteSource::Mixed`,
-    /// how many ordinary messages those turns have sent. Otherwise 0.
+    /// For `VoteSource::ActorMessages`, a sender in the last such turn. Otherwise 0.
     pub sender_key: u64,
     /// Such a turn has had another sender of the same group.
     pub has_other_senders: bool,
+    /// The sends to `recipient_group` are votes, which another version of the code may not know.
+    pub is_vote: bool,
+    /// Counts each turn's most sends to one recipient, and saturates. For `VoteSource::ActorMessages`,
+    /// their highest ratio to the turn's messages of that kind. For `VoteSource::Mixed`, their sum.
+    pub send_count: u32,
 }
 
 impl SendSource {
@@ -31,7 +35,11 @@ impl SendSource {
     }
 
     pub(crate) fn get_non_step_send_count(self) -> Option<u64> {
-        (self.source == VoteSource::Mixed).then_some(self.sender_key)
+        (self.source == VoteSource::Mixed).then_some(if self.send_count == u32::MAX {
+            u64::MAX
+        } else {
+            self.send_count.into()
+        })
     }
 
     pub(crate) fn get_key(self) -> (GroupId, VoteSource) {

@@ -45,7 +45,8 @@ impl Driver {
                         "the finish condition holds, but {message_count} accepted messages are \
                          unhandled, such as one from {sender} to {recipient}, and their number has \
                          not fallen for launch.client_timeout ({timeout:?}). Check that no voter \
-                         votes for steps that never run, and that every chain of messages ends"
+                         votes for steps that never run, and that every chain of messages ends. \
+                         If these votes are the lead of a closed loop, let its last steps send nothing"
                     );
                     return Ok(Err(StopRequest { status: Status::Failed, reason }));
                 }

@@ -10,7 +10,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use self::causes::{Causes, GroupSources};
 use crate::checkpoint::ActorRecord;
 use crate::id::{ActorId, GroupId};
-use crate::turn::{Application, Pacing, SendSources, Vote, VoteSource, VoteStep};
+use crate::turn::{Application, EdgeHistory, Pacing, SendSources, Vote, VoteSource, VoteStep};
 
 #[derive(Default)]
 pub(super) struct Graph {
@@ -43,6 +43,8 @@ pub(super) struct Vertex {
     vote_end: u64,
     /// The most votes that it has sent to one recipient.
     vote_count: u64,
+    /// `vote_count` without the steps that its explicit votes have skipped, as far as its pairs show.
+    sent_vote_count: u64,
     /// The most of its votes that one recipient has queued.
     queued_vote_count: u64,
     /// The most steps by which its votes lead `next_step`.
@@ -177,7 +179,10 @@ impl Graph {
         voters.sort_unstable();
         let vote_pairs =
             actor.outbound.iter().copied().filter(|it| application.is_vote(id.group, it.0.group));
-        let vote_count = summary.estimate_clock_step(actor.edge_history.as_deref(), vote_pairs);
+        let edges = actor.edge_history.as_deref();
+        let vote_count = summary.estimate_clock_step(edges, vote_pairs.clone());
+        let max_vote_count = (edges.unwrap_or(&EdgeHistory::default()))
+            .compute_max_vote_count(vote_pairs, actor.sequence_floor);
         let is_timer_driven = match summary.source {
             Some(source) => source == VoteSource::Timer,
             None => send_sources
@@ -201,6 +206,7 @@ impl Graph {
             source: summary.source,
             send_sources,
             vote_count,
+            sent_vote_count: vote_count.min(max_vote_count),
             is_unnumbered: has_voters && actor.step_progress.is_none(),
             uses_steps: has_voters || summary.has_set_voters || next_step > 0,
             is_step_voter: has_voters
@@ -396,7 +402,7 @@ impl Graph {
             if vertex.is_ready || vertex.is_clock {
                 step_limit = step_limit.max(vertex.position.saturating_add(step_count));
             } else {
-                awaits_relay |= !vertex.is_step_voter && !vertex.may_step;
+                awaits_relay |= !vertex.is_step_voter && (vertex.is_relay() || !vertex.may_step);
             }
         }
         // The cut shows neither all senders of a relay, nor what a timer will send.

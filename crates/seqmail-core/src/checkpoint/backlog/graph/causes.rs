@@ -19,8 +19,17 @@ const MIN_TRACE_LENGTH: usize = 16;
 pub(super) struct GroupSources {
     /// Each with the result of `Vertex::may_start_loop`.
     sources: FxHashSet<(VoteSource, bool)>,
-    /// How many messages the actors that also send them from steps have sent from other turns.
+    /// The most messages to one actor from turns other than steps, of senders whose steps send too.
     non_step_send_count: u64,
+}
+
+/// How the messages to an actor become the votes of the relay at which a trace has started.
+#[derive(Clone, Copy)]
+struct RelayPath {
+    /// The most votes for one message, unless `has_cycle`.
+    fan_out: u64,
+    /// An actor on the path sends in turns for its own messages.
+    has_cycle: bool,
 }
 
 #[derive(Default)]
@@ -105,7 +114,10 @@ impl Graph {
             let (group, may_start_loop) = (entry.recipient_group, vertex.may_start_loop(entry));
             let totals = self.group_sources.entry((vertex.id.group, group)).or_default();
             match entry.get_non_step_send_count() {
-                Some(count) => totals.non_step_send_count += if may_start_loop { count } else { 0 },
+                Some(count) if may_start_loop => {
+                    totals.non_step_send_count = totals.non_step_send_count.saturating_add(count);
+                }
+                Some(_) => {}
                 None => _ = totals.sources.insert((entry.source, may_start_loop)),
             }
             let may_repeat = entry.source == VoteSource::Timer && vertex.has_timer;
@@ -149,19 +161,24 @@ impl Graph {
         let has_single_source = iter_vote_sources().all(|entry| Some(entry.source) == voter.source);
         let mut entries: Vec<_> = iter_vote_sources()
             .filter(|entry| [Some(entry.source), Some(VoteSource::Mixed)].contains(&voter.source))
-            .map(|entry| (voter_index, entry))
+            .map(|entry| (voter_index, entry, RelayPath { fan_out: 1, has_cycle: false }))
             .collect();
         let (mut causes, mut visited) = (Causes::default(), FxHashSet::default());
         let mut group_pairs = Vec::new();
-        while let Some((index, entry)) = entries.pop() {
+        while let Some((index, entry, path)) = entries.pop() {
             causes.has_input |= entry.source == VoteSource::ClientMessages;
             causes.step_actors.extend((entry.source == VoteSource::Step).then_some(index));
             causes.timer_actors.extend((entry.source == VoteSource::Timer).then_some(index));
             let Some(sender) = entry.get_sender() else { continue };
             let group = self.vertices[index as usize].id.group;
             let sender_index = self.indexes.get(&sender).copied();
+            let path = RelayPath {
+                fan_out: path.fan_out.saturating_mul(entry.send_count.into()),
+                has_cycle: path.has_cycle || sender_index == Some(index),
+            };
             let is_loop = sender_index.filter(|_| has_single_source).is_some_and(|it| {
-                self.is_loop(voter, &self.vertices[it as usize], group, entry.has_other_senders)
+                let sender = &self.vertices[it as usize];
+                self.is_loop(voter, sender, group, entry.has_other_senders, path)
             });
             let is_truncated = visited.len() >= max_length && !visited.contains(&(sender, group));
             causes.is_truncated |= is_truncated;
@@ -176,7 +193,7 @@ impl Graph {
                     let sources = (vertex.iter_sources())
                         .filter(|entry| entry.recipient_group == group)
                         .filter(|entry| !is_loop || !vertex.may_start_loop(*entry));
-                    entries.extend(sources.map(|entry| (sender_index, entry)));
+                    entries.extend(sources.map(|entry| (sender_index, entry, path)));
                 }
                 causes.is_incomplete |= entries.len() == old_length;
             }
@@ -192,6 +209,7 @@ impl Graph {
         sender: &Vertex,
         group: GroupId,
         has_other_senders: bool,
+        path: RelayPath,
     ) -> bool {
         if !sender.has_step_sends(group) {
             return false;
@@ -201,9 +219,10 @@ impl Graph {
             true => self.group_sources[&(sender.id.group, group)].non_step_send_count,
             false => own_count,
         };
-        let min_answer_count = voter.vote_count.saturating_sub(total_count);
-        min_answer_count >= voter.queued_vote_count.max(1)
-            || voter.vote_count.checked_sub(own_count) == Some(sender.next_step)
+        let count_answers =
+            |count| voter.sent_vote_count.checked_sub(path.fan_out.saturating_mul(count));
+        (!path.has_cycle && count_answers(total_count) >= Some(voter.queued_vote_count.max(1)))
+            || count_answers(own_count) == Some(sender.next_step)
     }
 
     /// Returns what causes, directly or not, any send between the groups of one of `group_pairs`.

@@ -1,0 +1,146 @@
+"""The finish distinguishes the lead of a closed loop from input that a step actor forwards."""
+
+import os
+from pathlib import Path
+
+import pytest
+
+import seqmail
+from finishing_support import read_counts, run_launch
+from seqmail import Address, Batch, Context, Run, Timer
+
+app = seqmail.App("finishing-leads")
+OPTIONS = os.environ.get("FINISHING_MODE", "").split()
+STIMULUS_COUNT, FRAME_COUNT, LEAD = 10, 20, 2
+CLIP_LENGTH = 10 if "clips" in OPTIONS else 2 if "pairs" in OPTIONS else 1
+FIRST_STEP = 100 if "explicit" in OPTIONS else 0
+RELAY_KEYS = range(16 if "many-relays" in OPTIONS else 1)
+ROUTER_KEYS = range(2 if "routers" in OPTIONS else int("router" in OPTIONS))
+AGENT_KEYS = range(8 if "many-agents" in OPTIONS else 1)
+
+
+@app.actor(group=1)
+class Sensor:
+    def __init__(self, key: int) -> None:
+        self.step = FIRST_STEP
+
+    def handle(self, context: Context, sender: Address, frame_count: int | None) -> None:
+        if frame_count is None:
+            return context.set_timer(0, 3600)
+        for _ in range(frame_count):
+            context.send_empty_vote(Agent, AGENT_KEYS, step=self.step if FIRST_STEP else None)
+            self.step += 1
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        pass
+
+
+@app.actor(group=2)
+class Relay(Sensor):
+    pass
+
+
+@app.actor(group=3)
+class Router:
+    def __init__(self, key: int) -> None:
+        self.count = 0
+
+    def handle(self, context: Context, sender: Address, frame_count: int) -> None:
+        self.count += 1
+        if "latency" in OPTIONS or "clock" in OPTIONS:
+            return context.set_timer(self.count, 0.01)
+        for message in [1] * frame_count or [0]:
+            context.send(Address(Relay, 0), message)
+
+    def handle_timer(self, context: Context, timer: Timer) -> None:
+        context.send(Address(Relay, 0), 1)
+        if "clock" in OPTIONS:
+            context.set_timer(0, 0.3)
+
+
+@app.actor(group=4, voter_groups=[1, 2])
+class Agent:
+    def __init__(self, key: int) -> None:
+        self.count, self.send_count = 0, 0
+
+    def handle(self, context: Context, sender: Address, frame_count: int | None) -> None:
+        if frame_count is not None:
+            return self.send_frames(context, frame_count)
+        context.skip_to_step(FIRST_STEP)
+        context.set_voters({Sensor: [0], Relay: RELAY_KEYS})
+        for message in [0] * ("register" in OPTIONS) + [1] * LEAD * ("loop" in OPTIONS):
+            self.send_frames(context, message)
+
+    def handle_step(self, context: Context, votes: Batch) -> None:
+        self.count += 1
+        if "clock" not in OPTIONS:
+            self.send_frames(context, int("loop" in OPTIONS))
+
+    def send_frames(self, context: Context, frame_count: int) -> None:
+        self.send_count += 1
+        if ROUTER_KEYS:
+            return context.send(Address(Router, self.send_count % len(ROUTER_KEYS)), frame_count)
+        for key in RELAY_KEYS:
+            # A relay votes once for each round of all agents.
+            context.send(Address(Relay, key), 0 if context.key else frame_count)
+
+
+@app.on_start
+def supply_input(run: Run) -> None:
+    for key in AGENT_KEYS:
+        run.send(Address(Agent, key), None)
+    for _ in range(STIMULUS_COUNT):
+        run.send(Address(Sensor, 0), 1)
+    if "clock" in OPTIONS:
+        run.send(Address(Relay, 0), None)
+        run.send(Address(Router, 0), 1)
+    elif "loop" not in OPTIONS:
+        for _ in range(FRAME_COUNT // CLIP_LENGTH):
+            run.send(Address(Agent, 0), CLIP_LENGTH)
+
+
+@app.finish_when
+def is_finished(run: Run) -> bool:
+    # The finish would hold the timers of the last answers.
+    if "latency" in OPTIONS:
+        return getattr(run.client.read(Address(Relay, 0)), "step", 0) == STIMULUS_COUNT + LEAD
+    return getattr(run.client.read(Address(Agent, 0)), "count", 0) > 0
+
+
+@pytest.mark.parametrize("options", ["clips", "pairs", "clips router", "routers", "explicit"])
+def test_forwarded_input_is_no_lead(tmp_path: Path, options: str) -> None:
+    status, log = run_launch(__file__, tmp_path, options, "launch.client_timeout = 5")
+    assert status == 1, log
+    assert "accepted messages are unhandled" in log
+
+
+def mark_expected_failure(options: str, reason: str) -> object:
+    return pytest.param(options, marks=pytest.mark.xfail(strict=True, reason=reason))
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "many-relays",
+        "many-agents",
+        "explicit",
+        "router",
+        mark_expected_failure("routers", "only the last router is traced"),
+        mark_expected_failure("many-agents register", "the counts equal those of forwarded input"),
+        mark_expected_failure("router latency", "the cause of a timer is not recorded"),
+    ],
+)
+def test_lead_may_stay(tmp_path: Path, options: str) -> None:
+    status, log = run_launch(__file__, tmp_path, f"loop {options}", "launch.client_timeout = 10")
+    assert status == 0, log
+    assert set(read_counts(tmp_path, "Agent")) == {STIMULUS_COUNT}
+
+
+def test_clock_runs_for_input_although_its_relay_has_a_timer(tmp_path: Path) -> None:
+    status, log = run_launch(__file__, tmp_path, "clock", "launch.client_timeout = 20")
+    assert status == 0, log
+    assert read_counts(tmp_path, "Agent") == [STIMULUS_COUNT]
+
+
+if __name__ == "__main__":
+    app.main()
