@@ -5,6 +5,7 @@ import functools
 import gc
 import hashlib
 import itertools
+import pickle
 import secrets
 import sys
 import threading
@@ -24,7 +25,7 @@ from seqmail._cache_keys import (
 )
 from seqmail._differences import find_difference
 from seqmail._errors import StateError
-from seqmail._global_scan import Global, Path, scan
+from seqmail._global_scan import Global, Path, PropertyLabel, scan
 from seqmail._global_values import (
     CACHED_FUNCTION_TYPE,
     describe_value,
@@ -43,6 +44,7 @@ from seqmail._object_graph import (
 )
 from seqmail._references import replace_field
 from seqmail._streams import Streams, read_generator_state
+from seqmail._turn_settings import read_settings
 from seqmail._user_code import is_user_data, is_user_module
 
 # Arguments with more objects are described only if the call draws a number.
@@ -155,6 +157,9 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
         with lock:
             if name in vars(instance):
                 return vars(instance)[name]
+            label = f".{name}"
+            if instance_path and (settings := read_settings()):
+                label = PropertyLabel(label, pickle.dumps(settings, 5))
             streams = _MissStreams(seed, name, key or instance, None)
             with StreamScope(streams):
                 result = function(instance)
@@ -164,7 +169,7 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
             # A save may precede the next comparison of the globals, and needs the result's path.
             if instance_path and type(result) not in ATOM_TYPES:
                 with scan.lock:
-                    scan.add_globals([Global((*instance_path, f".{name}"), result)])
+                    scan.add_globals([Global((*instance_path, label), result)])
             vars(instance)[name] = result
             return result
 

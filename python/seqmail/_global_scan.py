@@ -2,13 +2,14 @@
 
 import functools
 import importlib
+import pickle
 import re
 import sys
 import threading
 from collections import defaultdict, deque
 from collections.abc import Callable, Collection, Iterable, Iterator
 from types import FunctionType, ModuleType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 from seqmail._global_values import (
     CACHED_FUNCTION_TYPE,
@@ -17,7 +18,6 @@ from seqmail._global_values import (
     describe_value,
     is_library_value,
 )
-from seqmail._loading import current_load
 from seqmail._main_module import get_import_name
 from seqmail._native import add_global_containers
 from seqmail._object_graph import (
@@ -45,6 +45,23 @@ Path = tuple[str, ...]
 class Global(NamedTuple):
     path: Path
     value: Any
+
+
+class PropertyLabel(str):
+    """The label of a `cached_property` that was computed with settings other than the script's.
+
+    A saved path keeps those, so saved states name this class and its arguments.
+    """
+
+    pickled_settings: bytes
+
+    def __new__(cls, label: str, pickled_settings: bytes) -> Self:
+        self = super().__new__(cls, label)
+        self.pickled_settings = pickled_settings
+        return self
+
+    def __reduce__(self) -> Any:
+        return PropertyLabel, (str(self), self.pickled_settings)
 
 
 def declare_cache(*names: str) -> None:
@@ -258,17 +275,21 @@ def resolve_path(path: Path) -> Any:
     for label in path[1:]:
         # This process may not have computed it yet.
         if type(getattr(type(value), label[1:], None)) is functools.cached_property:
-            value = _read_cached_property(value, label[1:])
+            value = _read_cached_property(value, label)
         else:
             value = dict(_iterate_children(description, lambda *_: True))[label]
         description = describe_value(value)
     return value
 
 
-def _read_cached_property(instance: Any, name: str) -> Any:
-    if name not in vars(instance) and (load := current_load.get()):
-        return load.call_with_settings(lambda: getattr(instance, name))
-    return getattr(instance, name)
+def _read_cached_property(instance: Any, label: str) -> Any:
+    # It imports this module.
+    from seqmail._turn_settings import call_with_settings
+
+    if (name := label[1:]) in vars(instance):
+        return getattr(instance, name)
+    settings = pickle.loads(label.pickled_settings) if isinstance(label, PropertyLabel) else {}
+    return call_with_settings(settings, lambda: getattr(instance, name))
 
 
 def _list_named_containers(found: list[Global]) -> list[int]:

@@ -1,7 +1,6 @@
 """What the `restore_` and `fill_` functions of one load share."""
 
 import dataclasses
-import operator
 import sys
 from collections.abc import Callable
 from contextvars import ContextVar
@@ -16,8 +15,6 @@ class Load:
     storages: dict[int, tuple[Any, Any]] = dataclasses.field(default_factory=dict)
     # These run when every object exists.
     final_steps: list[Callable[[], None]] = dataclasses.field(default_factory=list)
-    # Runs a function with the settings of the loaded actor.
-    call_with_settings: Callable[[Callable[[], Any]], Any] = operator.call
 
 
 current_load: ContextVar[Load | None] = ContextVar("seqmail.current_load", default=None)

@@ -122,6 +122,12 @@ def has_process_changes() -> bool:
     return bool(_script_values)
 
 
+def read_process_settings() -> dict[Key, Any]:
+    """Returns the values in effect that differ from the script's, whichever turn has set them."""
+    items = list(_script_values.items())
+    return {key: value for key, old_value in items if (value := _read_value(key)) != old_value}
+
+
 def apply_process_settings(values: dict[Key, Any]) -> None:
     for module_name, name in values:
         importlib.import_module(module_name)
@@ -130,8 +136,7 @@ def apply_process_settings(values: dict[Key, Any]) -> None:
             with contextlib.suppress(AttributeError, ImportError, KeyError):
                 getattr(resolve_path(name[0]), name[1])()
     with _lock:
-        has_overlap = _add_running_turn()
-        _write_values(values if has_overlap else _script_values | values)
+        _start_turn(values)
 
 
 @contextlib.contextmanager
@@ -141,8 +146,7 @@ def use_process_settings(values: dict[Key, Any]) -> Iterator[None]:
         importlib.import_module(module_name)
     with _lock:
         is_in_turn = threading.get_ident() in _running_turns
-        _add_running_turn()
-        old_values = _write_values(values)
+        old_values = _start_turn(values)
     try:
         yield
     finally:
@@ -160,6 +164,12 @@ def collect_process_settings(values: dict[Key, Any]) -> dict[Key, Any]:
         if not _running_turns.pop(threading.get_ident(), True):
             values = {key: _read_value(key) if key[0] in _STORES else True for key in values}
     return {key: value for key, value in values.items() if value != _script_values.get(key)}
+
+
+def _start_turn(values: dict[Key, Any]) -> dict[Key, Any]:
+    """Returns the earlier values."""
+    has_overlap = _add_running_turn()
+    return _write_values(values if has_overlap else _script_values | values)
 
 
 def _write_values(values: dict[Key, Any]) -> dict[Key, Any]:

@@ -6,7 +6,6 @@ and global container, and to each array, whose memory is stored apart in segment
 
 import contextlib
 import enum
-import functools
 import importlib
 import io
 import math
@@ -27,7 +26,6 @@ from seqmail._random import restore_generator
 from seqmail._reducers import reduce_special_object
 from seqmail._sentinels import SentinelId, restore_sentinel
 from seqmail._streams import Streams
-from seqmail._turn_settings import call_with_settings
 
 # offset, type code or dtype index, shape, strides, is_writeable, is_owner
 Layout = tuple[int, str | int, tuple[int, ...], tuple[int, ...], bool, bool]
@@ -82,8 +80,6 @@ def restore_actor(
             actor,
         ]
         objects = _restore_arrays(records, segments, dtypes, bases) + roots
-        if streams is not None and streams.settings:
-            load.call_with_settings = functools.partial(call_with_settings, streams.settings)
         token = current_load.set(load)
         try:
             _load_state(actor, pickled_state, objects, load, original)

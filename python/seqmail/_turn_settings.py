@@ -13,7 +13,6 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from seqmail._global_scan import resolve_path, scan
-from seqmail._loading import current_load
 from seqmail._native import get_streams, set_turn_context
 from seqmail._object_graph import is_constant
 from seqmail._process_settings import (
@@ -23,6 +22,7 @@ from seqmail._process_settings import (
     collect_process_settings,
     has_process_changes,
     install_setter_hooks,
+    read_process_settings,
     use_process_settings,
 )
 from seqmail._user_code import is_user_spec
@@ -151,44 +151,50 @@ def collect_settings() -> None:
         for name, values in list(_script_values.items())
         if variables or not _LIBRARIES[name].uses_context
     }
-    changes[_VARIABLES_NAME] = {
-        path: value for variable, value in variables.items() if (path := scan.find_path(variable))
-    }
+    changes[_VARIABLES_NAME] = _index_by_path(variables)
     streams = get_streams(should_create=False)
     own_values = {} if streams is None else streams.settings.get(SETTINGS_NAME, {})
     changes[SETTINGS_NAME] = collect_process_settings(own_values)
     if has_process_changes():
         set_turn_context(_context, True)
-    settings = {
-        name: constants
-        for name, values in changes.items()
-        if values and (constants := _select_constants(values))
-    }
+    settings = _select_settings(changes)
     if (streams := get_streams(should_create=bool(settings))) is not None:
         streams.revision += settings != streams.settings
         streams.settings = settings
 
 
+def read_settings() -> dict[str, Values]:
+    """Returns the settings in effect that differ from the script's. Only a node has any."""
+    if not _script_values:
+        return {}
+    # A read of the context of `decimal` may set its variable.
+    all_values = contextvars.copy_context().run(_read_all_values)
+    changes = {name: _list_changes(_script_values[name], all_values[name]) for name in all_values}
+    changes[_VARIABLES_NAME] = _index_by_path(_list_changed_variables(_context))
+    changes[SETTINGS_NAME] = read_process_settings()
+    return _select_settings(changes)
+
+
 def call_with_settings(settings: dict[str, Values], function: Callable[[], Any]) -> Any:
-    """Applies an actor's `settings` for one call outside of its turns, also in a client."""
+    """Applies the script's settings and `settings` for one call. A load runs outside of turns."""
 
     def call_function() -> Any:
-        # The path of a variable may have a `cached_property` too, which must not recurse.
-        current_load.set(None)
         with contextlib.ExitStack() as stack:
-            for name, values in settings.items():
-                if name == SETTINGS_NAME:
-                    stack.enter_context(use_process_settings(values))
-                elif name == _VARIABLES_NAME:
-                    _set_variables(values)
-                else:
-                    library = _LIBRARIES[name]
-                    old_values = library.read_values(module := __import__(library.module_name))
+            stack.enter_context(use_process_settings(settings.get(SETTINGS_NAME, {})))
+            if _script_values and has_process_changes():
+                set_turn_context(_context, True)
+            _set_variables(settings.get(_VARIABLES_NAME, {}))
+            for name in _LIBRARIES.keys() & {*_script_values, *settings}:
+                library = _LIBRARIES[name]
+                old_values = library.read_values(module := __import__(library.module_name))
+                values = _script_values.get(name, old_values) | settings.get(name, {})
+                if values != old_values:
                     stack.callback(library.write_values, module, old_values)
-                    library.write_values(module, old_values | values)
+                    library.write_values(module, values)
             return function()
 
-    return contextvars.copy_context().run(call_function)
+    # A client has not captured the script's settings.
+    return (_context.copy() if _script_values else contextvars.copy_context()).run(call_function)
 
 
 def _set_variables(values: Values) -> None:
@@ -233,6 +239,20 @@ def _list_changes(old: Values, new: Values) -> Values:
 def _list_changed_variables(old: contextvars.Context) -> Values:
     items = contextvars.copy_context().items()
     return {variable: value for variable, value in items if old.get(variable, old) is not value}
+
+
+def _index_by_path(variables: Values) -> Values:
+    return {
+        path: value for variable, value in variables.items() if (path := scan.find_path(variable))
+    }
+
+
+def _select_settings(changes: dict[str, Values]) -> dict[str, Values]:
+    return {
+        name: constants
+        for name, values in changes.items()
+        if values and (constants := _select_constants(values))
+    }
 
 
 def _select_constants(values: Values) -> Values:

@@ -207,6 +207,51 @@ def test_load_applies_settings_only_to_its_lazy_global(node: Node) -> None:
     assert node.evaluate_expression(Module, read, 1000) == eval(read) == (None, "warn")
 
 
+@pytest.mark.parametrize(
+    ("read", "expected"),
+    [
+        ("PARAMETERS.get_settings", (None, "warn")),
+        ("np.errstate(over='ignore')(lambda: PARAMETERS.get_settings)()", (None, "ignore")),
+        ("os.environ.update(GAIN='2') or PARAMETERS.get_settings", ("2", "warn")),
+    ],
+    ids=["script", "temporary", "earlier"],
+)
+def test_load_ignores_settings_made_after_its_lazy_global(
+    node: Node, read: str, expected: Any
+) -> None:
+    client, address = node.cluster.connect(), seqmail.Address(Module, 0)
+    change = "os.environ.update(GAIN='4'), np.seterr(over='raise')"
+    client.request(address, f"self.values.append({read}), {change}")
+    # The second load reads the state that the first one has saved.
+    for _ in range(2):
+        node.cluster.restart_all()
+        assert client.request(address, "self.values.insert(0, 0) or self.values[-1]()") == expected
+
+
+@pytest.mark.parametrize(
+    "neighbor_read",
+    [
+        "None",
+        # It passes if an election separates the two actors.
+        pytest.param(
+            "PARAMETERS.get_settings()",
+            marks=pytest.mark.xfail(strict=False, raises=AssertionError),
+        ),
+    ],
+    ids=["computed by the load", "computed by the neighbor"],
+)
+def test_lazy_global_of_a_load_ignores_settings_of_a_neighbor(
+    node: Node, neighbor_read: str
+) -> None:
+    cluster, client = node.cluster, node.cluster.connect()
+    address = seqmail.Address(Module, 0)
+    client.request(address, "self.values.append(PARAMETERS.get_settings)")
+    cluster.restart_all()
+    change = f"os.environ.update(GAIN='4'), np.seterr(over='raise'), {neighbor_read}"
+    Node(cluster, cluster.find_machine(address)).evaluate_expression(Module, change, 1000)
+    assert cluster.connect().request(address, "self.values[-1]()") == (None, "warn")
+
+
 def test_queue_may_be_a_pool_a_log_or_the_input_of_a_thread(node: Node) -> None:
     for expression in (
         "QUEUE.put(QUEUE.get())",
