@@ -32,7 +32,7 @@ from seqmail._global_values import (
     is_generator,
     is_instance_of_library,
 )
-from seqmail._global_watch import ResultWatch, is_watched_object
+from seqmail._global_watch import ResultWatch, accept_global_changes, is_watched_object
 from seqmail._native import StreamScope, get_streams
 from seqmail._object_graph import (
     ATOM_TYPES,
@@ -42,7 +42,7 @@ from seqmail._object_graph import (
     iterate_elements,
     walk_objects,
 )
-from seqmail._references import replace_field
+from seqmail._references import Replacement, list_bound_methods, replace_field, replace_references
 from seqmail._streams import Streams, read_generator_state
 from seqmail._turn_settings import read_settings
 from seqmail._user_code import is_user_data, is_user_module
@@ -140,6 +140,19 @@ def wrap_caches(caches: list[Global], seed: int) -> None:
             )
             names.add(name)
             replace_field(cache, cache.__wrapped__, _wrap_function(cache, path, seed, is_unique))
+    _replace_clear_methods([cache for _, cache in caches if type(cache) is CACHED_FUNCTION_TYPE])
+
+
+def _replace_clear_methods(functions: list[Any]) -> None:
+    """A decorator or a global may hold the built-in `cache_clear`, which counts no calls."""
+    methods = list_bound_methods(functions) if functions else []
+    if replacements := [
+        Replacement(method, method.__self__.cache_clear)
+        for method in methods
+        if type(method) is not MethodType and method.__name__ == "cache_clear"
+    ]:
+        replace_references(replacements)
+        accept_global_changes()
 
 
 def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
@@ -219,11 +232,11 @@ def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name:
                 watch.add_result(result, shared_ids)
         return result
 
-    clear_entries = cached_function.cache_clear
+    clear_entries = type(cached_function).cache_clear
 
     @functools.wraps(clear_entries)
     def clear_cache(_: Any) -> None:
-        clear_entries()
+        clear_entries(cached_function)
         _count_clear(stream_name)
 
     # Unlike a nested function, a bound method can be part of a saved state.

@@ -286,6 +286,12 @@ def check_all_groups() -> None:
         _report_changes(_find_all_changes())
 
 
+def accept_global_changes() -> None:
+    """Call it only before the first turn, or at the end of an import."""
+    with scan.lock:
+        _find_all_changes()
+
+
 def accept_changes_of_import(spec: Any, import_module: Callable[[], Any]) -> Any:
     """Every process runs a module's code, so what that changes, such as a registry, is no error."""
     is_user_import = is_user_spec(spec)

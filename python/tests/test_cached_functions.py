@@ -164,6 +164,11 @@ class Module(Evaluator):
         return functools.reduce(lambda tail, _: container_type([tail]), range(3000), None)
 
 
+clear_values = Module.get_value.cache_clear
+# No replacement reaches the item of a set, which must not count as a changed global.
+CLEAR_METHODS = {get_kernel.cache_clear}
+
+
 @pytest.fixture(scope="module")
 def unused_nodes() -> Iterator[Iterator[Node]]:
     with contextlib.closing(iterate_unused_nodes(app)) as nodes:
@@ -295,12 +300,28 @@ def test_side_effect_of_a_second_run_is_refused(unused_nodes: Iterator[Node], ef
     assert "Module.get_value draws random numbers" in error
 
 
-def test_cache_clear_gives_only_its_actor_new_numbers() -> None:
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the second run replaces the array")
+@pytest.mark.parametrize("reseed", ["PCG64(0).jumped()", "RandomState().seed(3)"])
+def test_cached_method_that_reseeds_may_store_an_array(
+    unused_nodes: Iterator[Node], reseed: str
+) -> None:
+    node = next(unused_nodes)
+    client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module))
+    call = f"(np.random.{reseed}, setattr(self, 'weights', np.ones(3)))[1]"
+    client.start_request(address, f"self.get_value({call!r}, object())")
+    node.cluster.wait_until(
+        lambda: client.read(address) or address in client.get_failures(), allow_failures=True
+    )
+    assert address not in client.get_failures()
+
+
+@pytest.mark.parametrize("method", ["self.get_value.cache_clear", "clear_values"])
+def test_cache_clear_gives_only_its_actor_new_numbers(method: str) -> None:
     draw = "self.get_value('np.random.default_rng().random()')"
     with LocalCluster(app, 2) as cluster:
         client, node = cluster.connect(), Node(cluster, 0)
         actor, neighbor = (seqmail.Address(Module, node.find_key(Module, key)) for key in (0, 1000))
-        client.request(actor, "setattr(self, 'clear', self.get_value.cache_clear)")
+        client.request(actor, f"setattr(self, 'clear', {method})")
         neighbor_sample = client.request(neighbor, draw)
         samples = [client.request(actor, f"self.clear() or {draw}") for _ in range(3)]
         assert client.request(neighbor, draw) == neighbor_sample
