@@ -393,6 +393,8 @@ def _describe_library_object(value: Any, is_compared: bool) -> Description:
         is_opaque = is_opaque and not names.isdisjoint(get_attributes(value))
     elif str(value_type.__module__).partition(".")[0] in _UNCOMPARED_PACKAGES:
         is_opaque = False
+    if is_instance_of_library(value, "sqlite3", "Cursor"):
+        children.append((".connection", value.connection))
     read_content: Callable[[], Any] | None = None
     if is_compared and value_type in THREAD_OBJECT_TYPES:
         read_content = ThreadObject(value).read_content

@@ -38,7 +38,13 @@ QUEUE.put("second")
 EVENT, DIGEST = threading.Event(), hashlib.sha256()
 DATABASE = sqlite3.connect(":memory:", check_same_thread=False)
 DATABASE.execute("create table items as select 1")
-atexit.register(DATABASE.close)
+CURSOR = sqlite3.connect(":memory:", check_same_thread=False).cursor()
+CURSOR.execute("create table items as select 1")
+SHARED_URI = "file:items?mode=memory&cache=shared"
+SHARED_DATABASE = sqlite3.connect(SHARED_URI, uri=True, check_same_thread=False)
+SHARED_DATABASE.execute("create table if not exists items as select 1")
+for connection in DATABASE, CURSOR.connection, SHARED_DATABASE:
+    atexit.register(connection.close)
 CONFIG: dict[str, Any] = {
     "layers": [3, 4],
     "scales": [np.sqrt(2)],
@@ -75,6 +81,11 @@ def configure_process() -> None:
         _IS_CONFIGURED.append(True)
 
 
+def query_shared_database(statement: str) -> list[Any]:
+    with contextlib.closing(sqlite3.connect(SHARED_URI, uri=True)) as database, database:
+        return database.execute(statement).fetchall()
+
+
 def wait_for_deletion(path: str) -> None:
     Path(path).touch()
     while Path(path).exists():
@@ -109,8 +120,17 @@ def node() -> Iterator[Node]:
             "DATABASE.execute('pragma user_version').fetchall()",
             marks=KNOWN_ISSUE,
         ),
+        (
+            "CURSOR.execute('delete from items').rowcount",
+            "CURSOR.execute('select count(*) from items').fetchall()",
+        ),
+        pytest.param(
+            "query_shared_database('delete from items')",
+            "query_shared_database('select count(*) from items')",
+            marks=KNOWN_ISSUE,
+        ),
     ],
-    ids=["object with a lock", "event", "hash", "database rows", "connection"],
+    ids=["object with a lock", "event", "hash", "database rows", "connection", "cursor", "shared"],
 )
 def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, read: str) -> None:
     with LocalCluster(app, 2) as cluster:
@@ -128,6 +148,25 @@ def test_change_of_process_state_survives_a_restart_or_is_reported(change: str, 
 def test_database_in_memory_may_be_read(node: Node) -> None:
     expression = "pd.read_sql('select * from items', DATABASE).iat[0, 0]"
     assert node.evaluate_expression(Module, expression) == 1
+    expression = "CURSOR.execute('select * from items').fetchall()"
+    assert node.evaluate_expression(Module, expression) == [(1,)]
+
+
+@KNOWN_ISSUE
+def test_change_of_a_database_with_an_attached_file_is_reported(node: Node, tmp_path: Path) -> None:
+    (tmp_path / "store.py").write_text(
+        "import sqlite3; DATABASE = sqlite3.connect(':memory:', check_same_thread=False)\n"
+        "DATABASE.execute('attach ? as other', [__file__ + '.db'])\n"
+        "DATABASE.execute('create table items as select 1')"
+    )
+    node.evaluate_expression(Module, f"sys.path.append({str(tmp_path)!r})")
+    client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module, 1000))
+    change = "__import__('store').DATABASE.execute('delete from items').rowcount"
+    client.start_request(address, change)
+    node.cluster.wait_until(
+        lambda: client.read(address) or client.get_failures(), allow_failures=True
+    )
+    assert client.get_failures()
 
 
 def test_database_in_a_file_may_change(node: Node, tmp_path: Path) -> None:
