@@ -51,6 +51,11 @@ def restore_function(path: Path) -> Any:
     return resolve_path(path)
 
 
+def is_picklable(value: Any) -> bool:
+    """Unlike `pickle.dumps`, it accepts a lambda or a nested function that a global holds."""
+    return _pickle_value(value) is not None
+
+
 class _GlobalPickler(pickle.Pickler):
     def reducer_override(self, value: Any) -> Any:
         if type(value) is np.vectorize:

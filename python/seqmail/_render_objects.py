@@ -9,7 +9,6 @@ import functools
 import inspect
 import ipaddress
 import pathlib
-import pickle
 import sys
 import uuid
 from collections.abc import Mapping
@@ -18,6 +17,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from seqmail._global_references import is_picklable
 from seqmail._global_values import is_generator, is_instance_of_library
 from seqmail._native import Address
 from seqmail._streams import is_stream_proxy, reduce_global_generator
@@ -208,17 +208,9 @@ def _replace_resources(fields: dict[str, Any], saved_state: Any) -> dict[str, An
     texts = {
         name: tag_text(str(item), item)
         for name, item in fields.items()
-        if id(item) not in saved_ids and not _is_picklable(item)
+        if id(item) not in saved_ids and not is_picklable(item)
     }
     return fields | texts | {"$state": saved_state} if texts else fields
-
-
-def _is_picklable(value: Any) -> bool:
-    try:
-        pickle.dumps(value)
-    except Exception:
-        return False
-    return True
 
 
 def _reduce_to_fields(value: Any) -> Any:

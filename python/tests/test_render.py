@@ -37,6 +37,15 @@ def test_resource_that_getstate_omits_is_rendered_as_text() -> None:
     assert "lock" in rendered["lock"] and "weakref" in rendered["parents"]
 
 
+ACTIVATIONS = {"identity": lambda value: value}
+
+
+def test_field_with_a_global_lambda_keeps_its_items() -> None:
+    buffer: Any = LockedBuffer()
+    buffer.layer = {"gain": 0.5, "activation": ACTIVATIONS["identity"]}
+    assert json.loads(render_value(buffer))["layer"]["gain"] == 0.5
+
+
 def test_array_subclass_of_numpy_is_rendered_as_an_array(tmp_path: Path) -> None:
     expected = np.ones((2, 1))
     np.save(path := tmp_path / "array.npy", expected)
