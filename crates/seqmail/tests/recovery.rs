@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::TcpListener;
 use std::path::{Path, PathBuf};
 
 use seqmail::testing::{TIMEOUT, TestCluster, allocate_address, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, CheckpointError, Client, ClusterFile, Context, Limits, Mismatch,
-    NodeId, ReplyTo,
+    Node, NodeId, NodeOptions, ReplyTo,
 };
 use seqmail_core::format::codec::Reader;
 use seqmail_core::format::encode_value;
@@ -38,13 +39,20 @@ impl Actor for Counter {
 /// The files of a data directory, by relative path.
 type DiskCopy = BTreeMap<PathBuf, Vec<u8>>;
 
+fn build_app() -> App {
+    App::new("recovery-test", 1).register::<Counter>()
+}
+
 fn start_cluster(node_count: usize) -> TestCluster {
-    let app = App::new("recovery-test", 1).register::<Counter>();
-    let mut cluster = TestCluster::prepare_nodes(app, Limits::default(), node_count);
+    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), node_count);
     cluster.start_all();
+    create_cluster(&cluster);
+    cluster
+}
+
+fn create_cluster(cluster: &TestCluster) {
     Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
     cluster.connect(NAME).wait_until_redundant().unwrap();
-    cluster
 }
 
 fn connect_anonymously(cluster: &TestCluster) -> Client {
@@ -184,20 +192,73 @@ fn two_machines_recover_from_one_wiped_disk() {
     assert_eq!(increment_counter(&cluster), 3);
 }
 
+/// Replaces the cluster file's entry at `index` with `addresses`.
+fn replace_listed_address(cluster: &mut TestCluster, index: usize, addresses: &[&str]) {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("cluster.toml");
+    cluster.file.save_new(&path).unwrap();
+    let old_entry = format!("{:?}", cluster.file.get_addresses()[index]);
+    let new_entries = format!("\"{}\"", addresses.join("\", \""));
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&old_entry, &new_entries)).unwrap();
+    cluster.file = ClusterFile::load(&path).unwrap();
+}
+
+/// Returns the new address, which the running nodes do not know.
+fn append_listed_address(cluster: &mut TestCluster) -> String {
+    let index = cluster.nodes.len() - 1;
+    let (last, added) = (cluster.file.get_addresses()[index].clone(), allocate_address());
+    replace_listed_address(cluster, index, &[&last, &added]);
+    cluster.nodes.push(None);
+    added
+}
+
+#[test]
+fn declaration_covers_another_spelling_of_the_address() {
+    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), 2);
+    // Only this loopback address has a name. Other tests use higher ports.
+    let mut ports = 6000 + (std::process::id() % 1000) as u16..7400;
+    let port = ports.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()).unwrap();
+    replace_listed_address(&mut cluster, 1, &[&format!("127.0.0.1:{port}")]);
+    cluster.start_all();
+    create_cluster(&cluster);
+    let peer_id = get_node_id(&cluster, 1);
+    cluster.stop_node(1);
+    replace_listed_address(&mut cluster, 1, &[&format!("localhost:{port}")]);
+    let client = connect_anonymously(&cluster);
+    client.declare_lost(&[peer_id]).unwrap();
+    wait_until("the declaration is recorded", || {
+        client.get_status().ok()?.table?.is_lost(peer_id).then_some(())
+    });
+}
+
+#[test]
+fn pending_declaration_also_records_nodes_without_a_controller_vote() {
+    let mut cluster = TestCluster::prepare_nodes(build_app(), Limits::default(), 4);
+    for index in 0..4 {
+        let machine = Some(format!("machine-{}", index / 2));
+        let options = NodeOptions { machine, ..cluster.build_options(index) };
+        cluster.nodes[index] = Some(Node::start(&cluster.app, &cluster.file, options).unwrap());
+    }
+    create_cluster(&cluster);
+    let lost_ids = [2, 3].map(|index| get_node_id(&cluster, index));
+    (2..4).for_each(|index| cluster.stop_node(index));
+    append_listed_address(&mut cluster);
+    let client = connect_anonymously(&cluster);
+    client.declare_lost(&lost_ids).unwrap();
+    cluster.start_node(4);
+    wait_until("both declarations are recorded", || {
+        let table = client.get_status().ok()?.table?;
+        lost_ids.iter().all(|id| table.is_lost(*id)).then_some(())
+    });
+}
+
 #[test]
 fn declaration_to_a_running_member_of_two_waits_for_a_listed_machine() {
     let mut cluster = start_cluster(2);
     let peer_id = get_node_id(&cluster, 1);
     cluster.stop_node(1);
     // Only the declaration tells node 0 of the added address.
-    let (directory, added_address) = (tempfile::tempdir().unwrap(), allocate_address());
-    let path = directory.path().join("cluster.toml");
-    cluster.file.save_new(&path).unwrap();
-    let last_entry = format!("{:?}", cluster.file.get_addresses()[1]);
-    let text = fs::read_to_string(&path).unwrap();
-    fs::write(&path, text.replace(&last_entry, &format!("{last_entry}, {added_address:?}")))
-        .unwrap();
-    cluster.file = ClusterFile::load(&path).unwrap();
+    let added_address = append_listed_address(&mut cluster);
 
     let client = connect_anonymously(&cluster);
     client.declare_lost(&[peer_id]).unwrap();
@@ -206,7 +267,6 @@ fn declaration_to_a_running_member_of_two_waits_for_a_listed_machine() {
     });
     let is_peer_lost = || client.get_status().unwrap().table.unwrap().is_lost(peer_id);
     assert!(!is_peer_lost());
-    cluster.nodes.push(None);
     cluster.start_node(2);
     wait_until("the pending declaration is recorded", || is_peer_lost().then_some(()));
     assert_eq!(increment_counter(&cluster), 1);

@@ -14,6 +14,7 @@ use super::version_survey::{VersionSurvey, list_surveyed_addresses};
 use crate::config::NodeConfig;
 use crate::consensus::Consensus;
 use crate::consensus::quorum::{Quorum, Support};
+use crate::format::client::Administration;
 use crate::format::handshake::NodeHello;
 use crate::id::NodeId;
 use crate::link::Links;
@@ -39,6 +40,14 @@ impl LostNodes {
     pub fn declare(&mut self, node_id: NodeId, seed_addresses: &[String]) {
         self.declared.insert(node_id);
         self.operator_addresses.insert(node_id, seed_addresses.to_vec());
+    }
+
+    /// Iterates over the operator's declarations that the table lacks. The command may have ended
+    /// before there was a leader.
+    pub fn iter_declarations(&self) -> impl Iterator<Item = Administration> {
+        let build_request =
+            |&node_id| Administration::DeclareLost { node_id, seed_addresses: Vec::new() };
+        self.operator_addresses.keys().map(build_request)
     }
 
     /// Declares the members that the node of `hello` replaces.
@@ -98,7 +107,10 @@ impl LostNodes {
             || consensus.is_recovering()
             || can_commit_without(config.node_id, &quorum);
         self.seed_addresses.retain(|node_id, _| !table.is_lost(*node_id));
-        self.operator_addresses.retain(|node_id, _| self.declared.contains(node_id));
+        // The leader decides on the others, and a follower must not apply them much later.
+        self.operator_addresses.retain(|node_id, _| {
+            self.declared.contains(node_id) && (!is_follower || voters.contains(node_id))
+        });
         let announced = self.seed_addresses.iter().chain(&self.operator_addresses);
         let announced = announced.filter(|(node_id, _)| lost_voters.contains(node_id));
         let announced_addresses = announced.flat_map(|(_, addresses)| addresses);

@@ -402,7 +402,8 @@ impl Controller {
             table,
             &reports,
         );
-        let administration = mem::take(&mut self.administration);
+        let mut administration = mem::take(&mut self.administration);
+        administration.extend(self.lost_nodes.iter_declarations());
         let current_voters = consensus.get_voters();
         let next = plan::plan_table(
             table,

@@ -1,6 +1,7 @@
 //! Creating a cluster, resuming actors and draining nodes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::ToSocketAddrs;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,14 +60,23 @@ impl ClusterStatus {
     }
 
     /// Returns the addresses of the cluster file and of the other nodes that answer. A member that
-    /// answers has the table's spelling, because the nodes may not resolve that of this client.
-    fn list_known_addresses(&self) -> Vec<String> {
+    /// answers or is in `declared_ids` has the table's spelling, because the nodes compare addresses as text.
+    fn list_known_addresses(&self, declared_ids: &[NodeId]) -> Vec<String> {
+        let resolve_address = |address: &str| address.to_socket_addrs().into_iter().flatten();
+        let declared = declared_ids.iter().filter_map(|id| self.table.as_ref()?.members.get(id));
+        let declared: BTreeMap<_, _> = declared
+            .flat_map(|member| resolve_address(&member.address).map(move |socket| (socket, member)))
+            .collect();
         let find_member = |status: &NodeStatus| self.table.as_ref()?.members.get(&status.node_id);
         let nodes = self.nodes.iter().filter(|node| node.is_listed || node.status.is_some());
         let addresses = nodes.map(|node| {
-            let member = node.status.as_ref().and_then(|status| {
-                find_member(status).filter(|member| member.incarnation == status.incarnation)
-            });
+            let member =
+                match &node.status {
+                    Some(status) => find_member(status)
+                        .filter(|member| member.incarnation == status.incarnation),
+                    None => resolve_address(&node.address)
+                        .find_map(|socket| declared.get(&socket).copied()),
+                };
             member.map_or(&node.address, |member| &member.address).clone()
         });
         addresses.collect()
@@ -199,7 +209,7 @@ impl Client {
         addresses: &[String],
         deadline: Deadline,
     ) -> Result<(), ClientError> {
-        let seed_addresses = self.get_status()?.list_known_addresses();
+        let seed_addresses = self.get_status()?.list_known_addresses(node_ids);
         // An election may need any one of them, so none waits for another.
         let start = |request| self.shared.start_operation(|core| core.administer(request));
         let _address_operations: Vec<_> = (addresses.iter().cloned())

@@ -250,8 +250,10 @@ impl Client {
         deadline: Deadline,
         mut find_unmet_condition: impl FnMut(Option<&Table>, &[Answer]) -> Option<String>,
     ) -> Result<(), ClientError> {
+        let min_timeout = self.scale_by_nodes(NODE_TIMEOUT);
+        let mut timeout = min_timeout;
         loop {
-            let (table, answers) = self.ask_nodes(|_| None, self.scale_by_nodes(NODE_TIMEOUT))?;
+            let (table, answers) = self.ask_nodes(|_| None, timeout)?;
             let Some(cause) = find_unmet_condition(table.as_deref(), &answers) else {
                 return Ok(());
             };
@@ -259,6 +261,11 @@ impl Client {
                 return Err(deadline.build_error(cause));
             }
             thread::sleep(self.scale_by_nodes(POLL_INTERVAL).min(deadline.get_remaining()));
+            // The round trip may be longer than the timeout. A dead machine must not slow the polls.
+            if answers.iter().all(|answer| matches!(answer.status, Err(NodeFailure::Silent))) {
+                timeout = (timeout + min_timeout).min(min_timeout * 4);
+            }
+            timeout = timeout.min(deadline.get_remaining()).max(min_timeout);
         }
     }
 
