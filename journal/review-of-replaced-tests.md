@@ -12,6 +12,22 @@ A model that had written none of these changes compared each test with its prede
 | The simulator's inbox bound | The same formula for a shard without growth, and new for step models. After growth without a confirmed cycle it allows each vote once, until the inbox drains. That is looser, but the old bound would contradict the documented growth. It relies on the node's report of growth, so only `growth_bounds.rs` and other cluster tests check where growth ends. | None |
 | The reproduction of the [stack overflow](bug-python-stack-overflow-never-suspends.md), with `json.dumps` of a million nested lists | Equivalent: on release `606d2c2` it causes the same repeated SIGSEGV, and now three crashes and a suspension. The original `repr` of 200,000 lists no longer crashes a worker, whose stack has 32 MiB, within the script's 45 s. | None |
 
+Models that had not written these later changes read them too:
+
+| Test | Verdict |
+|-|-|
+| `old_disk_does_not_rely_on_a_loss_that_it_has_recorded`, whose setup also declares the absent machine | As strict: that declaration is cancelled before the old disk returns. |
+| The allocator's count of spare blocks | As strict |
+| `a_graph_for_a_hashed_group_moves_no_actor` | Stricter for the client. The nodes now get the graph before the group has actors, because the client refuses it afterwards. Their check does not read the actors. |
+| The three Python tests below that now poll | As strict. The handler that holds the interpreter's lock does so for an hour. |
+
+## Races in the Rust tests
+
+| Test | Race |
+|-|-|
+| Three tests of `vote_numbering.rs`, in 7 of 90 runs | Their conversion to version 1 did not renumber a handled vote that was still in its sender's outbox. |
+| `a_port_or_directory_in_use_changes_nothing` | Probably another test's child process, which keeps a closed listener until its `exec`. It failed once. |
+
 ## Races in the Python tests
 
 | Test | Race |
