@@ -74,11 +74,13 @@ def is_stalled_on_sensor(cluster: LocalCluster) -> bool:
     return verdict["state"] == "stalled" and "Sensor" in verdict["headline"]
 
 
-def start_model(client: seqmail.Client, rate: float, frame_count: int) -> None:
+def start_model(
+    client: seqmail.Client, rate: float, frame_count: int, voter_count: int = ACTOR_COUNT
+) -> None:
     for key in range(ACTOR_COUNT):
         client.send(Address(Encoder, key), False)
         client.send(Address(Sensor, key), frame_count)
-    client.send(Address(Readout, 0), (rate, ACTOR_COUNT))
+    client.send(Address(Readout, 0), (rate, voter_count))
 
 
 def count_steps(client: seqmail.Client) -> int:
@@ -97,11 +99,25 @@ def test_missing_vote_is_a_stall(has_timer: bool) -> None:
         cluster.wait_until(lambda: is_stalled_on_sensor(cluster), allow_failures=True)
 
 
+def test_unconnected_readout_does_not_hide_a_stall() -> None:
+    with LocalCluster(app) as cluster:
+        client = cluster.connect()
+        # The readout's only voter is encoder 0, the only one that keeps getting frames.
+        start_model(client, 0.2, 200, voter_count=1)
+
+        def send_frame_and_check_stall() -> bool:
+            client.send(Address(Sensor, 0), 1)
+            return is_stalled_on_sensor(cluster)
+
+        cluster.wait_until(send_frame_and_check_stall, allow_failures=True)
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_not_stalled() -> None:
     with LocalCluster(app) as cluster:
         start_model(cluster.connect(), 0.2, 60)
         time.sleep(2 * STALL_SECONDS)
-        cluster.wait_until(lambda: not is_stalled_on_sensor(cluster), allow_failures=True)
+        assert not is_stalled_on_sensor(cluster)
 
 
 def test_layer_is_stalled_once_its_remote_recipient_has_caught_up() -> None:
@@ -124,7 +140,7 @@ def test_stopped_time_is_not_lost_against_the_step_rate(tmp_path: Path) -> None:
         assert "step rate" not in findings or time.monotonic() - start_time >= period
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="the node asks only after 2.5 s")
+@pytest.mark.xfail(raises=AssertionError, strict=False, reason="only local recipients are known")
 def test_layer_that_is_ahead_of_a_remote_recipient_is_never_behind() -> None:
     with LocalCluster(app) as cluster:
         start_model(cluster.connect(), 0.2, 60)

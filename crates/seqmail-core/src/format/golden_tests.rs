@@ -192,7 +192,6 @@ impl Listing {
             PacingProperty::StepRate,
             PacingProperty::VoteTimer,
             PacingProperty::BlockedVoteTimer,
-            PacingProperty::NextStep(5),
         ]);
         self.add_enum(&[
             ClockMessage::Request { sent_at: 1 },

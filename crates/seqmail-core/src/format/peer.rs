@@ -85,8 +85,6 @@ pub enum PacingProperty {
     VoteTimer,
     /// An actor with `VoteTimer` waits for room, so its recipients set its pace.
     BlockedVoteTimer,
-    /// The lowest next step of the actors that have voters and are not overdue.
-    NextStep(u64),
 }
 
 /// Measures a peer's wall clock. `sent_at` is the requester's monotonic time, in microseconds.

@@ -65,7 +65,6 @@ impl Node {
         let properties = self.collect_pacing_properties();
         let downstream =
             &DownstreamProgress::build(now.monotonic, shards, &properties, application);
-        self.source_pacing.has_unexplained_wait.set(false);
         for local in self.shards.iter() {
             let Some(host) = &local.host else { continue };
             let log = &local.replica.copy.log;
@@ -78,7 +77,6 @@ impl Node {
                     application,
                     downstream,
                     has_vote_backlog: &self.source_pacing.has_vote_backlog,
-                    has_unexplained_wait: &self.source_pacing.has_unexplained_wait,
                 },
                 log,
                 &mut add_delay,

@@ -13,8 +13,6 @@ use crate::time::Instant;
 
 /// Longer than the longest interval between a node's samples of its delays, each of which can ask.
 const PROPERTY_LIFETIME: Duration = Duration::from_secs(15);
-/// A reported `NextStep` expires after this many query intervals, so that it does not hide a stall.
-const NEXT_STEP_LIFETIME_FACTOR: u32 = 3;
 /// Bounds the share of time that a node with very many actors spends on answers.
 const SCAN_INTERVAL_PER_ACTOR: Duration = Duration::from_micros(10);
 
@@ -28,9 +26,6 @@ pub(super) struct SourcePacing {
     next_check_at: Instant,
     /// `list_delays` has found a backlog of votes that is late if a clock has sent them.
     pub has_vote_backlog: Cell<bool>,
-    /// The last `list_delays` has found a long wait for a vote, which is not late if the waiter is
-    /// ahead of its recipients on other nodes.
-    pub has_unexplained_wait: Cell<bool>,
 }
 
 impl SourcePacing {
@@ -57,14 +52,7 @@ impl Node {
         }
         let query_interval = behind_timeout.min(PROPERTY_LIFETIME / 4);
         pacing.next_check_at = self.now + query_interval / 4;
-        pacing.report_times.retain(|(_, property), time| {
-            !matches!(property, PacingProperty::NextStep(_))
-                || self.now - *time <= query_interval * NEXT_STEP_LIFETIME_FACTOR
-        });
-        let has_unexplained_wait = pacing.has_unexplained_wait.get() && self.run.is_running();
-        if (pacing.has_vote_backlog.take()
-            || has_unexplained_wait
-            || self.has_unexplained_blocked_voter())
+        if (pacing.has_vote_backlog.take() || self.has_unexplained_blocked_voter())
             && let Some(table) = &self.tables.table
         {
             self.source_pacing.next_check_at = self.now + query_interval;
@@ -129,19 +117,11 @@ impl Node {
     }
 
     fn scan_pacing_properties(&self) -> PacingProperties {
-        let (mut properties, mut next_steps) = (PacingProperties::new(), BTreeMap::new());
+        let mut properties = PacingProperties::new();
         for local in self.shards.iter() {
             if let Some(host) = &local.host {
-                host.collect_pacing_properties(
-                    self.now,
-                    &local.replica.copy.log,
-                    &mut properties,
-                    &mut next_steps,
-                );
+                host.collect_pacing_properties(&local.replica.copy.log, &mut properties);
             }
-        }
-        for (group, step) in next_steps {
-            properties.insert((group, PacingProperty::NextStep(step)));
         }
         properties
     }

@@ -25,8 +25,6 @@ pub(crate) struct DelayContext<'a> {
     pub stall_timeout: Duration,
     /// Set for a backlog of votes that is late if a clock has sent them.
     pub has_vote_backlog: &'a std::cell::Cell<bool>,
-    /// Set for a long wait of an actor that may be ahead of its recipients on other nodes.
-    pub has_unexplained_wait: &'a std::cell::Cell<bool>,
 }
 
 impl ShardHost {
@@ -117,22 +115,14 @@ impl ShardHost {
             }
         } else if let Some(step) = step
             && let wait_time = self.get_wait_time(now.monotonic, step)
+            && let wait_time = downstream.limit_wait_time(actor, wait_time, application)
             && wait_time > overdue_time
             && let Some(index) =
                 iter_missing_pairs(actor).min_by_key(|index| actor.inbound.get_count(*index))
         {
             let (voter, sequence) = (actor.inbound.get_peer(index), actor.get_awaited_vote(index));
             let cause = DelayCause::Vote { voter, sequence, waiter: actor.id };
-            // The waits of an ordinary failover are too short to cause queries.
-            if wait_time >= context.stall_timeout / 4
-                && downstream.needs_reports(actor, application)
-            {
-                context.has_unexplained_wait.set(true);
-            }
-            let wait_time = downstream.limit_wait_time(actor, wait_time, application);
-            if wait_time > overdue_time {
-                visit(cause, wait_time, wait_time);
-            }
+            visit(cause, wait_time, wait_time);
         }
     }
 

@@ -1,8 +1,8 @@
 //! Finds the step actors that lack votes only because they are ahead of their recipients, such as a
 //! broadcast whose input was all sent at the start.
 //!
-//! A sender does not know whether its votes were taken, so all actors of the recipients' groups stand
-//! for the recipients: the node's own, and those that other nodes report.
+//! A sender does not know whether its votes were taken, so the node's own actors of the recipients'
+//! groups stand for the recipients.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,8 +19,6 @@ pub(crate) struct DownstreamProgress {
     /// For each group, by step number: the least idle time of the actors that have yet to run that
     /// step, in the other groups that depend on its votes.
     idle_times: BTreeMap<GroupId, BTreeMap<u64, Duration>>,
-    /// For each group: the lowest `PacingProperty::NextStep` of those other groups, on any node.
-    reported_steps: BTreeMap<GroupId, u64>,
     /// The groups whose votes reach an actor with a step rate.
     rate_limited_groups: BTreeSet<GroupId>,
     /// The groups that vote on a timer's schedule, and the reductions that pass their votes on.
@@ -60,17 +58,8 @@ impl DownstreamProgress {
                 *idle_time = least;
             }
         }
-        let mut reported_steps = BTreeMap::new();
-        for (recipient_group, property) in properties {
-            let PacingProperty::NextStep(step) = *property else { continue };
-            for group in find_upstream_groups(*recipient_group, application) {
-                let lowest = reported_steps.entry(group).or_insert(step);
-                *lowest = step.min(*lowest);
-            }
-        }
         Self {
             idle_times: groups,
-            reported_steps,
             rate_limited_groups: find_rate_limited_groups(properties, application),
             clock_groups: find_clock_groups(properties, application),
         }
@@ -91,28 +80,14 @@ impl DownstreamProgress {
         wait_time: Duration,
         application: &Application,
     ) -> Duration {
-        match self.reported_steps.get(&actor.id.group) {
-            Some(step) if *step <= actor.estimate_next_step() => Duration::ZERO,
-            _ => wait_time.min(self.get_local_idle_time(actor, application)),
-        }
-    }
-
-    /// Whether only other nodes can show that the recipients of `actor` make progress.
-    pub(super) fn needs_reports(&self, actor: &ActorImage, application: &Application) -> bool {
-        let mut other_groups = application.groups.iter().filter(|(id, _)| **id != actor.id.group);
-        !self.get_local_idle_time(actor, application).is_zero()
-            && other_groups.any(|(_, other)| other.voter_groups.contains(&actor.id.group))
-    }
-
-    fn get_local_idle_time(&self, actor: &ActorImage, application: &Application) -> Duration {
         let Some(idle_times) = self.idle_times.get(&actor.id.group) else {
             // A reducer has recipients, and their nodes report it if they wait.
             let is_reducer =
                 application.groups.get(&actor.id.group).is_some_and(|it| it.is_reduction);
-            return if is_reducer { Duration::ZERO } else { Duration::MAX };
+            return if is_reducer { Duration::ZERO } else { wait_time };
         };
         let least = idle_times.range(..=actor.estimate_next_step()).next_back();
-        least.map_or(Duration::MAX, |(_, idle_time)| *idle_time)
+        least.map_or(wait_time, |(_, idle_time)| wait_time.min(*idle_time))
     }
 }
 

@@ -1,34 +1,23 @@
 //! What a shard's actors show about the pace of a model's sources.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use super::ShardHost;
-use super::delays::get_overdue_time;
 use crate::format::peer::PacingProperty;
 use crate::id::GroupId;
 use crate::image::ShardLog;
-use crate::time::{Instant, WallTime};
+use crate::time::WallTime;
 use crate::turn::VoteSource;
 
 /// Each property that at least one actor of a group has.
 pub(crate) type PacingProperties = BTreeSet<(GroupId, PacingProperty)>;
 
 impl ShardHost {
-    /// Visits every actor. `next_steps` gets each group's `PacingProperty::NextStep`.
-    pub fn collect_pacing_properties(
-        &self,
-        now: Instant,
-        log: &ShardLog,
-        properties: &mut PacingProperties,
-        next_steps: &mut BTreeMap<GroupId, u64>,
-    ) {
+    /// Visits every actor.
+    pub fn collect_pacing_properties(&self, log: &ShardLog, properties: &mut PacingProperties) {
         for (cell, actor) in self.cells.iter().zip(&log.image.actors) {
             let group = actor.id.group;
-            if let Some(step) = cell.step.as_deref().filter(|_| !actor.voters.is_empty()) {
-                if self.get_wait_time(now, step) <= get_overdue_time(step, actor) {
-                    let lowest = next_steps.entry(group).or_insert(u64::MAX);
-                    *lowest = actor.estimate_next_step().min(*lowest);
-                }
+            if cell.step.is_some() && !actor.voters.is_empty() {
                 if actor.get_step_period() > 0 {
                     properties.insert((group, PacingProperty::StepRate));
                 }
