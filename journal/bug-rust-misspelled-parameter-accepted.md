@@ -1,15 +1,14 @@
-# A misspelled parameter beside a flattened field was ignored
+# A misspelled parameter beside a flattened field is ignored
 
 **Found by** a tester of the area `tables`, which was a model.
 
-**Symptom.** A Rust launch ran with the default in place of `lerning_rate = 0.5`. Tagged enums did the same.
+**Symptom.** A Rust launch runs with the default in place of `lerning_rate = 0.5`. Tagged enums do the same.
 
 **Cause.** serde buffers such tables, so `serde_ignored` sees every key as read.
 
-**Fix.** The table is parsed again for each key, with a value that no type accepts. The key is unknown if nothing rejects that value.
-Testing only whether the parse succeeds was rejected: an untagged enum or a flattened `Option` recovers from the error, and a valid key
-would be refused.
+**Failed attempt.** The table was parsed again for each key, with an invalid value, and the key was unknown if nothing rejected
+that value. This [failed valid launches](bug-probe-refuses-valid-parameters.md), [blocked
+upgrades](bug-upgraded-run-cannot-resume.md) and [missed keys](bug-date-disables-unknown-key-check.md), so it was removed. Inside
+a buffered table, a field that accepts any value cannot be told from an ignored key. The bug is open.
 
-**Cost.** One parse for each key, up to 16 MiB in total.
-
-**Test.** `unknown_key_in_a_buffered_table_is_refused`.
+**Test.** The expected failure `unknown_key_in_a_buffered_table_is_refused`.

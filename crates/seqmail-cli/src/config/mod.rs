@@ -1,6 +1,5 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
-mod buffered_keys;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -18,7 +17,6 @@ use seqmail::NodeOptions;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use self::buffered_keys::find_unread_key;
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -53,9 +51,13 @@ impl Config {
         let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
         let table = self.document.application.clone();
         let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
-        if result.is_ok() && unknown_keys.is_empty() {
-            unknown_keys.extend(find_unread_key::<T>(&self.document.application, self.text.len()));
-        }
+        // In a flattened field or an enum, a `toml::Table` presents a date as a string. Only the
+        // text deserializer can produce a `Datetime` there.
+        let result = result.or_else(|error| {
+            toml::Deserializer::parse(&self.document.application.to_string())
+                .and_then(|deserializer| serde_ignored::deserialize(deserializer, record_key))
+                .map_err(|_| error)
+        });
         // A misspelled key also causes a missing one, which is the less helpful error.
         ensure!(unknown_keys.is_empty(), "unknown key `{}` in [application]", unknown_keys[0]);
         let advice = if self.text.is_empty() { "; pass a file with --config" } else { "" };
