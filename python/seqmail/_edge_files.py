@@ -35,9 +35,11 @@ _TABLE_READERS = {".feather": "read_feather", ".parquet": "read_parquet"}
 _GRAPH_SUFFIXES = (".gexf", ".gml", ".graphml")
 # A square array of at most this many columns may be a table of edges.
 _MAX_TABLE_WIDTH = 4
+# An integer, also in the formats of a float
+_INTEGER_NUMBER = re.compile(r"[-+]?(\d+(\.0*)?|[\d.,]+e[-+]?\d+)", re.IGNORECASE)
 # An integer, or what a program may have made of one: a float, grouped digits or a missing value
 _INTEGER_FIELD = re.compile(
-    r"[-+]?(\d+([.,]0*)?|[\d.,]+e[-+]\d+|[1-9]\d{0,2}([., ]\d{3})+|inf)"
+    r"[-+]?(\d+([.,]0*)?|[\d.,]+e[-+]?\d+|[1-9]\d{0,2}([., ]\d{3})+|inf)"
     r"|na|nan|n/a|<na>|null|none|\\n|#n/a|#[a-z/0]+[!?]",
     re.IGNORECASE,
 )
@@ -158,7 +160,7 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
             raise (error if options.has_text_header is None else text_error) from None
         if all(re.fullmatch("0|[1-9][0-9]*", text) for text in text_ids):
             raise
-        if options.has_text_header is None and not _has_text_ids(edges, text_ids, options):
+        if options.has_text_header is None and not _has_text_ids(edges, text_ids):
             raise ValueError(f"{error}; if the ids are text, set `has_text_header`") from None
     if attributes:
         # The dictionaries are column 2.
@@ -170,13 +172,12 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
     )
 
 
-def _has_text_ids(edges: NDArray[np.uint64], ids: list[str], options: LoadOptions) -> bool:
+def _has_text_ids(edges: NDArray[np.uint64], ids: list[str]) -> bool:
     """Tells text `ids` from integers of which some are damaged. `edges` has indexes into `ids`."""
-    is_integer = np.array([text.isdigit() for text in ids])[edges]
-    has_named_column = any(isinstance(column, str) for column in options.columns or ())
+    is_integer = np.array([bool(_INTEGER_NUMBER.fullmatch(text)) for text in ids])[edges]
     return (
         not is_integer.all(axis=0).any()
-        and (has_named_column or bool(is_integer[:, 0].mean() <= 0.5))
+        and bool(is_integer[:, 0].mean() <= 0.5)
         and not all(map(_INTEGER_FIELD.fullmatch, ids))
     )
 

@@ -108,7 +108,9 @@ def _convert_graph(graph: Any, weight: Column | None) -> Edges:
     directed = graph.to_directed(as_view=True)
     name = "weight" if weight is None else weight
     # NetworkX does not apply the defaults of a GraphML or GEXF file to the edges.
-    edges = list(directed.edges(data=name, default=graph.graph.get("edge_default", {}).get(name)))
+    defaults = graph.graph.get("edge_default")
+    default_weight = defaults.get(name) if isinstance(defaults, Mapping) else None
+    edges = list(directed.edges(data=name, default=default_weight))
     sources, targets = (np.array([indexes[edge[end]] for edge in edges], int) for end in (0, 1))
     weights = convert_attribute_weights([value for _, _, value in edges], weight)
     nodes = np.fromiter(graph, object)
@@ -206,7 +208,10 @@ def _split_columns(table: Any) -> tuple[list[str], list[Any]]:
     if labels:
         return list(map(str, labels)), [table[label] for label in labels]
     if hasattr(table, "__array__"):
-        array = table if isinstance(table, np.ma.MaskedArray) else np.asarray(table)
+        array = np.asarray(table)
+        if isinstance(table, np.ma.MaskedArray):
+            # The columns of a masked `numpy.matrix` would have two dimensions.
+            array = np.ma.masked_where(table.mask, array)
         if array.size and array.ndim != 2:
             raise ValueError(f"edges must have the shape (edge_count, 2), not {array.shape}")
         return [], list(array.T) if array.size else []

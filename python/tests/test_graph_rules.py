@@ -16,6 +16,7 @@ import scipy.sparse
 from seqmail import Topology
 
 BY_NAME = {"columns": ("i", "j")}
+TEXT_BY_NAME = {**BY_NAME, "has_text_header": True}
 EDGES, TEXT_EDGES = [(2, 10), (10, 3)], [("A", "B"), ("B", "C")]
 WEIGHTED_EDGES = [(1, 5, 0.5), (2, 5, 0.25)]
 
@@ -75,7 +76,16 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         ("kind,from,to\ngap,2,10\n# gap,4,5\ngap,10,3\n", {}, EDGES),
         ("#node1\tnode2\nA\tB\nB\tC\n", {"columns": ("#node1", "node2")}, TEXT_EDGES),
         ("#node1,kind,node2\n2,x,10\n10,x,3\n", {"columns": ("#node1", "node2")}, EDGES),
+        (",from,to\n0,2,10\n# layers 1, 2, 3\n## 1,4,5\n2,10,3\n", {}, EDGES),
         # Partly numeric headers
+        (",0,1,gap\nweak,1,2,gap\n", {"columns": (1, 2)}, [(0, 1), (1, 2)]),
+        (
+            ",0,1,gap\n7,1,2,chemical\n",
+            {"columns": (1, 2), "has_numeric_header": False},
+            [(0, 1), (1, 2)],
+        ),
+        (",0,1,kind\n0,2,10,gap\n1,10,3,gap\n", {}, EDGES),
+        ("0,1,?\n5,6,0.5\n", {}, [(0, 1), (5, 6)]),
         ("0,1,weight\n1,5,0.5\n2,5,0.25\n", {}, WEIGHTED_EDGES),
         ("0 1 weight\n1 5 0.5\n2 5 0.25\n", {}, WEIGHTED_EDGES),
         (",0,1,weight\n0,1,5,0.5\n1,2,5,0.25\n", {}, WEIGHTED_EDGES),
@@ -85,9 +95,12 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         # Ids that resemble numbers
         ("from,to\n002,010\n010,03\n", {}, EDGES),
         ("from,to\n0,00\n0,01\n", {"has_text_header": True}, [("0", "00"), ("0", "01")]),
-        ("i,j\n1,2\n2,V1\nV1,1\n", BY_NAME, [("1", "2"), ("2", "V1"), ("V1", "1")]),
+        ("i,j\n1,2\n2,V1\nV1,1\n", TEXT_BY_NAME, [("1", "2"), ("2", "V1"), ("V1", "1")]),
         pytest.param(
-            "i,j\n" + "1,2\n" * 1500 + "V1,V2\n", BY_NAME, [("1", "2"), ("V1", "V2")], id="sorted"
+            "i,j\n" + "1,2\n" * 1500 + "V1,V2\n",
+            TEXT_BY_NAME,
+            [("1", "2"), ("V1", "V2")],
+            id="sorted",
         ),
         ("i,j\n6140.05,5329.03\n", BY_NAME, [("6140.05", "5329.03")]),
         ('from,to\n"0,0","3,4"\n', {}, [("0,0", "3,4")]),
@@ -134,6 +147,12 @@ def test_edge_list_loads_as_written(
         ("from,to,label,weight\n1,2,5 #a,0.5\n", {}, "line 2: `#` may be part of a label"),
         ("|from|to|\n|:---|---:|\n|A|B|\n", {}, "line 2: .* a table's separator"),
         ("from,to\nA,B\nFrom,To\n", {}, "line 3: the row may be an edge or a header"),
+        (",0,1,gap\nweak,1,2,chemical\n", {"columns": (1, 2)}, "the header that pandas writes"),
+        ("from,to\n1.0,2.0\n2.0,3.0\n5.0,?\n", {}, "line 4: .* is not a number"),
+        ("from,to\n1.0,2.0\n2.0,3.0\npost,pre\n", {}, "line 4: .* is not a number"),
+        ("# source target\n1.0e+00 2.0e+00\n2.0e+00 2.3\n", {}, "line 3: .* not a 64-bit integer"),
+        ("from,to\n7.205759406E17,7.205759407E17\n", {}, "has lost its last digits"),
+        ("i,j\n1,2\n2,3\npre,post\n", BY_NAME, "line 4: .*has_text_header"),
         ("0,1,size\n1,5,0.5\n2,5,0.25\n", {}, "the header that pandas writes"),
         ("0,1,kind\n5,6,gap\n6,7,gap\n", {}, "the header that pandas writes"),
         ("from,to\n0,00\n0,01\n", {}, 'line 2: the target "00" .* zeros.*has_text_header'),
@@ -341,6 +360,21 @@ def test_default_weight_of_a_graph_file_applies(tmp_path: Path) -> None:
     graph: Any = nx.DiGraph([(1, 5, {"weight": 0.5}), (2, 5, {})], edge_default={"weight": 0.25})
     nx.write_graphml(graph, path := tmp_path / "graph.graphml")
     assert list_edges(Topology.load(path)) == WEIGHTED_EDGES
+
+
+def test_edge_default_that_is_no_mapping_is_ignored() -> None:
+    graph: Any = nx.DiGraph(EDGES, edge_default="directed")
+    assert list_edges(Topology(graph)) == EDGES
+
+
+def test_comment_after_a_key_may_contain_the_delimiter(tmp_path: Path) -> None:
+    topology = load_text(tmp_path, "from,to,weight\n1,2,0.5\n2,3 # unmeasured, see notes\n")
+    np.testing.assert_equal(topology.weights, [0.5, np.nan])
+
+
+def test_masked_matrix_is_a_table() -> None:
+    table = np.ma.masked_equal(np.array([[1, 5, 3], [2, 5, 4]]).view(np.matrix), 4)
+    np.testing.assert_equal(Topology(table, columns=(0, 1), weight=2).weights, [3, np.nan])
 
 
 def test_masked_weight_is_nan_and_masked_id_is_refused() -> None:

@@ -9,7 +9,7 @@ use super::fields::{WHITESPACE, parse_key, parse_number};
 use super::key_widths::KeyWidths;
 use super::layout::{Layout, detect_layout};
 use super::lines::{Line, LineReader, quote_text};
-use super::numeric_header::FirstEdge;
+use super::numeric_header::{FirstEdge, has_numeric_first_column};
 use super::text_ids::{IdInterner, detect_text_layout, find_first_line, find_named_header};
 use super::weights::WeightParser;
 use super::{EdgeSink, RowOptions, TopologyError};
@@ -214,7 +214,11 @@ impl<S: EdgeSink> RowParser<'_, S> {
             if is_prefix && columns.contains(&0) {
                 self.ambiguous_comments.add_row(row, bare_field, marked_field, &self.text_ids);
                 return Ok(());
-            } else if is_prefix && (parse_number(&bare_field).is_some() || is_known_label()) {
+            } else if is_prefix
+                && (parse_number(&bare_field).is_some()
+                    || has_numeric_first_column(self.sample_rows)
+                    || is_known_label())
+            {
                 return Ok(());
             }
         }
@@ -285,8 +289,12 @@ impl<S: EdgeSink> RowParser<'_, S> {
             self.check_text_row(row)?;
             self.record_text_ids(row);
         }
-        let Layout { splitter, weight_index, .. } = &self.layout;
+        let Layout { splitter, columns, weight_index, has_text_ids, .. } = &self.layout;
+        let ends_with_key = || {
+            !has_text_ids && columns.iter().any(|column| column + 1 == splitter.get_field_count())
+        };
         if weight_index.is_some_and(|index| index >= splitter.get_field_count())
+            && !ends_with_key()
             && splitter
                 .comment_offset
                 .is_some_and(|offset| row.text[offset..].contains(&splitter.delimiter))

@@ -30,7 +30,8 @@ impl KeyWidths {
             return Ok(());
         }
         Err(format!(
-            "{} differs from the earlier id \"{key:0earlier_width$}\" only in leading zeros",
+            "{} differs from the earlier id \"{key:0earlier_width$}\" only in leading zeros \
+             (use one spelling if they are one node)",
             quote_text(field)
         ))
     }

@@ -8,7 +8,7 @@ use super::columns::{Selection, Table, is_other_name, is_unique};
 use super::direction::{find_direction, find_named_columns, has_reversed_direction};
 use super::fields::{Splitter, WHITESPACE, is_attributes, parse_key, parse_number};
 use super::lines::{Line, quote_text};
-use super::numeric_header::{is_name_of_numbers, may_be_pandas_header};
+use super::numeric_header::{has_numbered_header, is_name_of_numbers, may_be_pandas_header};
 use super::{EdgeSink, RowOptions, TopologyError};
 
 pub struct Layout {
@@ -70,8 +70,8 @@ pub fn detect_layout(
     let mut rows: Vec<_> =
         data_lines.clone().map(|line| splitter.split_to_strings(&line.text)).collect();
     let has_numeric_header = options.has_numeric_header == Some(true)
-        || has_numbered_header(&rows)
-        || (options.has_numeric_header.is_none() && has_weight_header(&rows))
+        || (options.has_numeric_header.is_none()
+            && (has_numbered_header(&rows) || has_weight_header(&rows)))
         || (selection.has_names() && selection.find_named_columns(&rows[0]).is_some());
     let header_index = if has_numeric_header {
         if rows.len() == 1 {
@@ -190,13 +190,6 @@ fn find_first_row(
         quote_text(&line.text)
     );
     Err(TopologyError::NoIntegerEdge { line_number: line.number, reason })
-}
-
-/// pandas names unnamed columns by number, after an empty name for its index: `,0,1`.
-fn has_numbered_header(rows: &[Vec<String>]) -> bool {
-    let [first, second, ..] = rows else { return false };
-    first.split_first().is_some_and(|(name, names)| name.is_empty() && may_be_pandas_header(names))
-        && second.first().is_some_and(|field| !field.is_empty())
 }
 
 /// Whether the first row is `0,1,weight`, of a data frame whose key columns have no names.

@@ -13,6 +13,33 @@ pub(super) fn may_be_pandas_header(fields: &[String]) -> bool {
         .all(|(index, field)| *field == index.to_string() || (index >= 2 && is_name(field)))
 }
 
+/// pandas names unnamed columns by number, after an empty name for its index: `,0,1`. A first row
+/// with text may also be a labeled edge, so it needs a numeric index or a name above numbers.
+pub(super) fn has_numbered_header(rows: &[Vec<String>]) -> bool {
+    may_be_indexed_header(rows)
+        && (!rows[0].iter().any(|field| is_name(field))
+            || has_numeric_first_column(&rows[1..])
+            || (0..rows[0].len()).any(|column| is_name_of_numbers(rows, column)))
+}
+
+pub(super) fn has_numeric_first_column(rows: &[Vec<String>]) -> bool {
+    rows.iter().all(|row| row.first().is_some_and(|field| parse_number(field).is_some()))
+}
+
+fn may_be_indexed_header(rows: &[Vec<String>]) -> bool {
+    let [first, second, ..] = rows else { return false };
+    first.split_first().is_some_and(|(name, names)| name.is_empty() && may_be_pandas_header(names))
+        && second.first().is_some_and(|field| !field.is_empty())
+        && !has_repeated_label(rows)
+}
+
+/// Whether a text field of the first row recurs in its column, other than in a copy of that row.
+fn has_repeated_label(rows: &[Vec<String>]) -> bool {
+    rows[0].iter().enumerate().any(|(column, field)| {
+        is_name(field) && rows.iter().any(|row| row.get(column) == Some(field) && *row != rows[0])
+    })
+}
+
 /// Whether `column` has text in the first row, and numbers but no text below it.
 pub(super) fn is_name_of_numbers(rows: &[Vec<String>], column: usize) -> bool {
     let mut fields = rows[1..].iter().filter_map(|row| row.get(column));
@@ -24,6 +51,7 @@ pub(super) fn is_name_of_numbers(rows: &[Vec<String>], column: usize) -> bool {
 fn is_name(field: &str) -> bool {
     field.replace(',', ".").parse::<f64>().is_err()
         && !is_missing_value(field)
+        && field != "?"
         && !is_attributes(field.as_bytes())
 }
 
@@ -56,13 +84,10 @@ impl FirstEdge {
         let [key_count, edge_count] = self.edge?;
         let fields = &rows.first()?[..];
         let mut text_columns = (0..fields.len()).filter(|column| is_name(&fields[*column]));
-        let is_label = |column| {
-            rows[1..].iter().any(|row| row.get(column) == fields.get(column) && row != fields)
-        };
         // `0 1` is the first line of most files from NetworkX and `numpy.savetxt`.
         let is_usual_edge = text == b"0 1" || text_columns.clone().next().is_some();
         let is_from_pandas = may_be_pandas_header(fields)
-            && !text_columns.clone().any(is_label)
+            && !has_repeated_label(rows)
             && (!is_usual_edge
                 || !self.is_numbered_from_zero()
                 || text_columns.any(|column| is_name_of_numbers(rows, column)));
@@ -76,7 +101,9 @@ impl FirstEdge {
             _ if has_matrix_size => Some("the size line of a Matrix Market file"),
             // Both readings give the same graph. A later repeat may be a concatenated file's header.
             Some(0) if fields.len() == 2 => None,
-            _ if is_from_pandas => Some("the header that pandas writes for unnamed columns"),
+            _ if is_from_pandas || may_be_indexed_header(rows) => {
+                Some("the header that pandas writes for unnamed columns")
+            }
             None if has_counts => Some("the numbers of keys and edges"),
             _ => None,
         }
