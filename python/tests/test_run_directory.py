@@ -51,6 +51,58 @@ def test_copy_cannot_take_the_journals_of_an_earlier_release(tmp_path: Path) -> 
     workspace.launch_run("moved", 0, "--data-dir=journals")
 
 
+def kill_run_without_owner(workspace: Workspace, data_directory: str) -> None:
+    """Releases `1e97fc6` and `606d2c2` write no owner record."""
+    workspace.kill_run("run", f"--data-dir={data_directory}")
+    (owner_path,) = (workspace.directory / data_directory).glob(".*.owner")
+    owner_path.unlink()
+
+
+def test_copy_is_refused_after_a_rename(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    workspace.kill_run("run", "--data-dir=journals")
+    (tmp_path / "run").rename(tmp_path / "moved")
+    shutil.copytree(tmp_path / "moved", tmp_path / "copy", symlinks=True)
+    assert "is a copy" in workspace.launch_run("copy", 1, "--data-dir=journals")
+    (tmp_path / "journals").rename(tmp_path / "moved-journals")
+    assert "is a copy" in workspace.launch_run("copy", 1, "--data-dir=moved-journals")
+    shutil.copytree(tmp_path / "moved-journals", tmp_path / "copied-journals")
+    workspace.launch_run("copy", 0, "--data-dir=copied-journals")
+    workspace.launch_run("moved", 0, "--data-dir=moved-journals")
+    assert not list((tmp_path / "moved-journals").iterdir())
+
+
+def test_journals_without_an_owner_record_are_kept(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    kill_run_without_owner(workspace, "journals")
+    shutil.copytree(tmp_path / "run", tmp_path / "copy", symlinks=True, copy_function=os.link)
+    assert "is a copy" in workspace.launch_run("copy", 1, "--data-dir=journals")
+    # The record that this launch writes does not prove ownership either.
+    (tmp_path / "journals").rename(tmp_path / "moved-journals")
+    workspace.kill_run("run", "--data-dir=moved-journals")
+    assert "keeping" in workspace.launch_run("run", 0, "--data-dir=moved-journals")
+    assert len(list((tmp_path / "moved-journals").glob("seqmail-*"))) == 3
+
+
+def test_earlier_release_resumes_after_a_restore_with_its_journals(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    kill_run_without_owner(workspace, "run/journals")
+    (tmp_path / "run").rename(tmp_path / "archive")
+    shutil.copytree(tmp_path / "archive", tmp_path / "run", symlinks=True)
+    workspace.launch_run("run", 0, "--data-dir=run/journals")
+    assert not list((tmp_path / "run/journals").iterdir())
+
+
+@pytest.mark.xfail(strict=True, reason="the first run directory takes journals without an owner")
+def test_copy_cannot_advance_the_moved_journals_of_an_earlier_release(tmp_path: Path) -> None:
+    workspace = Workspace(tmp_path)
+    kill_run_without_owner(workspace, "journals")
+    (tmp_path / "journals").rename(tmp_path / "moved-journals")
+    shutil.copytree(tmp_path / "run", tmp_path / "copy", symlinks=True)
+    workspace.launch_run("copy", 1, "--data-dir=moved-journals")
+    workspace.launch_run("run", 0, "--data-dir=moved-journals")
+
+
 @pytest.mark.parametrize(
     "name", ["cluster.toml", "results/export/a", "checkpoints/checkpoint-000001.seqmail"]
 )

@@ -11,7 +11,7 @@ use seqmail::ClusterFile;
 
 use super::Launch;
 use super::code::get_code_record_path;
-use super::journal_owner::claim_journals;
+use super::journal_owner::{JournalClaim, claim_journals};
 use super::node_log::NodeLog;
 use super::rendezvous::Registration;
 use super::saved_code::RunCode;
@@ -25,7 +25,7 @@ pub struct Nodes {
     code_record_path: PathBuf,
     cluster_path: PathBuf,
     config_path: PathBuf,
-    owner_path: Option<PathBuf>,
+    journal_claim: JournalClaim,
 }
 
 impl Nodes {
@@ -35,7 +35,7 @@ impl Nodes {
         registration: &Registration,
         cluster: &ClusterFile,
     ) -> Result<Self> {
-        let owner_path = claim_journals(&launch.get_cluster_launch(), registration, cluster)?;
+        let journal_claim = claim_journals(&launch.get_cluster_launch(), registration, cluster)?;
         let log_directory = launch.directory.get_path().join("logs");
         let entries = registration.nodes.iter().zip(registration.list_addresses());
         let nodes = entries.map(|(entry, address)| {
@@ -57,7 +57,7 @@ impl Nodes {
             code_record_path: get_code_record_path(&launch.directory),
             cluster_path: launch.get_cluster_launch().get_cluster_path(),
             config_path: launch.directory.get_config_path(),
-            owner_path,
+            journal_claim,
         })
     }
 
@@ -86,7 +86,15 @@ impl Nodes {
     }
 
     pub fn remove_data(&self) {
-        for path in self.nodes.iter().map(|node| &node.data_directory) {
+        let paths = self.nodes.iter().map(|node| &node.data_directory);
+        if !self.journal_claim.may_delete {
+            for path in paths {
+                let path = path.display();
+                tracing::warn!("keeping {path}: delete it unless a copy of this run needs it");
+            }
+            return;
+        }
+        for path in paths {
             match fs::remove_dir_all(path) {
                 Err(error) if error.kind() != ErrorKind::NotFound => {
                     tracing::warn!(%error, "cannot remove {}", path.display());
@@ -95,7 +103,7 @@ impl Nodes {
             }
         }
         // Without journals, a record that remains has no effect.
-        let _ = self.owner_path.as_ref().map(fs::remove_file);
+        let _ = self.journal_claim.owner_path.as_ref().map(fs::remove_file);
     }
 
     fn poll_node(&mut self, index: usize) -> Result<()> {
