@@ -148,7 +148,8 @@ impl CallMatcher {
             for (earlier_index, earlier) in candidates.iter_mut().enumerate().take(index) {
                 if earlier.compute_rank(key, &features, self.code) != Some(fallback_rank) {
                     continue;
-                } else if !may_skip {
+                } else if !may_skip || (!is_read && earlier.call.key.site_digest == key.site_digest)
+                {
                     (rank, index) = (fallback_rank, earlier_index);
                     break;
                 }
@@ -195,8 +196,8 @@ impl CallMatcher {
         Some(call)
     }
 
-    /// Whether a value is left over that fits a call as well as the different one that it got, or a
-    /// call has run although a value fits it as well as the call that got it.
+    /// Whether a value is left over that fits a call at least as well as the different one that it
+    /// got, or a call has run although a value fits it as well as the call that got it.
     pub fn is_ambiguous(&self) -> bool {
         let list_candidates = |key: CallKey| self.candidates[&key.argument_digest].iter();
         // With equally many calls, a timed wait explains other wait counts as well as a timed read.
@@ -208,7 +209,7 @@ impl CallMatcher {
         }
         self.inexact_matches.iter().any(|(&(key, ref features, rank), checksum)| {
             list_candidates(key).any(|candidate| {
-                candidate.compute_rank(key, features, self.code) == Some(rank)
+                candidate.compute_rank(key, features, self.code).is_some_and(|other| other <= rank)
                     && Some(candidate.call.checksum) != *checksum
             })
         }) || self.unmatched_keys.iter().any(|&key| {

@@ -13,7 +13,7 @@ mod replay;
 mod tests;
 mod waits;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -30,7 +30,7 @@ use self::file::{
     CallKey, Entry, FEATURE_LIST_COUNT, Features, HEADER, Position, Prefix, read_entries,
     read_value,
 };
-use self::replay::Replay;
+use self::replay::{Replay, UNCONFIRMED_SKIP_ERROR};
 use self::waits::{Stall, WaitCounter, WaitStatus};
 use super::outage::retry_storage_errors;
 use super::shared_file::{Writer, create_directory, list_numbers};
@@ -50,6 +50,8 @@ pub struct InputLog {
     error: Option<String>,
     /// For each thread, the count of its last message to each recipient since its last wait.
     unawaited_counts: HashMap<ThreadId, HashMap<ActorId, u64>>,
+    /// The threads that have skipped a possibly open wait since their last message.
+    skipping_threads: HashSet<ThreadId>,
     request_counts: HashMap<ActorId, u64>,
     total_request_count: u64,
     /// The hook's own thread. Any other is a worker.
@@ -197,6 +199,7 @@ impl InputLog {
             replay,
             error: None,
             unawaited_counts: HashMap::new(),
+            skipping_threads: HashSet::new(),
             request_counts: HashMap::new(),
             total_request_count: 0,
             main_thread: thread::current().id(),
@@ -365,6 +368,7 @@ impl InputLog {
             return false;
         } else if !is_certain {
             replay.add_provisional_skip();
+            self.skipping_threads.insert(thread::current().id());
         }
         self.remove_wait(wait);
         for &key in &wait.keys {
@@ -480,7 +484,23 @@ impl InputLog {
         result.inspect_err(|error| self.error = Some(format!("{error:#}")))
     }
 
+    /// A provisional skip may have been wrong if the thread's next message is a new one, also after
+    /// the replay.
+    fn check_provisional_skip(&mut self, recipient: ActorId) -> Result<()> {
+        if self.skipping_threads.is_empty()
+            || !self.skipping_threads.remove(&thread::current().id())
+        {
+            return Ok(());
+        }
+        let count = self.prefixes.get(&recipient).map_or(0, |prefix| prefix.count) + 1;
+        if !self.replay.as_ref().is_some_and(|replay| replay.has_message(recipient, count)) {
+            self.error.get_or_insert_with(|| UNCONFIRMED_SKIP_ERROR.to_owned());
+        }
+        self.check_error()
+    }
+
     fn add_message(&mut self, recipient: ActorId, content: MessageContent) -> Result<Prefix> {
+        self.check_provisional_skip(recipient)?;
         let has_payload_digest = |replay: &Replay| replay.has_payload_digest(recipient);
         let fingerprint = (content.fingerprint.map(u64::to_le_bytes))
             .filter(|_| !self.replay.as_ref().is_some_and(has_payload_digest));

@@ -34,8 +34,8 @@ pub struct Replay {
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
-    /// The threads that have skipped a possibly open wait since their last message.
-    unconfirmed_threads: HashSet<ThreadId>,
+    /// The threads whose provisional skips keep the replay from ending, with their last recipients.
+    unconfirmed_threads: HashMap<ThreadId, Option<ActorId>>,
     /// The first message that no earlier driver has sent before its last accepted one.
     inserted_message: Option<(ActorId, u64)>,
     /// An earlier driver has made a call after other messages than this one had sent by then.
@@ -81,7 +81,7 @@ impl Replay {
             wait_matcher,
             main_thread: thread::current().id(),
             threads: HashMap::new(),
-            unconfirmed_threads: HashSet::new(),
+            unconfirmed_threads: HashMap::new(),
             inserted_message: None,
             has_other_order: false,
             displaced_functions: HashSet::new(),
@@ -219,23 +219,25 @@ impl Replay {
     }
 
     pub fn add_provisional_skip(&mut self) {
-        self.unconfirmed_threads.insert(thread::current().id());
+        let id = thread::current().id();
+        let recipient = self.threads.get(&id).and_then(|thread| thread.last_repeated_recipient);
+        self.unconfirmed_threads.insert(id, recipient);
     }
 
-    /// A provisional skip was right if an earlier driver has sent the thread's next message. The
-    /// replay cannot end without that, so no new input follows a wait that may be open.
+    /// Whether an earlier driver has sent message `count` before its last accepted one.
+    pub fn has_message(&self, recipient: ActorId, count: u64) -> bool {
+        let input = self.earlier.recipients.get(&recipient);
+        input.is_some_and(|input| count <= input.accepted_count.max(input.overtaken_count))
+    }
+
+    /// A repeated message confirms the provisional skips of its thread, and those of a thread from
+    /// which it takes over the recipient, as in a later pool. The replay cannot end without that.
     fn confirm_skips(&mut self, recipient: ActorId, count: u64) -> Result<()> {
-        let is_repeated = (self.earlier.recipients.get(&recipient))
-            .is_some_and(|input| count <= input.accepted_count.max(input.overtaken_count));
-        let has_skipped = self.unconfirmed_threads.remove(&thread::current().id());
-        ensure!(
-            (is_repeated || !has_skipped)
-                && (self.unconfirmed_threads.is_empty() || !self.is_complete()),
-            "the condition of a thread's run.wait_until does not hold, and that wait cannot be told \
-             from those that have ended in an earlier driver. Nothing new has been sent. Launch \
-             again with the earlier number of threads, a higher launch.client_timeout, or \
-             conditions that stay true once they hold, such as >= instead of =="
-        );
+        if !self.unconfirmed_threads.is_empty() && self.has_message(recipient, count) {
+            let sender = thread::current().id();
+            self.unconfirmed_threads.retain(|id, last| *id != sender && *last != Some(recipient));
+        }
+        ensure!(self.unconfirmed_threads.is_empty() || !self.is_complete(), UNCONFIRMED_SKIP_ERROR);
         Ok(())
     }
 
@@ -321,3 +323,8 @@ const ORDER_ADVICE: &str = "Between two calls that wait, read, record or make a 
     send the same messages each time. Nothing new has been sent: restore the input files, the \
     number of threads and the order of the recipients, or pass another --run-dir. After --from, send \
     the further input from on_continue";
+
+pub const UNCONFIRMED_SKIP_ERROR: &str = "the condition of a thread's run.wait_until does not hold, \
+    and that wait cannot be told from those that have ended in an earlier driver. That thread has \
+    sent nothing new. Launch again with the earlier number of threads, a higher \
+    launch.client_timeout, or conditions that stay true once they hold, such as >= instead of ==";

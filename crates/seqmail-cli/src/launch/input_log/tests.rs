@@ -215,8 +215,38 @@ fn only_a_repeated_message_of_its_thread_confirms_a_provisional_skip() {
     }
 }
 
+#[test]
+fn repeated_message_to_the_last_recipient_confirms_a_provisional_skip() {
+    let directory = tempdir().unwrap();
+    let mut log = open_log(directory.path(), 0, false).unwrap();
+    log.record_message(RECIPIENT, "a").unwrap();
+    let wait = start_worker_wait(&mut log, "ended").unwrap();
+    log.record_wait(&wait);
+    log.record_message(RECIPIENT, "b").unwrap();
+    start_worker_wait(&mut log, "open");
+    log.sync_file().unwrap();
+
+    let mut log = open_log(directory.path(), 2, false).unwrap();
+    let wait = start_worker_wait(&mut log, "unknown").unwrap();
+    let run_worker = || {
+        log.verify_message(RECIPIENT, "a").unwrap();
+        assert!(log.skip_wait(&wait, Some(Duration::MAX), Duration::ZERO));
+        let run_later_worker = || {
+            log.verify_message(RECIPIENT, "b").unwrap();
+            log.record_message(RECIPIENT, "c").unwrap();
+        };
+        thread::scope(|scope| _ = scope.spawn(run_later_worker));
+        for _ in 0..2 {
+            let error = log.record_message(OTHER_RECIPIENT, "a").unwrap_err();
+            assert!(error.to_string().contains("run.wait_until"), "{error}");
+        }
+    };
+    thread::scope(|scope| _ = scope.spawn(run_worker));
+}
+
 /// Runs `steps`, in which `.` is a wait and a letter is a call from the site and function of that
-/// name, and then sends a message. A call that runs returns its index.
+/// name, and then sends a message. A call that runs returns its index. The stack of a lowercase
+/// letter changes with `code`.
 fn run_calls(
     directory: &Path,
     (kind, has_stack): (CallKind, bool),
@@ -234,7 +264,11 @@ fn run_calls(
             continue;
         }
         let description = CallDescription {
-            site: if has_stack { format!("{step}:{code}") } else { step.to_string() },
+            site: if has_stack && step.is_lowercase() {
+                format!("{step}:{code}")
+            } else {
+                step.to_string()
+            },
             function: step.to_string(),
             features: has_stack.then(Default::default),
             ..Default::default()
@@ -272,6 +306,59 @@ fn other_waits_never_permute_the_values_of_one_thread() {
             }
         }
     }
+}
+
+/// Returns the values of `steps`, after a driver with code 0 has run `earlier_steps`.
+fn resume_calls(
+    style: (CallKind, bool),
+    earlier_steps: &str,
+    code: u64,
+    steps: &str,
+) -> Result<Vec<u8>> {
+    let directory = tempdir().unwrap();
+    run_calls(directory.path(), style, 0, earlier_steps).unwrap();
+    run_calls(directory.path(), style, code, steps)
+}
+
+#[test]
+fn call_never_gets_the_value_of_an_omitted_progress_report() {
+    for (earlier_steps, code, steps) in [("a.b", 1, ".b"), (".a.a", 0, "..a")] {
+        for kind in [CallKind::Record, CallKind::Read] {
+            match resume_calls((kind, code == 1), earlier_steps, code, steps) {
+                Ok(values) => assert_eq!(values, [1]),
+                Err(error) => assert!(error.to_string().contains("fewer reads"), "{error}"),
+            }
+        }
+    }
+}
+
+#[test]
+fn records_of_one_stack_keep_their_order_after_an_edit_elsewhere() {
+    for (earlier_steps, steps) in [("AAA.A", "AA.AA"), ("AA.AA", "AAA.A")] {
+        let values = resume_calls((CallKind::Record, true), earlier_steps, 1, steps).unwrap();
+        assert_eq!(values, [0, 1, 2, 3]);
+    }
+}
+
+/// Expected failure: at the read, a removed read cannot be told from an added wait.
+#[test]
+#[should_panic(expected = "fewer reads")]
+fn edit_that_removes_a_progress_read_resumes() {
+    assert_eq!(resume_calls((CallKind::Read, true), "a.b", 1, ".b").unwrap(), [1]);
+}
+
+/// Expected failure: at the record, an omitted timed record cannot be told from a timed wait.
+#[test]
+#[should_panic(expected = "fewer reads")]
+fn timed_record_without_a_stack_resumes() {
+    assert_eq!(resume_calls((CallKind::Record, false), ".a.a", 0, "..a").unwrap(), [1]);
+}
+
+/// Expected failure: equally many timed reads cannot be told from reads around a timed wait.
+#[test]
+#[should_panic(expected = "fewer reads")]
+fn equally_many_timed_reads_without_a_stack_resume() {
+    assert_eq!(resume_calls((CallKind::Read, false), "..a..a", 0, ".a.a..").unwrap().len(), 2);
 }
 
 #[test]
