@@ -26,6 +26,7 @@ Models that had not written these later changes read them too:
 | Test | Race |
 |-|-|
 | Three tests of `vote_numbering.rs`, in 7 of 90 runs | Their conversion to version 1 did not renumber a handled vote that was still in its sender's outbox. |
+| `killed_node_and_killed_launcher_return`, in about 1 of 200 runs | It could kill the third host while the restarted node did not listen yet, since two machines count as redundant. |
 | `a_port_or_directory_in_use_changes_nothing` | Probably another test's child process, which keeps a closed listener until its `exec`. It failed once. |
 
 ## Races in the Python tests

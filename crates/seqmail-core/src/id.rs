@@ -76,7 +76,7 @@ impl fmt::Display for CreationId {
 }
 
 /// One run of a node's process. Random, so a table that contains it is newer than that start.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Incarnation(pub u64);
 
 /// The unit of placement, replication and takeover.

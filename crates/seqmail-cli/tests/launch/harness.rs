@@ -125,6 +125,11 @@ impl Workspace {
         let cluster = ClusterFile::load(&self.get_path("run/cluster.toml")).unwrap();
         let client = Client::connect_anonymous(&cluster).unwrap();
         client.set_timeout(TIMEOUT);
+        // Two machines count as redundant while the third is evicted and does not listen yet.
+        wait_until("every node has joined", || {
+            let mut nodes = client.get_status().ok()?.nodes.into_iter();
+            nodes.all(|node| node.status.is_some_and(|status| status.is_joined)).then_some(())
+        });
         client.wait_until_redundant().unwrap();
     }
 

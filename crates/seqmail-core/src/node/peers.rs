@@ -156,7 +156,10 @@ impl Node {
                     .filter(|(host, _)| host.primary_epoch == primary_epoch)
                 {
                     let window_bytes = self.config.limits.get_min_window_bytes();
-                    host.open_lane(peer, lane_id, window_bytes);
+                    let hello = self.links.get_link(peer).and_then(|link| link.get_hello());
+                    let incarnation =
+                        hello.map_or(self.config.incarnation, |hello| hello.incarnation);
+                    host.open_lane(peer, incarnation, lane_id, window_bytes);
                 }
             }
             PeerMessage::Lane(LaneMessage::AckRequest { shard, lane_id }) => {

@@ -15,7 +15,7 @@ use super::ShardHost;
 use super::mailbox::SectionKey;
 use super::window::{RecentBytes, WindowBudget};
 use crate::format::peer::{LaneId, LaneMessage, PeerMessage};
-use crate::id::{NodeId, ShardId};
+use crate::id::{Incarnation, NodeId, ShardId};
 use crate::image::{ChunkId, ShardLog};
 use crate::link::Links;
 use crate::time::Instant;
@@ -30,6 +30,8 @@ pub(super) struct Inbox {
     /// a few senders at a time, and each rewind costs its sender a read of the whole queue.
     closed_lanes: BTreeMap<NodeId, RecentBytes>,
     opening_count: u64,
+    /// The highest id that each process has opened. Its ids only increase.
+    last_lane_ids: FxHashMap<(NodeId, Incarnation), LaneId>,
     /// Peers whose lane `is_ack_due`.
     ack_due: Vec<NodeId>,
     /// The number of lanes that have used half of their window, or whose sender has no room.
@@ -86,6 +88,12 @@ struct InboundLane {
 }
 
 impl Inbox {
+    /// Returns whether `id` is the newest of that process.
+    fn record_lane_id(&mut self, peer: NodeId, incarnation: Incarnation, id: LaneId) -> bool {
+        let last_id = self.last_lane_ids.entry((peer, incarnation)).or_default();
+        mem::replace(last_id, id.max(*last_id)) < id
+    }
+
     /// Whether a sender is about to stall, so that receipts should be recorded without delay.
     #[inline]
     pub fn is_congested(&self) -> bool {
@@ -221,7 +229,18 @@ impl ShardHost {
         closed_lanes.retain(|_, recent_bytes| recent_bytes.get_bytes(*tick) > 0);
     }
 
-    pub fn open_lane(&mut self, peer: NodeId, id: LaneId, initial_window_bytes: usize) {
+    /// Ignores a lane that a later one has overtaken. A delayed connection can replace a newer one,
+    /// and its messages may belong to pairs that have been reclaimed since.
+    pub fn open_lane(
+        &mut self,
+        peer: NodeId,
+        incarnation: Incarnation,
+        id: LaneId,
+        initial_window_bytes: usize,
+    ) {
+        if !self.inbox.record_lane_id(peer, incarnation, id) {
+            return;
+        }
         self.close_lane(peer);
         self.inbox.opening_count += 1;
         let lane = InboundLane {
@@ -288,5 +307,19 @@ impl ShardHost {
                 Origin::Parked(id) => log.remove_chunk(id),
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lane_is_overtaken_only_by_a_later_one_of_the_same_process() {
+        let mut inbox = Inbox::default();
+        let openings = [(1, 5), (1, 9), (1, 7), (1, 8), (2, 1), (1, 9), (2, 2)];
+        let is_newest = openings
+            .map(|(incarnation, id)| inbox.record_lane_id(NodeId(1), Incarnation(incarnation), id));
+        assert_eq!(is_newest, [true, true, false, false, true, false, true]);
     }
 }

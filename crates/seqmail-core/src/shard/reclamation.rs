@@ -3,8 +3,8 @@
 //! The sender forgets a pair only when none of its messages is in the outbox, and says so with a
 //! `Close` that commits after their release. No later primary can resend them. A stale primary
 //! could, so the `Close` also carries a table version in which every earlier primary is gone, and
-//! the receiver takes no more data from a node with an older table. If the pair is used again, it
-//! starts above all its earlier numbers.
+//! the receiver takes no more data from a node with an older table. Nor does it take an earlier lane of
+//! the same process. If the pair is used again, it starts above all its earlier numbers.
 //!
 //! A client resolves its sends by its pairs' counts, so its pairs are kept. `turn/edge_history.rs`
 //! says which of the pairs that carry votes are.
