@@ -300,8 +300,10 @@ impl Scheduler {
 
     /// All of `list_computing_workers` have been asleep for several periods, as has `worker`.
     pub fn handle_sleep(&mut self, worker: usize) {
-        // A turn keeps an assigned core, since it may compute again.
-        if self.roles[worker] == Some(Role::Computing) && !self.has_assigned_core[worker] {
+        // A turn keeps an assigned core, since it may compute again. Under a global lock that is the
+        // only core, and every turn that stalled during the sleep would count as contending.
+        let keeps_core = self.has_assigned_core[worker] && !self.has_global_lock;
+        if self.roles[worker] == Some(Role::Computing) && !keeps_core {
             self.set_role(worker, Some(Role::Sleeping));
         }
     }
@@ -363,6 +365,27 @@ impl Scheduler {
             self.dispatch(Task::Loop);
         }
         self.dispatch_deferred_turns();
+        if previous == Some(Role::Computing) && role != previous && !self.has_assigned_core[worker]
+        {
+            self.dispatch_starved_turn();
+        }
+    }
+
+    /// Turns that start in the loop can occupy every core indefinitely. So when one stops computing,
+    /// a deferred turn replaces it, unless another already has an assigned core.
+    fn dispatch_starved_turn(&mut self) {
+        let workload = Workload::Computing;
+        if self.deferred_turns[workload as usize].is_empty() || !self.has_unreserved_worker() {
+            return;
+        }
+        let unassigned_count = (self.roles.iter().zip(&self.has_assigned_core))
+            .filter(|&(role, is_assigned)| *role == Some(Role::Computing) && !is_assigned)
+            .count();
+        if unassigned_count == self.get_count(Role::Computing)
+            && let Some(turn) = self.deferred_turns[workload as usize].pop_front()
+        {
+            self.dispatch(Task::SlowTurn(turn, workload));
+        }
     }
 
     fn dispatch_deferred_turns(&mut self) {
@@ -541,6 +564,57 @@ mod tests {
         assert!(scheduler.tasks.is_empty() && scheduler.allows_loop_turns());
         scheduler.handle_overdue(1);
         assert_eq!(scheduler.tasks.len(), 1);
+    }
+
+    #[test]
+    fn sleeping_turn_frees_its_core_under_a_global_lock() {
+        let mut scheduler = Scheduler::with_global_lock();
+        (0..2).for_each(|_| scheduler.defer_turn(Box::default(), Workload::Computing));
+        for worker in 0..2 {
+            assert!(matches!(scheduler.take_task(worker), Some(Task::SlowTurn(..))));
+            scheduler.handle_stall(worker, Workload::Computing);
+            assert!(scheduler.tasks.is_empty());
+            scheduler.handle_sleep(worker);
+        }
+        scheduler.dispatch_loop();
+        take_loop_task(&mut scheduler, 2);
+        scheduler.handle_stall(2, Workload::Blocking);
+        assert!(!scheduler.handle_slice_end(2, ACTOR, LONG, true));
+        assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Blocking));
+        scheduler.handle_slow_turn_end(0, ACTOR, LONG, false);
+        assert_eq!(scheduler.get_workload(ACTOR), Some(Workload::Computing));
+    }
+
+    #[test]
+    fn deferred_turns_alternate_with_first_turns_that_occupy_every_core() {
+        for mut scheduler in [Scheduler::new(1), Scheduler::with_global_lock()] {
+            let (mut oldest_worker, mut next_worker) = (1, 1);
+            for _ in 0..40 {
+                assert!(scheduler.allows_loop_turns());
+                while scheduler.allows_loop_turns() {
+                    if scheduler.has_global_lock() {
+                        scheduler.dispatch_loop();
+                    }
+                    take_loop_task(&mut scheduler, next_worker);
+                    scheduler.handle_stall(next_worker, Workload::Computing);
+                    next_worker += 1;
+                }
+                let loop_task = scheduler.tasks.pop_front();
+                (0..2).for_each(|_| scheduler.defer_turn(Box::default(), Workload::Computing));
+                assert!(scheduler.tasks.is_empty());
+                scheduler.end_task(oldest_worker);
+                assert!(matches!(scheduler.take_task(0), Some(Task::SlowTurn(..))));
+                scheduler.end_task(oldest_worker + 1);
+                scheduler.end_task(0);
+                assert!(scheduler.has_global_lock() || scheduler.tasks.is_empty());
+                while scheduler.take_task(0).is_some() {
+                    assert!(scheduler.tasks.is_empty());
+                    scheduler.end_task(0);
+                }
+                oldest_worker += 2;
+                scheduler.tasks.extend(loop_task);
+            }
+        }
     }
 
     #[test]
