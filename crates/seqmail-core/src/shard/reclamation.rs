@@ -294,35 +294,37 @@ impl ShardHost {
     /// It must be in the same record as the restarts.
     #[inline]
     pub(super) fn renumber_parked_messages(&mut self, log: &mut ShardLog) {
-        while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
-            self.renumber_mailbox(slot, &distances, log);
+        if !self.reclamation.shifts.is_empty() {
+            self.renumber_chunks(log);
         }
     }
 
-    fn renumber_mailbox(
-        &self,
-        slot: Slot,
-        distances: &FxHashMap<ActorId, u64>,
-        log: &mut ShardLog,
-    ) {
-        let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
-        let mailbox = &self.cells[slot as usize].mailbox;
-        let chunk_ids: BTreeSet<_> = (mailbox.envelopes.range(..mailbox.parked_count as usize))
-            .filter(|envelope| {
-                distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
-            })
-            .filter_map(|envelope| match self.inbox.sections[envelope.section as usize].origin {
-                Origin::Parked(id) => Some(id),
-                Origin::Lane(_) => None,
-            })
-            .collect();
+    fn renumber_chunks(&mut self, log: &mut ShardLog) {
+        // The recipients of a multicast share a chunk, so all shifts are collected before a rewrite.
+        let (mut chunk_ids, mut distances_by_recipient) = (BTreeSet::new(), FxHashMap::default());
+        while let Some((slot, distances)) = self.reclamation.shifts.pop_first() {
+            let ActorImage { id: recipient, ref inbound, .. } = log.image.actors[slot as usize];
+            let mailbox = &self.cells[slot as usize].mailbox;
+            let mailbox_chunk_ids = (mailbox.envelopes.range(..mailbox.parked_count as usize))
+                .filter(|envelope| {
+                    distances.contains_key(&inbound.get_peer(envelope.pair_index as usize))
+                })
+                .filter_map(|envelope| {
+                    match self.inbox.sections[envelope.section as usize].origin {
+                        Origin::Parked(id) => Some(id),
+                        Origin::Lane(_) => None,
+                    }
+                });
+            chunk_ids.extend(mailbox_chunk_ids);
+            distances_by_recipient.insert(recipient, distances);
+        }
         for id in chunk_ids {
             let stored = log.image.iter_chunks(id.index).find(|(other, _)| *other == id);
             let (_, stored) = stored.expect("a parked message is in the image");
             let (mut deliveries, mut chunk) = (Vec::new(), ChunkWriter::default());
             ChunkView::parse_valid(stored).visit_deliveries(|message, offset, tag| {
-                let distance =
-                    distances.get(&message.actor).filter(|_| tag.get_recipient() == recipient);
+                let distances = distances_by_recipient.get(&tag.get_recipient());
+                let distance = distances.and_then(|distances| distances.get(&message.actor));
                 let sequence = tag.get_sequence() + distance.unwrap_or(&0);
                 let tag = DeliveryTag::new(tag.get_recipient(), sequence, tag.get_kind());
                 deliveries.push((offset, message, tag));

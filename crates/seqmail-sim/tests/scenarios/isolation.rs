@@ -199,3 +199,52 @@ fn pairs_that_restart_together_rewrite_their_parked_messages_once() {
         world.check_convergence()
     });
 }
+
+/// Parks large multicasts for 16 actors, and restarts their pairs in groups of `group_size`.
+fn check_multicast_rewrites(group_size: usize) {
+    let build_config = |seed| {
+        let mut config = build_five_machines(seed);
+        (config.timeouts.idle_pair, config.timeouts.park_delay) = (millis(300), millis(100));
+        (config.workload.max_payload_bytes, config.workload.max_state_bytes) = (100_000, 1);
+        // A paused pair would not restart.
+        config.limits.actor_backlog_bytes = 8 << 20;
+        config
+    };
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        let subject = world.add_subject(|_| true);
+        let sender = world.add_subject(|[primary, ..]| primary != subject.primary);
+        let logger = world.add_actor(sender.shard);
+        let stalled = [(); 16].map(|()| world.add_actor(subject.shard));
+        world.inject_all(stalled.map(Fault::FailingActor))?;
+        // The longer pair raises the number at which the others start their next life.
+        let lists = [vec![stalled.to_vec(); 400], vec![vec![logger]; 401]].concat();
+        world.take_traffic();
+        world.send_reaction(0, sender.actor, Reaction::Multicast(lists));
+        world.run_for(seconds(4))?;
+        let parking_bytes = world.take_traffic().0[subject.primary].byte_count;
+        for recipients in stalled.chunks(group_size) {
+            world.send_reaction(0, sender.actor, Reaction::Multicast(vec![recipients.to_vec()]));
+            world.run_for(millis(100) * group_size as u32)?;
+        }
+        let restart_bytes = world.take_traffic().0[subject.primary].byte_count;
+        let byte_counts = [parking_bytes, restart_bytes];
+        assert!(restart_bytes > parking_bytes / 4, "no pair has restarted: {byte_counts:?}");
+        world.destroy_machine(subject.primary)?;
+        world.check_convergence()?;
+        assert!(restart_bytes < 2 * parking_bytes, "repeated rewrites: {byte_counts:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn pairs_that_restart_together_rewrite_a_parked_multicast_once() {
+    check_multicast_rewrites(16);
+}
+
+/// An expected failure: each record with a restart contains the whole chunk.
+#[test]
+#[should_panic(expected = "repeated rewrites")]
+fn pairs_that_restart_separately_rewrite_a_parked_multicast_once() {
+    check_multicast_rewrites(1);
+}
