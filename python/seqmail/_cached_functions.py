@@ -151,6 +151,8 @@ def _replace_clear_methods(functions: list[Any]) -> None:
         for method in methods
         if type(method) is not MethodType and method.__name__ == "cache_clear"
     ]:
+        # A late import can put the method into an older object, which a freeze hides.
+        gc.unfreeze()
         replace_references(replacements)
         accept_global_changes()
 

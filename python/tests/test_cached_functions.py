@@ -167,6 +167,7 @@ class Module(Evaluator):
 clear_values = Module.get_value.cache_clear
 # No replacement reaches the item of a set, which must not count as a changed global.
 CLEAR_METHODS = {get_kernel.cache_clear}
+CLEAR_REGISTRY: list[Any] = []
 
 
 @pytest.fixture(scope="module")
@@ -329,6 +330,22 @@ def test_cache_clear_gives_only_its_actor_new_numbers(method: str) -> None:
         assert client.request(actor, draw) == samples[-1]
         samples.append(client.request(actor, f"self.clear() or {draw}"))
         assert len(set(samples)) == len(samples)
+
+
+def test_cache_clear_that_a_late_import_registers_gives_new_numbers(
+    unused_nodes: Iterator[Node], tmp_path: Path
+) -> None:
+    (tmp_path / "sampler.py").write_text(
+        "import functools, sys, numpy\n"
+        "@functools.cache\n"
+        "def draw_sample(actor): return numpy.random.default_rng().random()\n"
+        "[main] = {m for m in sys.modules.values() if 'CLEAR_REGISTRY' in dir(m)}\n"
+        "main.CLEAR_REGISTRY.append(draw_sample.cache_clear)\n"
+    )
+    node = next(unused_nodes)
+    node.evaluate_expression(Module, f"sys.path.append({str(tmp_path)!r})")
+    draw = "(__import__('sampler').draw_sample(self), CLEAR_REGISTRY[0]())[0]"
+    assert len({node.evaluate_expression(Module, draw) for _ in range(3)}) == 3
 
 
 def test_random_property_of_a_global_without_a_path_is_refused(

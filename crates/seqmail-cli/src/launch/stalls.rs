@@ -88,6 +88,8 @@ impl StallMonitor {
 #[derive(Default)]
 pub struct InputWait {
     start_time: Mutex<Option<Instant>>,
+    /// When a status last showed a long turn.
+    long_turn_time: Mutex<Option<Instant>>,
 }
 
 impl InputWait {
@@ -106,13 +108,13 @@ impl InputWait {
         app: &App,
         timeout: Duration,
     ) -> Option<String> {
-        self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
         let nodes = status.nodes.iter().flat_map(|node| &node.status);
         let delays = nodes.flat_map(|node| &node.metrics.delays);
-        // The input may wait for this turn, and not for the client.
-        if delays.clone().any(|delay| matches!(delay.cause, DelayCause::Turn { .. })) {
+        let has_long_turn = delays.clone().any(|it| matches!(it.cause, DelayCause::Turn { .. }));
+        if self.may_wait_for_turn(has_long_turn, Instant::now(), timeout) {
             return None;
         }
+        self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
         let name = [Run::CLIENT_NAME, Run::INPUT_NAME].into_iter().find(|name| {
             let cause = DelayCause::Client { client: ActorId::for_client(name) };
             delays.clone().any(|delay| delay.cause == cause && delay.duration >= timeout)
@@ -128,6 +130,14 @@ impl InputWait {
              {:?} (Run::RESULTS_NAME)",
             Run::RESULTS_NAME
         ))
+    }
+
+    /// Whether the input may wait for a long turn, and not for the client. The room that the turn frees
+    /// takes some time to reach the input.
+    fn may_wait_for_turn(&self, has_long_turn: bool, now: Instant, timeout: Duration) -> bool {
+        let mut time = self.long_turn_time.lock().unwrap_or_else(PoisonError::into_inner);
+        *time = has_long_turn.then_some(now).or(*time);
+        time.is_some_and(|time| now - time <= timeout / 3)
     }
 
     fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
@@ -150,5 +160,21 @@ impl Gauge {
             return false;
         }
         self.change_time.take_if(|time| time.elapsed() >= timeout).is_some()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_turn_excuses_the_wait_for_a_third_of_the_timeout_after_its_end() {
+        let (wait, start) = (InputWait::default(), Instant::now());
+        let excuses =
+            [(false, 0), (true, 1), (false, 2), (false, 22)].map(|(has_turn, seconds)| {
+                let now = start + Duration::from_secs(seconds);
+                wait.may_wait_for_turn(has_turn, now, Duration::from_secs(60))
+            });
+        assert_eq!(excuses, [false, true, true, false]);
     }
 }
