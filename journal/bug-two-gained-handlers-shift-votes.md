@@ -14,6 +14,4 @@ sender's own type.
 
 **Test.** `messages_to_another_type_that_gains_steps_are_not_counted_as_votes` in `crates/seqmail/tests/step_adoption.rs`.
 
-**Not fixed.** An existing step actor that gains a voter group counts the ordinary messages of such a sender's live pair as votes, since it
-does not record its earlier voter groups. It is suspended, unless the votes have explicit steps.
-`messages_from_a_new_voter_group_are_not_counted_as_votes` is an expected failure.
+A step actor that gains a voter group has [its own fix](bug-gained-voter-group-shifts-votes.md).

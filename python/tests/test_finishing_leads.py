@@ -1,6 +1,7 @@
 """The finish distinguishes the lead of a closed loop from input that a step actor forwards."""
 
 import os
+import time
 from pathlib import Path
 
 import pytest
@@ -11,7 +12,8 @@ from seqmail import Address, Batch, Context, Run, Timer
 
 app = seqmail.App("finishing-leads")
 OPTIONS = os.environ.get("FINISHING_MODE", "").split()
-STIMULUS_COUNT, FRAME_COUNT, LEAD = 10, 20, 2
+STIMULUS_COUNT, FRAME_COUNT = 10, 20
+LEAD = 5 if "batches" in OPTIONS else 2
 CLIP_LENGTH = 10 if "clips" in OPTIONS else 2 if "pairs" in OPTIONS else 1
 FIRST_STEP = 100 if "explicit" in OPTIONS else 0
 RELAY_KEYS = range(16 if "many-relays" in OPTIONS else 1)
@@ -30,6 +32,8 @@ class Sensor:
         for _ in range(frame_count):
             context.send_empty_vote(Agent, AGENT_KEYS, step=self.step if FIRST_STEP else None)
             self.step += 1
+            if "acknowledged" in OPTIONS and sender == Address(Router, 0):
+                context.send(sender, "next")
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
         pass
@@ -37,20 +41,42 @@ class Sensor:
 
 @app.actor(group=2)
 class Relay(Sensor):
-    pass
+    def __init__(self, key: int) -> None:
+        super().__init__(key)
+        self.queued_count = 0
+
+    def handle(self, context: Context, sender: Address, frame_count: int | None) -> None:
+        if "batches" in OPTIONS:
+            self.queued_count = (self.queued_count + 1) % LEAD
+            frame_count = 0 if self.queued_count else LEAD
+        super().handle(context, sender, frame_count)
 
 
 @app.actor(group=3)
 class Router:
     def __init__(self, key: int) -> None:
-        self.count = 0
+        self.count, self.queued_count = 0, 0
 
-    def handle(self, context: Context, sender: Address, frame_count: int) -> None:
+    def handle(self, context: Context, sender: Address, frame_count: int | str) -> None:
+        if isinstance(frame_count, str):
+            return self.send_next_frame(context)
+        if frame_count and ("acknowledged" in OPTIONS or "self-message" in OPTIONS):
+            self.queued_count += frame_count
+            if "acknowledged" in OPTIONS:
+                return self.send_next_frame(context)
+            for _ in range(frame_count):
+                context.send(Address(Router, 0), "next")
+            return None
         self.count += 1
         if "latency" in OPTIONS or "clock" in OPTIONS:
             return context.set_timer(self.count, 0.01)
         for message in [1] * frame_count or [0]:
             context.send(Address(Relay, 0), message)
+
+    def send_next_frame(self, context: Context) -> None:
+        if self.queued_count:
+            self.queued_count -= 1
+            context.send(Address(Relay, 0), 1)
 
     def handle_timer(self, context: Context, timer: Timer) -> None:
         context.send(Address(Relay, 0), 1)
@@ -68,7 +94,8 @@ class Agent:
             return self.send_frames(context, frame_count)
         context.skip_to_step(FIRST_STEP)
         context.set_voters({Sensor: [0], Relay: RELAY_KEYS})
-        for message in [0] * ("register" in OPTIONS) + [1] * LEAD * ("loop" in OPTIONS):
+        lead = LEAD * ("loop" in OPTIONS) - ("batches" in OPTIONS)
+        for message in [0] * ("register" in OPTIONS) + [1] * lead:
             self.send_frames(context, message)
 
     def handle_step(self, context: Context, votes: Batch) -> None:
@@ -94,6 +121,11 @@ def supply_input(run: Run) -> None:
     if "clock" in OPTIONS:
         run.send(Address(Relay, 0), None)
         run.send(Address(Router, 0), 1)
+    elif "batches" in OPTIONS:
+        # The last message of the lead has a turn of its own, which sends a whole batch.
+        while getattr(run.client.read(Address(Relay, 0)), "queued_count", 0) < LEAD - 1:
+            time.sleep(0.01)
+        run.send(Address(Agent, 0), 1)
     elif "loop" not in OPTIONS:
         for _ in range(FRAME_COUNT // CLIP_LENGTH):
             run.send(Address(Agent, 0), CLIP_LENGTH)
@@ -107,7 +139,18 @@ def is_finished(run: Run) -> bool:
     return getattr(run.client.read(Address(Agent, 0)), "count", 0) > 0
 
 
-@pytest.mark.parametrize("options", ["clips", "pairs", "clips router", "routers", "explicit"])
+@pytest.mark.parametrize(
+    "options",
+    [
+        "clips",
+        "pairs",
+        "clips router",
+        "routers",
+        "explicit",
+        "clips router acknowledged",
+        "pairs router self-message",
+    ],
+)
 def test_forwarded_input_is_no_lead(tmp_path: Path, options: str) -> None:
     status, log = run_launch(__file__, tmp_path, options, "launch.client_timeout = 5")
     assert status == 1, log
@@ -128,6 +171,8 @@ def mark_expected_failure(options: str, reason: str) -> object:
         mark_expected_failure("routers", "only the last router is traced"),
         mark_expected_failure("many-agents register", "the counts equal those of forwarded input"),
         mark_expected_failure("router latency", "the cause of a timer is not recorded"),
+        mark_expected_failure("router self-message", "the counts equal those of forwarded input"),
+        mark_expected_failure("batches", "only the highest ratio of votes to messages is recorded"),
     ],
 )
 def test_lead_may_stay(tmp_path: Path, options: str) -> None:

@@ -1,9 +1,14 @@
 //! An upgrade that adds step handlers does not shift counted votes.
 
+use std::fs::File;
 use std::time::Duration;
 
 use seqmail::testing::{TestCluster, read_faults, wait_until};
-use seqmail::{Actor, ActorId, Address, App, Client, Context, Limits, StepActor, Votes};
+use seqmail::{
+    Actor, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
+};
+use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::format::encode_value;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
@@ -124,15 +129,43 @@ fn messages_to_the_own_type_are_not_counted_as_votes() {
     check_upgrade(&client);
 }
 
+/// Removes what format version 2 does not store.
+fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
+    let (reader, manifest) =
+        CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
+    let path = checkpoint.get_path().with_file_name("version-2");
+    let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
+    for mut record in reader.map(Result::unwrap) {
+        if let Record::Actor(actor) = &mut record {
+            (actor.vote_history, actor.edge_history) = (None, None);
+        }
+        writer.write_records(&encode_value(&record)).unwrap();
+    }
+    writer.finish().unwrap();
+    Checkpoint::open(path).unwrap()
+}
+
 #[test]
 fn messages_to_another_type_that_gains_steps_are_not_counted_as_votes() {
+    check_upgrade_of_two_types(|checkpoint| checkpoint);
+}
+
+/// An expected failure: a sender of format version 2 does not record which of its pairs carry votes.
+#[test]
+#[should_panic(expected = "no vote for step 0")]
+fn messages_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
+    check_upgrade_of_two_types(remove_histories);
+}
+
+fn check_upgrade_of_two_types(convert_checkpoint: fn(Checkpoint) -> Checkpoint) {
     let cluster = TestCluster::start(build_app().register::<Sensor>().register::<Readout>());
     let client = cluster.connect("driver");
     client.send(SENSOR, &Command::VoteForCell).unwrap();
     client.send(SENSOR, &Command::PingReadout).unwrap();
     wait_until("the ping is handled", || client.read(READOUT).unwrap());
     let directory = TempDir::new().unwrap();
-    let checkpoint = client.write_checkpoint_and_stop(directory.path()).unwrap();
+    let checkpoint =
+        convert_checkpoint(client.write_checkpoint_and_stop(directory.path()).unwrap());
     let app = build_app().register_step_actor::<Sensor>().register_step_actor::<Readout>();
     let cluster = TestCluster::restore(app, &checkpoint, 2);
     let client = cluster.connect("driver");
@@ -200,9 +233,7 @@ fn code_without_an_edge_keeps_its_counted_pair() {
     }
 }
 
-/// An expected failure: a step actor does not record which types were its voter groups.
 #[test]
-#[should_panic(expected = "no vote for step 0")]
 fn messages_from_a_new_voter_group_are_not_counted_as_votes() {
     let cluster =
         TestCluster::start(build_app().register::<Sensor>().register_step_actor::<Module<3, 3>>());

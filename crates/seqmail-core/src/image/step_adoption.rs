@@ -30,6 +30,9 @@ impl ShardLog {
                 self.record_step_progress(slot as Slot, &progress);
             }
         }
+        for slot in 0..self.image.actors.len() {
+            self.adopt_voter_groups(slot as Slot, application);
+        }
         if let Some(actor) = unnumbered_actor {
             tracing::warn!(
                 %actor,
@@ -37,6 +40,26 @@ impl ShardLog {
                  Until it calls skip_to_step, a vote from or for it that a step does not name waits \
                  for a later step, and is not discarded"
             );
+        }
+    }
+
+    /// Starts the vote count of each inbound pair whose ordinary messages `application` makes votes.
+    /// An actor at step 0 that has discarded no vote has handled only ordinary messages. At any later
+    /// step, a new voter's first counted vote is stale.
+    fn adopt_voter_groups(&mut self, slot: Slot, application: &Application) {
+        let actor = &self.image.actors[slot as usize];
+        let history = actor.get_vote_history();
+        if actor.step_progress.as_ref().is_none_or(|progress| progress.next_step > 0)
+            || history.summary.is_discarding
+        {
+            return;
+        }
+        let pairs: Vec<_> = (actor.inbound.iter_pairs())
+            .filter(|(sender, _)| application.is_vote(sender.group, actor.id.group))
+            .filter(|&(sender, sequence)| history.count_votes(sender, sequence) > 0)
+            .collect();
+        for (sender, sequence) in pairs {
+            self.record_edge_change(slot, EdgeChange::SetSenderBase(sender, sequence));
         }
     }
 

@@ -26,10 +26,11 @@ pub(super) struct GroupSources {
 /// How the messages to an actor become the votes of the relay at which a trace has started.
 #[derive(Clone, Copy)]
 struct RelayPath {
-    /// The most votes for one message, unless `has_cycle`.
+    /// The most votes for one message, if `is_linear`.
     fan_out: u64,
-    /// An actor on the path sends in turns for its own messages.
-    has_cycle: bool,
+    /// Each actor on the path has one source for its sends to the next, and is not that source
+    /// itself. Otherwise a cycle or parallel paths may turn one message into any number of votes.
+    is_linear: bool,
 }
 
 #[derive(Default)]
@@ -89,7 +90,7 @@ impl Causes {
 }
 
 impl Vertex {
-    pub(super) fn iter_sources(&self) -> impl Iterator<Item = SendSource> {
+    pub(super) fn iter_sources(&self) -> impl Iterator<Item = SendSource> + Clone {
         self.send_sources.iter().copied().filter(|entry| entry.source != VoteSource::Mixed)
     }
 
@@ -158,10 +159,10 @@ impl Graph {
                 .filter(|entry| application.is_vote(voter.id.group, entry.recipient_group))
         };
         // Votes with another source would count as answers in `is_loop`.
-        let has_single_source = iter_vote_sources().all(|entry| Some(entry.source) == voter.source);
+        let is_linear = iter_vote_sources().all(|entry| Some(entry.source) == voter.source);
         let mut entries: Vec<_> = iter_vote_sources()
             .filter(|entry| [Some(entry.source), Some(VoteSource::Mixed)].contains(&voter.source))
-            .map(|entry| (voter_index, entry, RelayPath { fan_out: 1, has_cycle: false }))
+            .map(|entry| (voter_index, entry, RelayPath { fan_out: 1, is_linear }))
             .collect();
         let (mut causes, mut visited) = (Causes::default(), FxHashSet::default());
         let mut group_pairs = Vec::new();
@@ -174,9 +175,9 @@ impl Graph {
             let sender_index = self.indexes.get(&sender).copied();
             let path = RelayPath {
                 fan_out: path.fan_out.saturating_mul(entry.send_count.into()),
-                has_cycle: path.has_cycle || sender_index == Some(index),
+                is_linear: path.is_linear && sender_index != Some(index),
             };
-            let is_loop = sender_index.filter(|_| has_single_source).is_some_and(|it| {
+            let is_loop = sender_index.filter(|_| path.is_linear).is_some_and(|it| {
                 let sender = &self.vertices[it as usize];
                 self.is_loop(voter, sender, group, entry.has_other_senders, path)
             });
@@ -193,6 +194,8 @@ impl Graph {
                     let sources = (vertex.iter_sources())
                         .filter(|entry| entry.recipient_group == group)
                         .filter(|entry| !is_loop || !vertex.may_start_loop(*entry));
+                    let is_linear = path.is_linear && sources.clone().count() == 1;
+                    let path = RelayPath { is_linear, ..path };
                     entries.extend(sources.map(|entry| (sender_index, entry, path)));
                 }
                 causes.is_incomplete |= entries.len() == old_length;
@@ -221,7 +224,7 @@ impl Graph {
         };
         let count_answers =
             |count| voter.sent_vote_count.checked_sub(path.fan_out.saturating_mul(count));
-        (!path.has_cycle && count_answers(total_count) >= Some(voter.queued_vote_count.max(1)))
+        count_answers(total_count) >= Some(voter.queued_vote_count.max(1))
             || count_answers(own_count) == Some(sender.next_step)
     }
 
