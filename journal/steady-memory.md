@@ -4,7 +4,7 @@ The goal: in 20 minutes, no node grows after a 5-minute warm-up by more than wou
 
 `cargo bench -p seqmail-cli --bench steady_memory` runs 3,000 step actors at 5 steps a second on three processes. They replace 3,000
 edges a second with new ones, reset a timer in each step, emit outputs and get ordinary messages from random senders.
-These runs shared their cores with other tests, at a load average of 70 to 130 on 32 cores. Each passed its audit, and each failed the goal.
+These runs shared their cores with other tests, at a load average of up to 130 on 32 cores. Each passed its audit, and each failed the goal.
 
 | Run | Minutes | Resident MiB in minute 6 | At the end | Extrapolated to six hours |
 |-|-|-|-|-|
@@ -12,6 +12,7 @@ These runs shared their cores with other tests, at a load average of 70 to 130 o
 | Before it, with a heap profiler | 33 | 111, 95, 108 | 117, 113, 116 | -29%, 279%, 17% |
 | After it | 20 | 100, 98, 96 | 100, 100, 96 | 85%, 97%, 0% |
 | After it | 33 | 99, 95, 100 | 99, 97, 101 | 21%, -20%, -4% |
+| After it; within 4 MiB from minute 22 | 60 | 93, 91, 111 | 102, 98, 115 | 26%, 18%, 0% |
 | After it, with `MIMALLOC_ALLOW_THP=1` | 20 | 92, 91, 92 | 88, 89, 93 | -44%, -43%, 76% |
 
 The goal allows 0.4 MiB in 15 minutes, and resident memory moves up and down by 2 to 4 MiB between minutes, also without huge pages.
