@@ -27,12 +27,15 @@ enum Command {
     SetVoter(u64),
     PingReadout,
     VoteForReadout(u64),
+    VoteForSensor,
+    VoteInSteps,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 struct Module<const GROUP: u16, const VOTER_GROUP: u16 = 1> {
     message_count: u64,
     step_count: u64,
+    votes_in_steps: bool,
 }
 
 type Sensor = Module<1>;
@@ -54,6 +57,8 @@ impl<const GROUP: u16, const VOTER_GROUP: u16> Actor for Module<GROUP, VOTER_GRO
             Command::PingNeighbor => context.send(NEIGHBOR, &Command::Ping).unwrap(),
             Command::VoteForCell => context.send_empty_vote([CELL]).unwrap(),
             Command::VoteForNeighbor => context.send_empty_vote([NEIGHBOR]).unwrap(),
+            Command::VoteForSensor => context.send_empty_vote([SENSOR]).unwrap(),
+            Command::VoteInSteps => self.votes_in_steps = true,
             Command::SetVoters => context.set_voters([SENSOR]),
             Command::SetVoter(key) => context.set_voters([Address::<Sensor>::new(*key)]),
             Command::PingReadout => context.send(READOUT, &Command::Ping).unwrap(),
@@ -68,8 +73,12 @@ impl<const GROUP: u16, const VOTER_GROUP: u16> StepActor for Module<GROUP, VOTER
     const VOTER_GROUPS: &[u16] = &[VOTER_GROUP];
     type Vote = ();
 
-    fn handle_step(&mut self, _: &mut Context, _: &mut Votes<'_, ()>) {
+    fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
         self.step_count += 1;
+        if self.votes_in_steps {
+            context.send_empty_vote([CELL]).unwrap();
+            context.send_empty_vote([READOUT]).unwrap();
+        }
     }
 }
 
@@ -147,31 +156,109 @@ fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
 
 #[test]
 fn messages_to_another_type_that_gains_steps_are_not_counted_as_votes() {
-    check_upgrade_of_two_types(|checkpoint| checkpoint);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directory);
+    check_sensor_votes(&TestCluster::restore(build_upgraded_app(), &checkpoint, 2));
 }
 
-/// An expected failure: a sender of format version 2 does not record which of its pairs carry votes.
 #[test]
-#[should_panic(expected = "no vote for step 0")]
 fn messages_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
-    check_upgrade_of_two_types(remove_histories);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directory);
+    check_sensor_votes(&TestCluster::restore(
+        build_upgraded_app(),
+        &remove_histories(checkpoint),
+        2,
+    ));
 }
 
-fn check_upgrade_of_two_types(convert_checkpoint: fn(Checkpoint) -> Checkpoint) {
-    let cluster = TestCluster::start(build_app().register::<Sensor>().register::<Readout>());
-    let client = cluster.connect("driver");
-    client.send(SENSOR, &Command::VoteForCell).unwrap();
-    client.send(SENSOR, &Command::PingReadout).unwrap();
-    wait_until("the ping is handled", || client.read(READOUT).unwrap());
+#[test]
+fn messages_of_version_2_before_a_first_step_are_not_counted_as_votes() {
     let directory = TempDir::new().unwrap();
     let checkpoint =
-        convert_checkpoint(client.write_checkpoint_and_stop(directory.path()).unwrap());
-    let app = build_app().register_step_actor::<Sensor>().register_step_actor::<Readout>();
-    let cluster = TestCluster::restore(app, &checkpoint, 2);
+        write_sensor_checkpoint(build_app().register_step_actor::<Sensor>(), &directory);
+    check_sensor_votes(&TestCluster::restore(
+        build_upgraded_app(),
+        &remove_histories(checkpoint),
+        2,
+    ));
+}
+
+/// A known issue: a node that starts on journals does not see the recipients in other shards.
+#[test]
+#[should_panic(expected = "no vote for step 0")]
+fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
+    let (directory, build_old_app) = (TempDir::new().unwrap(), || build_app().register::<Sensor>());
+    let checkpoint = remove_histories(write_sensor_checkpoint(build_old_app(), &directory));
+    let mut cluster = prepare_cluster(build_old_app().register::<Readout>());
+    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
+        .unwrap();
+    cluster.stop_all();
+    cluster.app = build_upgraded_app();
+    cluster.start_all();
+    check_sensor_votes(&cluster);
+}
+
+#[test]
+fn votes_of_version_2_count_although_their_voter_has_handled_messages_of_its_new_voter_group() {
+    let cluster = prepare_cluster(build_app().register::<Sensor>());
+    Client::create_cluster(&cluster.file, Duration::from_secs(120)).unwrap();
+    let client = cluster.connect("driver");
+    ping_neighbor(&client);
+    client.send(CELL, &Command::SetVoter(1)).unwrap();
+    client.send(NEIGHBOR, &Command::VoteForCell).unwrap();
+    wait_for_steps(&client, CELL, 1);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = remove_histories(client.write_checkpoint_and_stop(directory.path()).unwrap());
+    let cluster = TestCluster::restore(build_upgraded_app(), &checkpoint, 2);
+    let client = cluster.connect("driver");
+    client.send(NEIGHBOR, &Command::VoteForCell).unwrap();
+    wait_for_steps(&client, CELL, 2);
+}
+
+fn build_upgraded_app() -> App {
+    build_app().register_step_actor::<Sensor>().register_step_actor::<Readout>()
+}
+
+/// Starts nodes that keep their idle pairs for the whole test.
+fn prepare_cluster(app: App) -> TestCluster {
+    let mut cluster = TestCluster::prepare(app, Limits::default());
+    cluster.timeouts.idle_pair = Duration::from_secs(3600);
+    cluster.start_all();
+    cluster
+}
+
+/// The sensor has sent the cell two votes, and the readout two ordinary messages.
+fn write_sensor_checkpoint(app: App, directory: &TempDir) -> Checkpoint {
+    let cluster = prepare_cluster(app.register::<Readout>());
+    Client::create_cluster(&cluster.file, Duration::from_secs(120)).unwrap();
+    let client = cluster.connect("driver");
+    client.send(CELL, &Command::SetVoters).unwrap();
+    for _ in 0..2 {
+        client.send(SENSOR, &Command::VoteForCell).unwrap();
+        client.send(SENSOR, &Command::PingReadout).unwrap();
+    }
+    wait_for_steps(&client, CELL, 2);
+    wait_until("the pings are handled", || {
+        client.read(READOUT).unwrap().filter(|readout| readout.message_count == 2)
+    });
+    client.write_checkpoint_and_stop(directory.path()).unwrap()
+}
+
+/// The sensor votes for the cell and the readout before its first step, and in two steps.
+fn check_sensor_votes(cluster: &TestCluster) {
     let client = cluster.connect("driver");
     client.send(READOUT, &Command::SetVoters).unwrap();
     client.send(SENSOR, &Command::VoteForReadout(0)).unwrap();
     wait_for_steps(&client, READOUT, 1);
+    for command in [Command::VoteForCell, Command::VoteInSteps, Command::SetVoter(1)] {
+        client.send(SENSOR, &command).unwrap();
+    }
+    for _ in 0..2 {
+        client.send(NEIGHBOR, &Command::VoteForSensor).unwrap();
+    }
+    wait_for_steps(&client, READOUT, 3);
+    wait_for_steps(&client, CELL, 5);
 }
 
 #[test]

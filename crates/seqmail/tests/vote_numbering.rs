@@ -311,6 +311,23 @@ fn actors_of_version_1_continue_at_their_step_and_discard_an_ignored_vote_of_tha
     check_steps(&client, 0, 0, &[2, 2, 2, 1, 2]);
 }
 
+#[test]
+fn paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient() {
+    let (_cluster, client) = start_cluster();
+    let plan = vec![vec![Inferred(vec![0], 0)], vec![Inferred(vec![0], 1), SetVoters(vec![])]];
+    run_turn(&client, 0, vec![SetVoters(vec![1])]);
+    run_turn(&client, 1, vec![SetVoters(vec![2]), Plan(plan)]);
+    run_turn(&client, 2, (0..2).map(|step| Inferred(vec![1], step)).collect());
+    check_steps(&client, 0, 0, &[1, 1]);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
+    let (_cluster, client) = restore_cluster(&checkpoint);
+    let plan = build_plan(2..5, |step| vec![Inferred(vec![0], step)]);
+    run_turn(&client, 1, vec![SetVoters(vec![2]), plan]);
+    run_turn(&client, 2, (2..5).map(|step| Inferred(vec![1], step)).collect());
+    check_steps(&client, 0, 0, &[1; 5]);
+}
+
 /// Actor 0 has run two steps, and has had voter 2 only in the second.
 fn restore_rewired_actor() -> (TestCluster, Client) {
     let (_cluster, client) = start_cluster();

@@ -5,6 +5,7 @@
 
 mod audit;
 mod backlog;
+mod base_counts;
 mod file;
 mod import;
 mod record;
@@ -14,6 +15,7 @@ mod validation;
 
 pub use audit::{AuditReport, Auditor, Mismatch};
 pub use backlog::{Backlog, BacklogCounter, WindDown, WindDownAction};
+pub use base_counts::BaseCounts;
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};
 pub use record::{ActorRecord, Delivery, Record, decode_records};

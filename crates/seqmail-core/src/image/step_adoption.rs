@@ -120,7 +120,9 @@ fn derive_steps(
     let handled_count = inbound.values().copied().max().unwrap_or(0);
     let is_regular = is_regular(actor, &inbound, &outbound, handled_count);
     if actor.voters.is_empty() {
-        if history.summary.source.is_some() {
+        // Only a restore gives an actor an edge history alone: see `checkpoint/base_counts.rs`.
+        let has_restored_bases = actor.vote_history.is_none() && edges.is_some();
+        if history.summary.source.is_some() || has_restored_bases {
             add_initial_votes(&mut history, 0, 0);
         } else if actor.vote_history.is_none() && is_regular {
             add_initial_votes(&mut history, handled_count, 0);

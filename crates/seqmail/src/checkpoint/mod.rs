@@ -57,14 +57,22 @@ impl Checkpoint {
 
     /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
-        self.read_inventory(app).map(drop)
+        self.read_inventory(app, |_| {}).map(drop)
     }
 
-    pub(crate) fn read_inventory(&self, app: &App) -> Result<Inventory, CheckpointError> {
+    /// Also calls `visit` with each record.
+    pub(crate) fn read_inventory(
+        &self,
+        app: &App,
+        mut visit: impl FnMut(&Record),
+    ) -> Result<Inventory, CheckpointError> {
         check_application_name(app, self.get_description())?;
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
         let mut inventory = Inventory::default();
-        self.visit_records(|record| inventory.add_record(&record).map_err(describe))?;
+        self.visit_records(|record| {
+            visit(&record);
+            inventory.add_record(&record).map_err(describe)
+        })?;
         let unknown_groups = (inventory
             .check_application(&app.build_application(), &self.manifest.shard_map))
         .map_err(describe)?;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::checkpoint::ImportRouter;
+use seqmail_core::checkpoint::{BaseCounts, ImportRouter};
 use seqmail_core::format::client::Administration;
 use seqmail_core::placement::SHARDS_PER_NODE;
 
@@ -31,12 +31,16 @@ impl Client {
     ) -> Result<(), CheckpointError> {
         let manifest = &checkpoint.manifest;
         let shard_count = cluster.get_addresses().len() * SHARDS_PER_NODE;
-        let shard_map = checkpoint.read_inventory(app)?.resize_shard_map(
-            &manifest.shard_map,
-            // Creation refuses that many nodes.
-            shard_count.try_into().unwrap_or(u16::MAX),
-            DIGEST_ENTRY_COUNT,
-        );
+        let application = app.build_application();
+        let mut base_counts = BaseCounts::new(&application);
+        let shard_map = checkpoint
+            .read_inventory(app, |record| base_counts.add_record(record))?
+            .resize_shard_map(
+                &manifest.shard_map,
+                // Creation refuses that many nodes.
+                shard_count.try_into().unwrap_or(u16::MAX),
+                DIGEST_ENTRY_COUNT,
+            );
         let audit = checkpoint.audit()?;
         let client = Self::start(cluster, Some(app.get_identity()), None)?;
         client.set_timeout(timeout);
@@ -57,7 +61,7 @@ impl Client {
             RunPhase::Restoring { .. } => return Err(CheckpointError::OtherRestore(path)),
             _ => return Err(CheckpointError::ClusterExists(path)),
         }
-        client.import_records(checkpoint, &table)?;
+        client.import_records(checkpoint, &base_counts, &table)?;
         let phase = if audit.is_balanced() { RunPhase::Running } else { RunPhase::Stopped };
         let request = Administration::SetRunPhase { expected: table.run, phase };
         client.administer(request, client.shared.start_deadline("restore_cluster"))?;
@@ -74,6 +78,7 @@ impl Client {
     fn import_records(
         &self,
         checkpoint: &Checkpoint,
+        base_counts: &BaseCounts<'_>,
         table: &Table,
     ) -> Result<(), CheckpointError> {
         let mut router =
@@ -89,7 +94,8 @@ impl Client {
                 last_round.replace(self.shared.start_operation(|core| core.import(batches))),
             )
         };
-        checkpoint.visit_records(|record| {
+        checkpoint.visit_records(|mut record| {
+            base_counts.complete_record(&mut record);
             router.add_record(&record);
             if router.get_buffered_bytes() >= ROUND_BYTES {
                 start_round(&mut router)?;

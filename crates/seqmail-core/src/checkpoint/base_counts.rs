@@ -1,0 +1,72 @@
+//! Tells a sender of format version 1 or 2 which of its messages were not votes.
+//!
+//! Those versions do not record it at the sender, which needs it if new code gives it a step handler.
+//! The recipients' records show it, and only a restore sees both ends of a pair.
+
+use rustc_hash::FxHashMap;
+
+use super::{ActorRecord, Record};
+use crate::id::ActorId;
+use crate::turn::{Application, EdgeHistory};
+
+pub struct BaseCounts<'a> {
+    application: &'a Application,
+    /// The sequence number before a pair's first vote, by sender and recipient, unless that is 0.
+    counts: FxHashMap<(ActorId, ActorId), u64>,
+}
+
+impl<'a> BaseCounts<'a> {
+    /// `application` is the code that continues the checkpoint.
+    pub fn new(application: &'a Application) -> Self {
+        Self { application, counts: FxHashMap::default() }
+    }
+
+    pub fn add_record(&mut self, record: &Record) {
+        let Record::Actor(actor) = record else { return };
+        let history = actor.vote_history.as_deref();
+        // A step takes or discards one vote of a pair. `None` if the actor's count is not bounded.
+        let max_vote_count = find_next_step(actor)
+            .filter(|_| history.is_none_or(|history| !history.summary.is_discarding));
+        for &(sender, sequence) in &actor.inbound {
+            if !self.application.is_vote(sender.group, actor.id.group) || !self.has_steps(sender) {
+                continue;
+            }
+            let vote_count = history.map_or(sequence, |it| it.count_votes(sender, sequence));
+            let is_ordinary = max_vote_count.is_some_and(|max_count| vote_count > max_count);
+            let base_count = if is_ordinary { sequence } else { sequence - vote_count };
+            self.counts.extend((base_count > 0).then_some(((sender, actor.id), base_count)));
+        }
+    }
+
+    /// Gives an actor that starts at step 0 without any history the bases of its outbound pairs.
+    /// `add_record` must have had all records.
+    pub fn complete_record(&self, record: &mut Record) {
+        let Record::Actor(actor) = record else { return };
+        if actor.vote_history.is_some()
+            || actor.edge_history.is_some()
+            || actor.outbound.is_empty()
+            || !self.has_steps(actor.id)
+            || find_next_step(actor) != Some(0)
+        {
+            return;
+        }
+        let base_counts = actor.outbound.iter().filter_map(|&(recipient, _)| {
+            Some((recipient, *self.counts.get(&(actor.id, recipient))?))
+        });
+        let history = EdgeHistory { base_counts: base_counts.collect(), ..EdgeHistory::default() };
+        actor.edge_history = Some(Box::new(history));
+    }
+
+    fn has_steps(&self, actor: ActorId) -> bool {
+        !self.application.get_voter_groups(actor.group).is_empty()
+    }
+}
+
+/// Returns `None` for a step actor of version 1, whose step only its pairs' counts can give.
+fn find_next_step(actor: &ActorRecord) -> Option<u64> {
+    let is_unnumbered = actor.vote_history.as_ref().is_some_and(|it| it.summary.is_unnumbered);
+    match &actor.step_progress {
+        Some(progress) => Some(progress.next_step),
+        None => (actor.voters.is_empty() && !is_unnumbered).then_some(0),
+    }
+}
