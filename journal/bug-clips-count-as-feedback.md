@@ -13,7 +13,7 @@ multiplies the forwarded messages by each fan-out on their path, and bounds the 
 A count of the messages that cause votes would be exact, but the record is of whole turns. Its upper bound, a sum over turns, would count
 every gain in a clip's turn. For the highest ratio, one turn without gains is enough, and the first clip precedes the steps that it causes.
 
-**Limits.** The ratio is too low if each of the longest clips shares its turn with gains. The bound for explicit votes is too high by
+**Limits.** The ratio is too low if each of the longest clips shares its turn with gains ([an expected failure](finish-ambiguities.md)). The bound for explicit votes is too high by
 the messages of a pair that the sensor has forgotten earlier.
 
 **Cost.** A turn outside a step that sends more messages than it handles sorts its recipients' keys, unless they ascend. Speed is not

@@ -37,6 +37,21 @@ The frame's vote equals the last tick of a clock that a client's message has con
 must be allowed to stay, so the launch exits with 0 although the frame's step cannot run. Two or more frames fail it.
 `test_frames_for_steps_that_cannot_run_fail_the_launch[timer-gain single]` is an expected failure.
 
+## Frames that a step actor forwards with the sends of its steps
+
+Reading the code suggested this case, and `python/tests/test_finishing_forwarders.py` confirms it with two expected failures. In each,
+the launch exits with 0 and 10 of 20 frames unhandled.
+
+| Mode | With input left over | A correct closed loop with the same records |
+|-|-|-|
+| `step` | A cell holds 20 frames in its state, and each of its 10 steps forwards two to a sensor. | The message to the cell configures it, and a relay answers each step with two votes. |
+| `shared-turn` | One turn of the sensor handles 10 gains from steps and a forwarded clip, and votes 20 times. | The relay answers each step with two votes, and the forwarded message only configures it. |
+
+Each pair has the same turns, and the same counts of messages and votes. Answers to steps that the recipient has run too may stay, so
+the loops must succeed. The first pair differs only in what its messages mean. Recording each message's own votes would separate the
+second, but not from a relay that holds its answers until that message. It would also make every batching relay fail the finish, which
+now depends on how its messages share turns. So neither is changed, and `finish_when` must wait for the last input.
+
 ## A feedback relay that has not voted since format version 2
 
 That version does not record what has caused a vote. Two queued answers of a relay to a cell's actions look like two frames of a
