@@ -20,6 +20,9 @@ The same mistake had three other forms, which this fixes too:
 **Cost.** No format change and no further pass over the file. The restoring process holds one map entry for each pair between step actors
 that has a base.
 
+**Limit, by the code.** The votes that a paused actor of version 1 has sent now count as votes before its first step, also if it was
+rewired. If it sends no further one before that step, an edge that it no longer uses can set its lead, and a recipient is then suspended.
+
 **Why journals stay open.** Take a sensor with 5 messages to readout 0, and a readout 1 that does not exist yet. If readouts took votes
 before, the sensor has a lead of 5 for their type. If they did not, it has none, and its first step votes for step 0 of readout 1. The
 records of the sensor and of readout 1 are equal in both histories, so no rule at either end of that pair serves both. A fix needs a
