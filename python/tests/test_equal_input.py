@@ -27,6 +27,7 @@ class Label:
 
     def __init__(self, name: object) -> None:
         self.name, self.root = name, self
+        self.neighbors: set[Label] = set()
 
 
 class LabeledTree(scipy.spatial.KDTree):  # type: ignore[misc]
@@ -83,6 +84,15 @@ def build_cyclic_set(driver_number: int) -> set[Label]:
     return labels
 
 
+def build_graph_set(graph: Any, driver_number: int, names: dict[int, int]) -> set[Label]:
+    """Its iteration starts at the node `100 * driver_number`, modulo the number of nodes."""
+    labels = {Label(None) for _ in graph}
+    by_node = {(i + 100 * driver_number) % len(graph): label for i, label in enumerate(labels)}
+    for node, label in by_node.items():
+        label.name, label.neighbors = names.get(node), {by_node[other] for other in graph[node]}
+    return labels
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     driver_number = int(Path("started").exists())
@@ -92,6 +102,14 @@ def supply_input(run: Run) -> None:
     run.send(Address(RecordSink, 0), [(index, (0.5, 1.5)) for index in range(50)])
     if Path("cyclic").exists():
         run.send(Address(Sink, 0), build_cyclic_set(driver_number))
+        grid = nx.convert_node_labels_to_integers(nx.grid_2d_graph(9, 9))
+        if Path("rewired").exists():
+            grid.remove_edge(40, 41)
+        run.send(Address(Sink, 0), build_graph_set(grid, driver_number, {i: i for i in grid}))
+        ring = nx.cycle_graph(200, nx.DiGraph)
+        run.send(Address(Sink, 0), build_graph_set(ring, driver_number, {0: 0}))
+    if Path("regular").exists():
+        run.send(Address(Sink, 0), build_graph_set(nx.frucht_graph(), driver_number, {}))
     if Path("deep").exists():
         sys.setrecursionlimit(1_000_000)
         run.send(
@@ -143,9 +161,18 @@ def test_deeply_linked_message_is_sent_and_compared(tmp_path: Path) -> None:
     launch_run(tmp_path, 0)
 
 
-@pytest.mark.xfail(strict=True, reason="the fingerprint depends on where a cycle is entered")
 def test_run_resumes_with_a_set_of_objects_that_refer_to_each_other(tmp_path: Path) -> None:
     (tmp_path / "cyclic").touch()
+    launch_run(tmp_path, 75)
+    (tmp_path / "rewired").touch()
+    assert "the first 8 input messages to actor 1/0 differ" in launch_run(tmp_path, 1)
+    (tmp_path / "rewired").unlink()
+    launch_run(tmp_path, 0)
+
+
+@pytest.mark.xfail(strict=True, reason="no value tells the objects of the set apart")
+def test_run_resumes_with_a_regular_graph_of_equal_objects(tmp_path: Path) -> None:
+    (tmp_path / "regular").touch()
     launch_run(tmp_path, 75)
     launch_run(tmp_path, 0)
 

@@ -6,55 +6,62 @@
 use crc_fast::{CrcAlgorithm, checksum};
 use pyo3::prelude::*;
 use pyo3::types::{
-    PyBool, PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyIterator, PyList, PySet, PyString,
-    PyTuple,
+    PyBool, PyBytes, PyDict, PyFloat, PyFrozenSet, PyInt, PyList, PySet, PyString, PyTuple,
 };
 use rustc_hash::FxHashMap;
 
 use crate::interpreter::import_cached;
 
 pub fn compute_fingerprint(value: &Bound<'_, PyAny>) -> PyResult<u64> {
-    let mut hasher = ValueHasher::default();
-    let mut hash = hasher.visit_value(value)?;
-    while let Some(container) = hasher.stack.last_mut() {
-        container.hashes.extend(hash);
-        hash = match container.items.next() {
-            Some(item) => hasher.visit_value(&item?)?,
-            None => hasher.pop_container(),
-        };
+    if let Some(hash) = hash_scalar(value) {
+        return Ok(hash);
     }
-    Ok(hash.expect("the outermost value has been hashed"))
+    let mut containers = list_containers(value)?;
+    let (hash, has_cycle) = hash_containers(&containers);
+    // The hashes within a cycle depend on where it is entered, and so on the order of a set.
+    if has_cycle && containers.iter().any(Container::has_arbitrary_order) {
+        sort_sets(&mut containers);
+        return Ok(hash_containers(&containers).0);
+    }
+    Ok(hash)
 }
 
-#[derive(Default)]
-struct ValueHasher<'py> {
-    /// By address. The reference keeps a temporary object's address from being reused.
-    visited: FxHashMap<usize, (Bound<'py, PyAny>, u64)>,
-    /// Recursion would overflow the native stack at a depth that pickle handles.
-    stack: Vec<Container<'py>>,
-}
+/// Items of a set that are equal to this depth keep their order, which limits the time to sort them.
+const MAX_SORT_DEPTH: usize = 32;
 
-struct Container<'py> {
-    value: Bound<'py, PyAny>,
+struct Container {
     tag: u8,
     is_ordered: bool,
-    items: Bound<'py, PyIterator>,
-    /// Of the items so far.
-    hashes: Vec<u64>,
+    items: Vec<Item>,
 }
 
-impl<'py> ValueHasher<'py> {
-    /// Returns the hash of `value`, or `None` if it has pushed `value` on the stack.
-    fn visit_value(&mut self, value: &Bound<'py, PyAny>) -> PyResult<Option<u64>> {
-        let address = value.as_ptr() as usize;
-        let find_visited = || self.visited.get(&address).map(|(_, hash)| *hash);
-        if let Some(hash) = hash_scalar(value).or_else(find_visited) {
-            return Ok(Some(hash));
+#[derive(Clone, Copy)]
+enum Item {
+    Scalar { hash: u64 },
+    Container { index: usize },
+}
+
+impl Container {
+    fn has_arbitrary_order(&self) -> bool {
+        !self.is_ordered && self.items.len() > 1
+    }
+
+    fn compute_hash(&self, mut item_hashes: Vec<u64>) -> u64 {
+        if !self.is_ordered {
+            item_hashes.sort_unstable();
         }
-        // A cyclic reference counts as the depth of its target.
-        let depth = self.stack.len() as u64;
-        self.visited.insert(address, (value.clone(), combine_hashes(b'^', depth)));
-        let (tag, items, is_ordered) = if value.is_exact_instance_of::<PyTuple>() {
+        item_hashes.into_iter().fold(combine_hashes(self.tag, 0), combine_hashes)
+    }
+}
+
+/// Returns `root`, and then each value within it that is not a scalar.
+fn list_containers(root: &Bound<'_, PyAny>) -> PyResult<Vec<Container>> {
+    // These references keep a temporary object's address from being reused.
+    let mut values = vec![root.clone()];
+    let mut indices = FxHashMap::from_iter([(root.as_ptr(), 0)]);
+    let mut containers = Vec::new();
+    while let Some(value) = values.get(containers.len()) {
+        let (tag, parts, is_ordered) = if value.is_exact_instance_of::<PyTuple>() {
             (b't', value.clone(), true)
         } else if value.is_exact_instance_of::<PyList>() {
             (b'l', value.clone(), true)
@@ -68,20 +75,79 @@ impl<'py> ValueHasher<'py> {
             let list_parts = import_cached!(value.py(), "seqmail._input", "list_value_parts")?;
             (b'o', list_parts.call1((value,))?, true)
         };
-        let (value, items) = (value.clone(), items.try_iter()?);
-        self.stack.push(Container { value, tag, is_ordered, items, hashes: Vec::new() });
-        Ok(None)
-    }
-
-    /// Returns the hash of the innermost container.
-    fn pop_container(&mut self) -> Option<u64> {
-        let Container { value, tag, is_ordered, mut hashes, .. } = self.stack.pop()?;
-        if !is_ordered {
-            hashes.sort_unstable();
+        let mut items = Vec::new();
+        for part in parts.try_iter()? {
+            let part = part?;
+            items.push(match hash_scalar(&part) {
+                Some(hash) => Item::Scalar { hash },
+                None => Item::Container {
+                    index: *indices.entry(part.as_ptr()).or_insert_with(|| {
+                        values.push(part);
+                        values.len() - 1
+                    }),
+                },
+            });
         }
-        let hash = hashes.into_iter().fold(combine_hashes(tag, 0), combine_hashes);
-        self.visited.insert(value.as_ptr() as usize, (value, hash));
-        Some(hash)
+        containers.push(Container { tag, is_ordered, items });
+    }
+    Ok(containers)
+}
+
+/// Returns the hash of the first container, and whether it has a cycle.
+fn hash_containers(containers: &[Container]) -> (u64, bool) {
+    // Each with whether it is final. Until then, a cyclic reference counts as its target's depth.
+    let mut hashes = vec![None; containers.len()];
+    hashes[0] = Some((combine_hashes(b'^', 0), false));
+    // Recursion would overflow the native stack at a depth that pickle handles.
+    let mut stack = vec![(0, Vec::new())];
+    let (mut hash, mut has_cycle) = (0, false);
+    while let Some((index, item_hashes)) = stack.last_mut() {
+        let container = &containers[*index];
+        match container.items.get(item_hashes.len()) {
+            Some(&Item::Scalar { hash }) => item_hashes.push(hash),
+            Some(&Item::Container { index }) => {
+                if let Some((hash, is_final)) = hashes[index] {
+                    has_cycle |= !is_final;
+                    item_hashes.push(hash);
+                } else {
+                    hashes[index] = Some((combine_hashes(b'^', stack.len() as u64), false));
+                    stack.push((index, Vec::new()));
+                }
+            }
+            None => {
+                hash = container.compute_hash(std::mem::take(item_hashes));
+                hashes[*index] = Some((hash, true));
+                stack.pop();
+            }
+        }
+    }
+    (hash, has_cycle)
+}
+
+/// Sorts each set by hashes of its items to a limited depth, which no order of visits affects.
+/// Unique items come first, so that a cycle is entered at one of them.
+fn sort_sets(containers: &mut [Container]) {
+    let get_hash = |item: &Item, hashes: &[u64]| match *item {
+        Item::Scalar { hash } => hash,
+        Item::Container { index } => hashes[index],
+    };
+    let mut hashes = vec![0; containers.len()];
+    for _ in 0..MAX_SORT_DEPTH {
+        let compute_hash = |container: &Container| {
+            container
+                .compute_hash(container.items.iter().map(|item| get_hash(item, &hashes)).collect())
+        };
+        hashes = containers.iter().map(compute_hash).collect();
+    }
+    for container in containers.iter_mut().filter(|container| !container.is_ordered) {
+        let mut hash_counts = FxHashMap::<u64, usize>::default();
+        for item in &container.items {
+            *hash_counts.entry(get_hash(item, &hashes)).or_default() += 1;
+        }
+        container.items.sort_by_cached_key(|item| {
+            let hash = get_hash(item, &hashes);
+            (hash_counts[&hash], hash)
+        });
     }
 }
 
