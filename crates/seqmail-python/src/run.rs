@@ -271,7 +271,7 @@ fn describe_call(function: Option<&Py<PyAny>>, is_worker: bool) -> seqmail_cli::
             .extract()
     };
     let (site, function, thread, task, features) = Python::attach(describe).unwrap_or_default();
-    seqmail_cli::CallDescription { site, function, thread, task, features }
+    seqmail_cli::CallDescription { site, function, thread, task, features, stack_digest: None }
 }
 
 fn dump_input<'py>(message: &Bound<'py, PyAny>) -> PyResult<Bound<'py, PyBytes>> {

@@ -34,6 +34,8 @@ pub struct EarlierFiles {
     pub has_version_2_messages: bool,
     pub has_worker_messages: bool,
     pub max_send_interval: Duration,
+    /// The drivers that have not completed their replays, since the last one that has.
+    pub failed_replay_count: u32,
     digest_interval: u64,
 }
 
@@ -73,6 +75,7 @@ pub struct EarlierCalls {
 pub struct EarlierCall {
     pub key: CallKey,
     pub source: CallSource,
+    pub stack_digest: Option<u64>,
     pub is_failure: bool,
     pub checksum: u32,
     pub file_number: u32,
@@ -100,6 +103,7 @@ struct FileScan {
     hook: Option<HookVersion>,
     is_worker: bool,
     features: Option<Box<Features>>,
+    stack_digest: Option<u64>,
     /// The calls before `Entry::ReplayEnd`, or `None` after it.
     provisional_calls: Option<BTreeMap<u64, EarlierCalls>>,
     /// These count once an accepted message follows them.
@@ -142,6 +146,8 @@ impl EarlierFiles {
                 bail!("{} is damaged or missing: it had {expected} valid bytes", path.display());
             }
             files.has_predecessor_entry |= scan.predecessor.is_some();
+            let has_failed = scan.hook.is_some() && scan.provisional_calls.is_some();
+            files.failed_replay_count = if has_failed { files.failed_replay_count + 1 } else { 0 };
             files.lengths.insert(number, length);
         }
         Ok(files)
@@ -175,10 +181,11 @@ impl EarlierFiles {
     }
 
     fn add_entry(&mut self, scan: &mut FileScan, offset: u64, entry: Entry) {
-        let file_number = scan.number;
+        let (file_number, stack_digest) = (scan.number, scan.stack_digest.take());
         let build_call = |key, source, is_failure, value| EarlierCall {
             key,
             source,
+            stack_digest,
             is_failure,
             checksum: crc32_iscsi(value),
             file_number,
@@ -234,6 +241,7 @@ impl EarlierFiles {
                 self.has_worker_messages = true;
             }
             Entry::Features(features) => scan.features = Some(Box::new(features)),
+            Entry::StackDigest(digest) => scan.stack_digest = Some(digest),
             Entry::MaxSendInterval(interval) => {
                 self.max_send_interval = self.max_send_interval.max(interval);
             }

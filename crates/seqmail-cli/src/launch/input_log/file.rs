@@ -54,6 +54,8 @@ pub enum Entry<'a> {
     Features(Features),
     /// The longest time so far that a thread has taken for its next message.
     MaxSendInterval(Duration),
+    /// The `CallDescription::stack_digest` of the next `Call`.
+    StackDigest(u64),
 }
 
 /// The sorted digests of the values that describe a worker's function, and of those of its task.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 
 use super::earlier::{CallSource, EarlierCall, EarlierCalls};
 use super::file::{CallKey, FEATURE_LIST_COUNT, Features};
-use super::{FeatureTexts, compute_digest};
+use super::timed_reads::{SiteCall, SiteCalls};
+use super::{CallDescription, FeatureTexts, compute_digest};
 
 /// A poll that waits for another value must reach the cluster in the end.
 const MAX_REUSE_COUNT: u32 = 16;
@@ -29,9 +30,8 @@ pub struct CallMatcher {
     /// For each inexact match, the checksum of its values, or `None` if they differ.
     inexact_matches: HashMap<(CallKey, Features, Rank), Option<u32>>,
     unmatched_keys: HashSet<CallKey>,
-    /// For each site without a stack in the hook's own thread, the checksums of its recorded values
-    /// and of those that were returned.
-    site_checksums: HashMap<CallKey, (Vec<u32>, Vec<u32>)>,
+    /// For each recorded site that is a source location, in the hook's own thread.
+    sites: HashMap<CallKey, SiteCalls>,
     /// For each argument digest, the last call of version 2 that was matched, and its reuses.
     last_matches: HashMap<u64, (EarlierCall, u32)>,
 }
@@ -97,7 +97,11 @@ impl CallMatcher {
             matcher.known_features.extend(features.iter().flat_map(|lists| lists.concat()));
             matcher.known_functions.extend(features.is_some().then_some(call.key.function_digest));
             if features.is_none() && call.key.thread_digest == compute_digest(&[]) {
-                matcher.site_checksums.entry(get_site(call.key)).or_default().0.push(call.checksum);
+                matcher.sites.entry(get_site(call.key)).or_default().recorded.push(SiteCall {
+                    stack_digest: call.stack_digest,
+                    wait_count: call.key.wait_count,
+                    checksum: Some(call.checksum),
+                });
             }
             candidates.push_back(Candidate { features, ..Candidate::new(call) });
         }
@@ -113,11 +117,16 @@ impl CallMatcher {
     pub fn take_match(
         &mut self,
         key: CallKey,
-        features: Option<&FeatureTexts>,
+        CallDescription { features, stack_digest, .. }: &CallDescription,
         is_read: bool,
         is_observer: bool,
     ) -> Option<EarlierCall> {
-        let features = features.map(|lists| self.select_features(lists)).unwrap_or_default();
+        if let Some(site) = self.sites.get_mut(&get_site(key)) {
+            let (stack_digest, wait_count) = (*stack_digest, key.wait_count);
+            site.repeated.push(SiteCall { stack_digest, wait_count, checksum: None });
+        }
+        let features = features.as_ref().map(|lists| self.select_features(lists));
+        let features = features.unwrap_or_default();
         let candidates = self.candidates.get_mut(&key.argument_digest)?;
         let has_task = self.task_counts.get(&get_task(key)).is_some_and(|count| *count > 0);
         let mut best: Option<(Rank, usize)> = None;
@@ -158,10 +167,11 @@ impl CallMatcher {
         }
         let (Candidate { call, is_skipped, .. }, (.., similarity)) = (&candidates[index], rank);
         let call = *call;
-        if let Some((_, returned)) = self.site_checksums.get_mut(&get_site(key))
+        if let Some(site) = self.sites.get_mut(&get_site(key))
+            && let Some(repeated) = site.repeated.last_mut()
             && matches!(similarity, Similarity::Exact | Similarity::SameSite)
         {
-            returned.push(call.checksum);
+            repeated.checksum = Some(call.checksum);
         }
         if matches!(similarity, Similarity::SameWaitCount | Similarity::SameArguments) {
             let is_other_function = call.key.function_digest != key.function_digest
@@ -196,15 +206,22 @@ impl CallMatcher {
         Some(call)
     }
 
+    /// Whether the last call from the site of `key` follows other waits than the recorded one.
+    pub fn has_shifted(&self, key: CallKey) -> bool {
+        self.sites.get(&get_site(key)).is_some_and(SiteCalls::has_shifted)
+    }
+
+    /// Removes the sites whose calls all have machine stacks, which `is_ambiguous` then ignores.
+    pub fn take_sites_with_stacks(&mut self) -> Vec<SiteCalls> {
+        self.sites.extract_if(|_, site| site.has_stacks()).map(|(_, site)| site).collect()
+    }
+
     /// Whether a value is left over that fits a call at least as well as the different one that it
     /// got, or a call has run although a value fits it as well as the call that got it.
     pub fn is_ambiguous(&self) -> bool {
         let list_candidates = |key: CallKey| self.candidates[&key.argument_digest].iter();
         // With equally many calls, a timed wait explains other wait counts as well as a timed read.
-        let is_permuted = |(recorded, returned): &(Vec<u32>, Vec<u32>)| {
-            recorded.len() == returned.len() && recorded != returned
-        };
-        if self.has_conflict || self.site_checksums.values().any(is_permuted) {
+        if self.has_conflict || self.sites.values().any(SiteCalls::is_permuted) {
             return true;
         }
         self.inexact_matches.iter().any(|(&(key, ref features, rank), checksum)| {

@@ -11,6 +11,7 @@ mod matching;
 mod replay;
 #[cfg(test)]
 mod tests;
+mod timed_reads;
 mod waits;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -103,6 +104,7 @@ pub struct LiveCall {
     position: Position,
     key: CallKey,
     features: Option<Features>,
+    stack_digest: Option<u64>,
     start_index: u64,
 }
 
@@ -134,6 +136,9 @@ pub struct CallDescription {
     /// Unlike with `task`, some may differ in each driver. Each is `NAME=VALUE`, or only `NAME` if
     /// no value of that name identifies a call.
     pub features: Option<FeatureTexts>,
+    /// Of the machine stack of a read from Rust, in the hook's own thread. The compiler can
+    /// duplicate a call, so it verifies a match and never selects one.
+    pub stack_digest: Option<u64>,
 }
 
 type FeatureTexts = [Vec<String>; FEATURE_LIST_COUNT];
@@ -271,8 +276,8 @@ impl InputLog {
             thread_digest: compute_digest(description.thread.as_bytes()),
             task_digest: compute_digest(description.task.as_bytes()),
         };
-        let features = description.features.as_ref();
-        let call = self.check_replay(|replay| replay.find_call(key, features, kind))?;
+        let (features, stack_digest) = (description.features.as_ref(), description.stack_digest);
+        let call = self.check_replay(|replay| replay.find_call(key, description, kind))?;
         let Some(call) = call.flatten() else {
             let list_digests = |list: &Vec<String>| {
                 let mut digests: Vec<_> =
@@ -283,7 +288,8 @@ impl InputLog {
             let features = features.map(|lists| lists.each_ref().map(list_digests));
             let start_index = self.live_call_count;
             self.live_call_count += 1;
-            return Ok(Err(LiveCall { position: self.position, key, features, start_index }));
+            let position = self.position;
+            return Ok(Err(LiveCall { position, key, features, stack_digest, start_index }));
         };
         let path = build_path(&self.directory, call.file_number);
         let value = retry_storage_errors(|| read_value(&path, call.offset));
@@ -294,7 +300,7 @@ impl InputLog {
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(
         &mut self,
-        LiveCall { position, key, features, start_index }: LiveCall,
+        LiveCall { position, key, features, stack_digest, start_index }: LiveCall,
         result: Result<&[u8], &[u8]>,
     ) {
         let (Ok(value) | Err(value)) = result;
@@ -302,6 +308,9 @@ impl InputLog {
         if self.value_bytes <= MAX_VALUE_BYTES {
             if let Some(features) = features {
                 Entry::Features(features).append_to(&mut self.unsynced);
+            }
+            if let Some(digest) = stack_digest {
+                Entry::StackDigest(digest).append_to(&mut self.unsynced);
             }
             let is_failure = result.is_err();
             Entry::Call { position, key, start_index, is_failure, value }
@@ -382,6 +391,13 @@ impl InputLog {
         if let (Some(replay), WaitStatus::Unknown(id)) = (&mut self.replay, wait.status) {
             replay.wait_matcher.remove_unknown_wait(id);
         }
+    }
+
+    /// Returns for how long the current thread must sleep before a wait.
+    pub fn take_wait_delay(&mut self) -> Duration {
+        let is_main_thread = !self.is_worker_thread();
+        let replay = self.replay.as_mut().filter(|_| is_main_thread);
+        replay.map_or(Duration::ZERO, |replay| replay.timed_reads.take_delay())
     }
 
     pub fn count_wait(&mut self) {

@@ -14,8 +14,9 @@ use seqmail::ActorId;
 use super::earlier::{EarlierCall, EarlierFiles};
 use super::file::{CallKey, HookVersion, Position, Prefix, WaitCounts};
 use super::matching::CallMatcher;
+use super::timed_reads::TimedReads;
 use super::waits::{Stall, WaitMatcher, WaitStatus};
-use super::{CallKind, FeatureTexts, Hook};
+use super::{CallDescription, CallKind, Hook};
 
 pub struct Replay {
     earlier: EarlierFiles,
@@ -31,6 +32,7 @@ pub struct Replay {
     position: Position,
     matcher: CallMatcher,
     pub wait_matcher: WaitMatcher,
+    pub timed_reads: TimedReads,
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
@@ -74,6 +76,7 @@ impl Replay {
                 .filter(|(_, input)| input.main_thread_count > 0)
                 .count(),
             has_unverified_input: inputs().any(|(_, input)| input.is_unverified),
+            timed_reads: TimedReads::new(earlier.failed_replay_count),
             earlier,
             hook,
             position: Position::default(),
@@ -130,6 +133,8 @@ impl Replay {
             }
         }
         self.confirm_skips(recipient, count)?;
+        let sites = self.depends_only_on_clock().then(|| self.matcher.take_sites_with_stacks());
+        self.timed_reads.add_sites(sites.unwrap_or_default());
         ensure!(
             !self.matcher.is_ambiguous(),
             "before message {count} to actor {recipient}, the input hook makes fewer reads or calls \
@@ -141,6 +146,7 @@ impl Replay {
         if !self.is_complete() {
             self.load_calls();
         }
+        ensure!(!self.is_complete() || self.timed_reads.verify_sites(), SHIFTED_READ_ERROR);
         self.check_order()
     }
 
@@ -148,7 +154,7 @@ impl Replay {
     pub fn find_call(
         &mut self,
         key: CallKey,
-        features: Option<&FeatureTexts>,
+        description: &CallDescription,
         kind: CallKind,
     ) -> Result<Option<EarlierCall>> {
         let thread = thread::current().id();
@@ -159,7 +165,13 @@ impl Replay {
         if !is_observer && self.inserted_message.is_some() {
             return Err(self.build_order_error(kind.get_name()));
         }
-        let call = self.matcher.take_match(key, features, kind == CallKind::Read, is_observer);
+        let call = self.matcher.take_match(key, description, kind == CallKind::Read, is_observer);
+        if let Some(stack_digest) = description.stack_digest
+            && self.matcher.has_shifted(key)
+            && self.depends_only_on_clock()
+        {
+            self.timed_reads.add_shifted_read(stack_digest);
+        }
         if call.is_some() || is_observer || kind == CallKind::Version1Request {
             return Ok(call);
         }
@@ -303,6 +315,14 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether nothing else can change the number of the hook's reads before its next message.
+    fn depends_only_on_clock(&self) -> bool {
+        !self.has_hook_changed()
+            && !self.has_other_order
+            && !self.earlier.has_worker_messages
+            && self.inserted_message.is_none()
+    }
+
     fn has_hook_changed(&self) -> bool {
         let earlier: Option<(_, &HookVersion)> =
             self.earlier.hooks.range(..=self.position.message_count).next_back();
@@ -323,6 +343,11 @@ const ORDER_ADVICE: &str = "Between two calls that wait, read, record or make a 
     send the same messages each time. Nothing new has been sent: restore the input files, the \
     number of threads and the order of the recipients, or pass another --run-dir. After --from, send \
     the further input from on_continue";
+
+const SHIFTED_READ_ERROR: &str = "the input hook makes reads after other waits than an earlier \
+    driver, so their recorded values cannot be assigned. Nothing new has been sent. Launch again, \
+    or pass another --run-dir. No wait may depend on the clock, and a helper that reads for both \
+    progress reports and other callers needs #[track_caller]";
 
 pub const UNCONFIRMED_SKIP_ERROR: &str = "the condition of a thread's run.wait_until does not hold, \
     and that wait cannot be told from those that have ended in an earlier driver. That thread has \

@@ -354,11 +354,94 @@ fn timed_record_without_a_stack_resumes() {
     assert_eq!(resume_calls((CallKind::Record, false), ".a.a", 0, "..a").unwrap(), [1]);
 }
 
-/// Expected failure: equally many timed reads cannot be told from reads around a timed wait.
+/// Expected failure: equally many timed reads cannot be told from reads around a timed wait. It
+/// lasts where another number of reads proves nothing, as beside threads that send.
 #[test]
 #[should_panic(expected = "fewer reads")]
 fn equally_many_timed_reads_without_a_stack_resume() {
     assert_eq!(resume_calls((CallKind::Read, false), "..a..a", 0, ".a.a..").unwrap().len(), 2);
+}
+
+/// Runs `steps` through one site: `.` is a wait, `|` a message, and a letter a read from the machine
+/// stack of that name. Returns the values, which are indices, and whether any wait was delayed.
+fn run_helper_reads(directory: &Path, parameters: u64, steps: &str) -> Result<(Vec<u8>, bool)> {
+    let is_resumed = InputLog::has_messages(directory)?;
+    let counts = [(RECIPIENT, if is_resumed { steps.matches('|').count() as u64 } else { 0 })];
+    let hook = Hook { version: HookVersion { code: 0, parameters }, ..Hook::default() };
+    let mut log = InputLog::open(directory, &Writer::default(), &counts.into(), false, hook)?;
+    let (mut values, mut is_delayed) = (Vec::new(), false);
+    for step in steps.chars() {
+        let description = CallDescription { stack_digest: Some(step.into()), ..Default::default() };
+        match step {
+            '.' => {
+                // Any time must pass, for the delay to be a multiple of it.
+                thread::sleep(Duration::from_micros(1));
+                is_delayed |= !log.take_wait_delay().is_zero();
+                log.count_wait();
+            }
+            '|' if is_resumed => log.verify_message(RECIPIENT, "a")?,
+            '|' => log.record_message(RECIPIENT, "a")?,
+            _ => match log.start_call(CallKind::Read, b"", &description)? {
+                Ok(result) => values.extend(result.unwrap()),
+                Err(call) => {
+                    let value = if is_resumed { u8::MAX } else { values.len() as u8 };
+                    log.record_result(call, Ok(&[value]));
+                    values.push(value);
+                }
+            },
+        }
+    }
+    log.sync_file().map(|()| (values, is_delayed))
+}
+
+fn resume_helper_reads(earlier_steps: &str, parameters: u64, steps: &str) -> Result<Vec<u8>> {
+    let directory = tempdir().unwrap();
+    run_helper_reads(directory.path(), 0, earlier_steps).unwrap();
+    run_helper_reads(directory.path(), parameters, steps).map(|(values, _)| values)
+}
+
+#[test]
+fn shifted_reads_resume_if_their_number_differs_before_any_message() {
+    for (earlier_steps, steps) in [
+        ("..p..p.s|.p.p|", ".p.p...s|..p|"),
+        (".p.p|..p..p.s|", "..|.p.p...s|"),
+        ("..p..p...s|", "....p.p.p.s|"),
+    ] {
+        let find_score = |steps: &str| steps.replace(['.', '|'], "").find('s').unwrap();
+        let values = resume_helper_reads(earlier_steps, 0, steps).unwrap();
+        assert_eq!(usize::from(values[find_score(steps)]), find_score(earlier_steps));
+    }
+}
+
+#[test]
+fn shifted_reads_are_refused_unless_the_clock_has_changed_their_number() {
+    for (earlier_steps, parameters, steps) in [
+        // Only another stack is timed.
+        ("s.ss|.p.p|", 0, "ss.s|..|"),
+        ("s.ss.p|", 0, "ss.s.|"),
+        // A progress read takes the value of a score read.
+        (".p.s|", 0, "..ps|"),
+        (".s|", 0, ".ps|"),
+        // `s` and `t` are copies of one call.
+        ("s.ss|.p.s|", 0, "ss.s|..t|"),
+        ("..p..p|.p.p|", 1, ".p.p..|..|"),
+    ] {
+        let error = resume_helper_reads(earlier_steps, parameters, steps).unwrap_err();
+        assert!(error.to_string().contains("cannot be assigned"), "{steps}: {error}");
+    }
+}
+
+#[test]
+fn only_a_shifted_read_after_a_failed_replay_delays_waits() {
+    let directory = tempdir().unwrap();
+    let run =
+        |steps| run_helper_reads(directory.path(), 0, steps).map(|(_, is_delayed)| is_delayed);
+    assert!(!run("..p..p|").unwrap());
+    for (steps, expected) in [("..p..p|", false), (".p.p.p.p|", true)] {
+        assert!(run(".p.p..|").is_err());
+        assert_eq!(run(steps).unwrap(), expected);
+    }
+    assert!(!run(".p...|").unwrap());
 }
 
 #[test]

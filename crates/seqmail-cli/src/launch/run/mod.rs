@@ -5,6 +5,7 @@ mod failure;
 mod inbox;
 mod input;
 mod recorder;
+mod stack;
 mod waits;
 
 use std::borrow::Borrow;
@@ -220,6 +221,7 @@ impl Run {
     pub fn receive(&self) -> Result<Received> {
         check_not_skippable()?;
         self.wait_for_replay("run.receive", false)?;
+        self.shared.recorder.delay_wait();
         self.shared.recorder.update_log(InputLog::count_wait);
         self.wait_for_message("run.receive", |inbox| inbox.outputs.pop_front())
     }

@@ -9,6 +9,7 @@ use anyhow::{Result, ensure};
 use seqmail::{CallRecorder, ClientError};
 
 use super::failure::{decode_failure, encode_failure};
+use super::stack::compute_stack_digest;
 use crate::launch::input_log::{CallDescription, CallKind, InputLog};
 use crate::launch::outage::retry_storage_errors;
 
@@ -33,6 +34,11 @@ impl Recorder {
     /// Applies `update` to the log, if the current thread's calls are recorded.
     pub fn update_log<T>(&self, update: impl FnOnce(&mut InputLog) -> T) -> Option<T> {
         self.lock_log().as_mut().filter(|_| self.is_recording()).map(update)
+    }
+
+    /// Slows down a replay that must show which reads run by the clock.
+    pub fn delay_wait(&self) {
+        std::thread::sleep(self.update_log(InputLog::take_wait_delay).unwrap_or_default());
     }
 
     /// The outer error is that of the log. A failure that `encode_error` declines is not recorded.
@@ -88,7 +94,9 @@ impl CallRecorder for Recorder {
             None => {
                 let role = if HAS_SENT.get() { "sender" } else { "observer" };
                 let thread = if is_worker { role } else { "" }.to_owned();
-                CallDescription { site: location.to_string(), thread, ..Default::default() }
+                let site = location.to_string();
+                let stack_digest = if is_worker { None } else { compute_stack_digest() };
+                CallDescription { site, thread, stack_digest, ..Default::default() }
             }
         };
         (self.record_call(

@@ -18,6 +18,7 @@ impl Run {
         self.wait_for_replay("run.wait_until", true)?;
         self.lock_input().flush_sends()?;
         let recorder = &self.shared.recorder;
+        recorder.delay_wait();
         let is_worker = recorder.update_log(|log| log.is_worker_thread());
         let start_wait = |description| recorder.update_log(|log| log.start_wait(&description));
         let wait = match is_worker.map(describe_call).and_then(start_wait) {
