@@ -90,6 +90,7 @@ pub fn shifted_reads_resume_only_if_their_own_stack_is_timed() {
     workspace.remove_file(HOLD_FILE);
 
     launch_schedule(&workspace, ".p.p..|.s.s..|...s|").expect_exit(1, "cannot be assigned");
-    launch_schedule(&workspace, ".p.p..|..s..s|...s|").expect_exit(0, "The audit passed");
+    // The last progress read has the wait count of a score read, so a second driver is needed.
+    launch_schedule(&workspace, ".p.p..|..s..s|...ps|").expect_exit(0, "The audit passed");
     assert_eq!(fs::read_to_string(workspace.get_path(SCORE_FILE)).unwrap(), "[6, 8, 11]");
 }

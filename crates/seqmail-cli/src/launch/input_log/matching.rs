@@ -32,6 +32,7 @@ pub struct CallMatcher {
     unmatched_keys: HashSet<CallKey>,
     /// For each recorded site that is a source location, in the hook's own thread.
     sites: HashMap<CallKey, SiteCalls>,
+    has_split_sites: bool,
     /// For each argument digest, the last call of version 2 that was matched, and its reuses.
     last_matches: HashMap<u64, (EarlierCall, u32)>,
 }
@@ -97,8 +98,10 @@ impl CallMatcher {
             matcher.known_features.extend(features.iter().flat_map(|lists| lists.concat()));
             matcher.known_functions.extend(features.is_some().then_some(call.key.function_digest));
             if features.is_none() && call.key.thread_digest == compute_digest(&[]) {
-                matcher.sites.entry(get_site(call.key)).or_default().recorded.push(SiteCall {
-                    stack_digest: call.stack_digest,
+                let site = matcher.sites.entry(get_site(call.key)).or_default();
+                site.lacks_stack |= call.stack_digest.is_none();
+                site.recorded.push(SiteCall {
+                    stack_digest: call.stack_digest.unwrap_or_default(),
                     wait_count: call.key.wait_count,
                     checksum: Some(call.checksum),
                 });
@@ -116,14 +119,18 @@ impl CallMatcher {
     /// `is_observer` says that the thread has sent nothing, so the number of its reads may vary.
     pub fn take_match(
         &mut self,
-        key: CallKey,
+        mut key: CallKey,
         CallDescription { features, stack_digest, .. }: &CallDescription,
         is_read: bool,
         is_observer: bool,
     ) -> Option<EarlierCall> {
-        if let Some(site) = self.sites.get_mut(&get_site(key)) {
-            let (stack_digest, wait_count) = (*stack_digest, key.wait_count);
+        let site_key = get_site(key);
+        if let Some(site) = self.sites.get_mut(&site_key) {
+            let (stack_digest, wait_count) = (stack_digest.unwrap_or_default(), key.wait_count);
             site.repeated.push(SiteCall { stack_digest, wait_count, checksum: None });
+            if self.has_split_sites && !site.lacks_stack {
+                key.site_digest ^= stack_digest;
+            }
         }
         let features = features.as_ref().map(|lists| self.select_features(lists));
         let features = features.unwrap_or_default();
@@ -167,7 +174,7 @@ impl CallMatcher {
         }
         let (Candidate { call, is_skipped, .. }, (.., similarity)) = (&candidates[index], rank);
         let call = *call;
-        if let Some(site) = self.sites.get_mut(&get_site(key))
+        if let Some(site) = self.sites.get_mut(&site_key)
             && let Some(repeated) = site.repeated.last_mut()
             && matches!(similarity, Similarity::Exact | Similarity::SameSite)
         {
@@ -206,14 +213,23 @@ impl CallMatcher {
         Some(call)
     }
 
-    /// Whether the last call from the site of `key` follows other waits than the recorded one.
-    pub fn has_shifted(&self, key: CallKey) -> bool {
-        self.sites.get(&get_site(key)).is_some_and(SiteCalls::has_shifted)
+    /// Lets each machine stack count as its own site.
+    pub fn split_sites_by_stack(&mut self) {
+        self.has_split_sites = true;
+        for Candidate { call, .. } in self.candidates.values_mut().flatten() {
+            if self.sites.get(&get_site(call.key)).is_some_and(|site| !site.lacks_stack) {
+                call.key.site_digest ^= call.stack_digest.unwrap_or_default();
+            }
+        }
     }
 
-    /// Removes the sites whose calls all have machine stacks, which `is_ambiguous` then ignores.
+    pub fn get_site_with_stacks(&self, key: CallKey) -> Option<&SiteCalls> {
+        self.sites.get(&get_site(key)).filter(|site| !site.lacks_stack)
+    }
+
+    /// Removes the sites whose calls have machine stacks, which `is_ambiguous` then ignores.
     pub fn take_sites_with_stacks(&mut self) -> Vec<SiteCalls> {
-        self.sites.extract_if(|_, site| site.has_stacks()).map(|(_, site)| site).collect()
+        self.sites.extract_if(|_, site| !site.lacks_stack).map(|(_, site)| site).collect()
     }
 
     /// Whether a value is left over that fits a call at least as well as the different one that it

@@ -136,8 +136,7 @@ pub struct CallDescription {
     /// Unlike with `task`, some may differ in each driver. Each is `NAME=VALUE`, or only `NAME` if
     /// no value of that name identifies a call.
     pub features: Option<FeatureTexts>,
-    /// Of the machine stack of a read from Rust, in the hook's own thread. The compiler can
-    /// duplicate a call, so it verifies a match and never selects one.
+    /// Of the machine stack of a read from Rust, in the hook's own thread.
     pub stack_digest: Option<u64>,
 }
 

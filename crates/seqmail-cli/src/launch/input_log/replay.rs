@@ -33,6 +33,8 @@ pub struct Replay {
     matcher: CallMatcher,
     pub wait_matcher: WaitMatcher,
     pub timed_reads: TimedReads,
+    /// Whether nothing else can change the number of the hook's reads before its next message.
+    depends_only_on_clock: bool,
     main_thread: ThreadId,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
@@ -77,6 +79,7 @@ impl Replay {
                 .count(),
             has_unverified_input: inputs().any(|(_, input)| input.is_unverified),
             timed_reads: TimedReads::new(earlier.failed_replay_count),
+            depends_only_on_clock: false,
             earlier,
             hook,
             position: Position::default(),
@@ -133,7 +136,7 @@ impl Replay {
             }
         }
         self.confirm_skips(recipient, count)?;
-        let sites = self.depends_only_on_clock().then(|| self.matcher.take_sites_with_stacks());
+        let sites = self.depends_only_on_clock.then(|| self.matcher.take_sites_with_stacks());
         self.timed_reads.add_sites(sites.unwrap_or_default());
         ensure!(
             !self.matcher.is_ambiguous(),
@@ -166,11 +169,10 @@ impl Replay {
             return Err(self.build_order_error(kind.get_name()));
         }
         let call = self.matcher.take_match(key, description, kind == CallKind::Read, is_observer);
-        if let Some(stack_digest) = description.stack_digest
-            && self.matcher.has_shifted(key)
-            && self.depends_only_on_clock()
+        if let Some(site) = self.matcher.get_site_with_stacks(key)
+            && self.depends_only_on_clock
         {
-            self.timed_reads.add_shifted_read(stack_digest);
+            self.timed_reads.detect_shift(site);
         }
         if call.is_some() || is_observer || kind == CallKind::Version1Request {
             return Ok(call);
@@ -315,14 +317,6 @@ impl Replay {
         Ok(())
     }
 
-    /// Whether nothing else can change the number of the hook's reads before its next message.
-    fn depends_only_on_clock(&self) -> bool {
-        !self.has_hook_changed()
-            && !self.has_other_order
-            && !self.earlier.has_worker_messages
-            && self.inserted_message.is_none()
-    }
-
     fn has_hook_changed(&self) -> bool {
         let earlier: Option<(_, &HookVersion)> =
             self.earlier.hooks.range(..=self.position.message_count).next_back();
@@ -334,6 +328,13 @@ impl Replay {
         let calls = self.earlier.calls.remove(&message_count).unwrap_or_default();
         self.matcher = CallMatcher::new(calls, set_digest, self.hook.version.code);
         self.has_other_order |= self.matcher.has_other_order;
+        self.depends_only_on_clock = !self.has_hook_changed()
+            && !self.has_other_order
+            && !self.earlier.has_worker_messages
+            && self.inserted_message.is_none();
+        if self.depends_only_on_clock && self.timed_reads.should_match_by_stack() {
+            self.matcher.split_sites_by_stack();
+        }
         let keys = self.matcher.displaced_keys.iter();
         self.displaced_functions.extend(keys.map(|key| (key.function_digest, key.thread_digest)));
     }
@@ -345,9 +346,9 @@ const ORDER_ADVICE: &str = "Between two calls that wait, read, record or make a 
     the further input from on_continue";
 
 const SHIFTED_READ_ERROR: &str = "the input hook makes reads after other waits than an earlier \
-    driver, so their recorded values cannot be assigned. Nothing new has been sent. Launch again, \
-    or pass another --run-dir. No wait may depend on the clock, and a helper that reads for both \
-    progress reports and other callers needs #[track_caller]";
+    driver, so their recorded values cannot be assigned. Nothing new has been sent. The next two \
+    drivers try other assignments. If those fail too, launch again or pass another --run-dir. No \
+    wait of the hook may depend on the clock";
 
 pub const UNCONFIRMED_SKIP_ERROR: &str = "the condition of a thread's run.wait_until does not hold, \
     and that wait cannot be told from those that have ended in an earlier driver. That thread has \

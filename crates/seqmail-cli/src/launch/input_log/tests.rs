@@ -422,12 +422,31 @@ fn shifted_reads_are_refused_unless_the_clock_has_changed_their_number() {
         // A progress read takes the value of a score read.
         (".p.s|", 0, "..ps|"),
         (".s|", 0, ".ps|"),
+        (".ps.|", 0, ".s.p|"),
         // `s` and `t` are copies of one call.
         ("s.ss|.p.s|", 0, "ss.s|..t|"),
         ("..p..p|.p.p|", 1, ".p.p..|..|"),
     ] {
         let error = resume_helper_reads(earlier_steps, parameters, steps).unwrap_err();
         assert!(error.to_string().contains("cannot be assigned"), "{steps}: {error}");
+    }
+}
+
+#[test]
+fn next_driver_matches_the_reads_of_one_helper_by_their_stacks() {
+    for (earlier_steps, steps, expected) in [
+        (".p.s|", "..ps|", Some(1)),
+        (".s|", ".ps|", Some(0)),
+        (".ps.|", ".s.p|", Some(1)),
+        // `s` and `t` are copies of one call.
+        (".pst|", ".ts|", None),
+    ] {
+        let directory = tempdir().unwrap();
+        let run = |steps| run_helper_reads(directory.path(), 0, steps).map(|(values, _)| values);
+        run(earlier_steps).unwrap();
+        assert!(run(steps).is_err());
+        let score_index = steps.replace('.', "").find('s').unwrap();
+        assert_eq!(run(steps).ok().map(|values| values[score_index]), expected);
     }
 }
 

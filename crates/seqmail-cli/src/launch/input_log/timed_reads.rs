@@ -1,7 +1,7 @@
 //! Verifies the values that wait counts have assigned to the reads of a Rust hook's own thread.
 //!
-//! Wait counts shift if reads run by the clock, and also if waits do. Only in the first case is
-//! their assignment right. It is proven once unchanged code makes another number of reads from one
+//! Wait counts shift if reads run by the clock, and also if waits do. Their assignment is right only
+//! in the first case, which is shown once unchanged code makes another number of reads from one
 //! machine stack. The reads from all other stacks must get their values in the recorded order.
 
 use std::collections::{HashMap, HashSet};
@@ -10,7 +10,8 @@ use std::time::{Duration, Instant};
 /// A read or a record, from a site that is a source location.
 #[derive(Clone, Copy)]
 pub struct SiteCall {
-    pub stack_digest: Option<u64>,
+    /// 0 if it is unknown.
+    pub stack_digest: u64,
     pub wait_count: u64,
     /// `None` if the call has not got a value of its own site.
     pub checksum: Option<u32>,
@@ -21,26 +22,22 @@ pub struct SiteCall {
 pub struct SiteCalls {
     pub recorded: Vec<SiteCall>,
     pub repeated: Vec<SiteCall>,
+    /// Whether a recorded call has no stack digest, so that `TimedReads` cannot verify the site.
+    pub lacks_stack: bool,
 }
 
-#[derive(Default)]
 pub struct TimedReads {
+    /// 0, 1 or 2. A hook with equal timing would repeat a failed replay, so the two later attempts
+    /// match reads by their stacks and slow the hook down, which makes only timed reads more frequent.
+    attempt_index: u32,
     timed_stacks: HashSet<u64>,
     /// Sites whose values are out of order, unless a later message shows their stacks to be timed.
     unverified_sites: Vec<SiteCalls>,
-    /// The delay of a wait, as a multiple of the hook's own time before it.
-    delay_factor: u32,
-    /// Since when the hook's time has not been delayed for, once a read has shifted.
-    delay_start_time: Option<Instant>,
+    /// The end of the last delay, once a read has shifted since the last message.
+    delay_end_time: Option<Instant>,
 }
 
 impl SiteCalls {
-    /// Whether the last repeated call follows other waits than the recorded one with its index.
-    pub fn has_shifted(&self) -> bool {
-        let recorded = self.repeated.len().checked_sub(1).and_then(|last| self.recorded.get(last));
-        recorded.zip(self.repeated.last()).is_some_and(|(a, b)| a.wait_count != b.wait_count)
-    }
-
     /// Whether all recorded values have been returned in another order, or some of them twice.
     pub fn is_permuted(&self) -> bool {
         let [recorded, returned] = [&self.recorded, &self.repeated]
@@ -48,63 +45,90 @@ impl SiteCalls {
         recorded.len() == returned.len() && recorded != returned
     }
 
-    pub fn has_stacks(&self) -> bool {
-        self.recorded.iter().chain(&self.repeated).all(|call| call.stack_digest.is_some())
+    /// Whether the last repeated call, which is `call`, follows other waits than the recorded one
+    /// with its index among those of its stack.
+    fn has_shifted(&self, call: &SiteCall) -> bool {
+        let has_same_stack = |other: &&SiteCall| other.stack_digest == call.stack_digest;
+        let is_shifted = |other: &SiteCall| other.wait_count != call.wait_count;
+        // The first test keeps a long poll from taking quadratic time.
+        self.recorded.get(self.repeated.len() - 1).is_none_or(is_shifted) && {
+            let index = self.repeated.iter().filter(has_same_stack).count() - 1;
+            self.recorded.iter().filter(has_same_stack).nth(index).is_some_and(is_shifted)
+        }
+    }
+
+    /// For each stack with another number of calls, whether it has more.
+    fn compare_counts(&self) -> HashMap<u64, bool> {
+        let mut differences = HashMap::<u64, i64>::new();
+        for (calls, change) in [(&self.recorded, -1), (&self.repeated, 1)] {
+            for call in calls {
+                *differences.entry(call.stack_digest).or_default() += change;
+            }
+        }
+        let changes = differences.into_iter().filter(|(_, difference)| *difference != 0);
+        changes.map(|(stack, difference)| (stack, difference > 0)).collect()
     }
 
     /// Removes the calls from `stacks`, and returns whether the others have their recorded values.
     fn verify_without(&mut self, stacks: &HashSet<u64>) -> bool {
-        for calls in [&mut self.recorded, &mut self.repeated] {
-            calls.retain(|call| call.stack_digest.is_none_or(|stack| !stacks.contains(&stack)));
-        }
-        let get_checksum = |call: &SiteCall| call.checksum;
-        self.recorded.iter().map(get_checksum).eq(self.repeated.iter().map(get_checksum))
+        self.recorded.retain(|call| !stacks.contains(&call.stack_digest));
+        self.repeated.retain(|call| !stacks.contains(&call.stack_digest));
+        self.recorded.len() == self.repeated.len()
+            && self.recorded.iter().zip(&self.repeated).all(|(recorded, repeated)| {
+                recorded.checksum == repeated.checksum
+                    && (recorded.stack_digest == repeated.stack_digest
+                        || recorded.wait_count == repeated.wait_count)
+            })
     }
 }
 
 impl TimedReads {
-    /// A hook with equal timing would repeat the last driver's failure, so of three attempts, the
-    /// second and third slow it down. Timed reads then become more frequent, and no others do.
     pub fn new(failed_replay_count: u32) -> Self {
-        Self { delay_factor: failed_replay_count % 3, ..Self::default() }
-    }
-
-    /// Call it for a read from `stack_digest` that follows other waits than in the earlier driver.
-    pub fn add_shifted_read(&mut self, stack_digest: u64) {
-        if self.delay_factor > 0 && !self.timed_stacks.contains(&stack_digest) {
-            self.delay_start_time.get_or_insert_with(Instant::now);
+        Self {
+            attempt_index: failed_replay_count % 3,
+            timed_stacks: HashSet::new(),
+            unverified_sites: Vec::new(),
+            delay_end_time: None,
         }
     }
 
-    /// Returns for how long the hook must sleep before its next wait.
+    /// Not at first, because the compiler can duplicate a call, which then has several stacks.
+    pub fn should_match_by_stack(&self) -> bool {
+        self.attempt_index > 0
+    }
+
+    /// Call it after each call from `site`.
+    pub fn detect_shift(&mut self, site: &SiteCalls) {
+        if let Some(call) = site.repeated.last()
+            && self.attempt_index > 0
+            && self.delay_end_time.is_none()
+            && !self.timed_stacks.contains(&call.stack_digest)
+            && site.has_shifted(call)
+        {
+            self.delay_end_time = Some(Instant::now());
+        }
+    }
+
+    /// Returns for how long the hook must sleep before a wait, to take 2 or 3 times as long.
     pub fn take_delay(&mut self) -> Duration {
-        let Some(start_time) = &mut self.delay_start_time else { return Duration::ZERO };
-        let delay = start_time.elapsed() * self.delay_factor;
-        *start_time = Instant::now() + delay;
+        let Some(end_time) = &mut self.delay_end_time else { return Duration::ZERO };
+        let delay = end_time.elapsed() * self.attempt_index;
+        *end_time = Instant::now() + delay;
         delay
     }
 
-    /// Takes the sites with stacks before a message, which only the clock can have changed.
+    /// Takes the sites before a message, whose calls only the clock can have changed.
     pub fn add_sites(&mut self, sites: Vec<SiteCalls>) {
-        self.delay_start_time = None;
+        self.delay_end_time = None;
         for mut site in sites {
-            let mut varying_stacks = HashSet::new();
-            if site.recorded.len() != site.repeated.len() {
-                let mut differences: HashMap<u64, i64> = HashMap::new();
-                for (calls, change) in [(&site.recorded, -1), (&site.repeated, 1)] {
-                    for stack in calls.iter().filter_map(|call| call.stack_digest) {
-                        *differences.entry(stack).or_default() += change;
-                    }
-                }
-                differences.retain(|_, difference| *difference != 0);
-                // The compiler can duplicate a call, of which one copy gains what another loses.
-                let signs: HashSet<_> = differences.values().map(|count| count.signum()).collect();
-                varying_stacks.extend(differences.into_keys());
-                if signs.len() == 1 {
-                    self.timed_stacks.extend(&varying_stacks);
-                }
+            let changes = site.compare_counts();
+            // Of a call that the compiler has duplicated, one copy gains what another loses.
+            if changes.values().collect::<HashSet<_>>().len() == 1 {
+                self.timed_stacks.extend(changes.keys());
+            } else if site.recorded.len() != site.repeated.len() && !self.should_match_by_stack() {
+                site.verify_without(&changes.into_keys().collect());
             }
-            if !site.verify_without(&varying_stacks) && !site.verify_without(&self.timed_stacks) {
+            if !site.verify_without(&self.timed_stacks) {
                 self.unverified_sites.push(site);
             }
         }
