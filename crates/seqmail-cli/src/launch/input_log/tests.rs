@@ -401,11 +401,13 @@ fn resume_helper_reads(earlier_steps: &str, parameters: u64, steps: &str) -> Res
 }
 
 #[test]
-fn shifted_reads_resume_if_their_number_differs_before_any_message() {
+fn shifted_reads_resume_if_a_stack_has_another_number_of_them() {
     for (earlier_steps, steps) in [
         ("..p..p.s|.p.p|", ".p.p...s|..p|"),
         (".p.p|..p..p.s|", "..|.p.p...s|"),
         ("..p..p...s|", "....p.p.p.s|"),
+        // `p` and `q` are copies of one call in an unrolled loop.
+        (".p..s|", "..q.s|"),
     ] {
         let find_score = |steps: &str| steps.replace(['.', '|'], "").find('s').unwrap();
         let values = resume_helper_reads(earlier_steps, 0, steps).unwrap();
@@ -425,6 +427,7 @@ fn shifted_reads_are_refused_unless_the_clock_has_changed_their_number() {
         (".ps.|", 0, ".s.p|"),
         // `s` and `t` are copies of one call.
         ("s.ss|.p.s|", 0, "ss.s|..t|"),
+        (".ps|", 0, ".t|"),
         ("..p..p|.p.p|", 1, ".p.p..|..|"),
     ] {
         let error = resume_helper_reads(earlier_steps, parameters, steps).unwrap_err();

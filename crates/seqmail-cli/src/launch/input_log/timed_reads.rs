@@ -45,6 +45,22 @@ impl SiteCalls {
         recorded.len() == returned.len() && recorded != returned
     }
 
+    /// Whether the values are not permuted, and are equal at each wait count that both drivers have
+    /// calls at. Unless waits run by the clock, any other call is a timed one.
+    fn is_consistent(&self) -> bool {
+        let [recorded, repeated] = [&self.recorded, &self.repeated].map(|calls| {
+            let mut checksums = HashMap::<_, Vec<_>>::new();
+            for call in calls {
+                checksums.entry(call.wait_count).or_default().push(call.checksum);
+            }
+            checksums
+        });
+        !self.is_permuted()
+            && recorded
+                .iter()
+                .all(|(count, list)| repeated.get(count).is_none_or(|other| other == list))
+    }
+
     /// Whether the last repeated call, which is `call`, follows other waits than the recorded one
     /// with its index among those of its stack.
     fn has_shifted(&self, call: &SiteCall) -> bool {
@@ -125,7 +141,7 @@ impl TimedReads {
             // Of a call that the compiler has duplicated, one copy gains what another loses.
             if changes.values().collect::<HashSet<_>>().len() == 1 {
                 self.timed_stacks.extend(changes.keys());
-            } else if site.recorded.len() != site.repeated.len() && !self.should_match_by_stack() {
+            } else if !self.should_match_by_stack() && site.is_consistent() {
                 site.verify_without(&changes.into_keys().collect());
             }
             if !site.verify_without(&self.timed_stacks) {
