@@ -6,5 +6,5 @@
   those that fit a call better than the one that it got.
 - **Fix.** Such a value fails the launch before it sends anything new.
 - **Still open.** The edited hook is refused. At the read, a removed read looks like an added wait, and only later calls tell them apart.
-  A second driver could try the other assignment, which was not attempted.
+  A second driver cannot just try the other assignment: the digests cover only messages, so a wrong one can pass.
 - **Test.** `call_never_gets_the_value_of_an_omitted_progress_report`, and the expected failure `edit_that_removes_a_progress_read_resumes`.

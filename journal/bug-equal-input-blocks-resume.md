@@ -18,7 +18,7 @@ bytes. The cost is a second pass over each pickled input message.
 A canonical pickle was rejected: it changes what the actor receives, and the bytes of existing runs. Storing the input
 for a comparison by value doubles the disk space. A run of an earlier release with such input still cannot resume, since
 it has only a checksum of bytes that no driver can reproduce. Neither can a run whose input has another type that
-pickles an address or a clock, or cycles through a set of objects that hash by address.
+pickles an address or a clock. [Cycles through a set](bug-cyclic-set-blocks-resume.md) have their own entry.
 
 ## Test
 

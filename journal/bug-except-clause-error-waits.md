@@ -6,5 +6,6 @@
 - **Fix.** The Python binding checks the exception: only a refusal, its explicit wrapper or its group makes the turn wait.
 - **Limit.** A Rust panic has no type, and `unwrap` is itself a panic in the `Err` branch. Any such panic waits for room, and the node logs it
   (the expected failure `panic_in_the_error_branch_of_a_refusal_suspends_the_actor`). Requiring the refusal in the panic's text would suspend `assert!(result.is_ok())`.
+  No rule separates the two: that assertion is itself a panic in the `Err` branch, and both succeed once there is room.
 - **Cost.** A Python handler that replaces the refusal with its own exception needs `raise ... from` to wait.
 - **Tests.** `python/tests/test_refusal_errors.py`.

@@ -99,7 +99,8 @@ impl CallMatcher {
             matcher.known_functions.extend(features.is_some().then_some(call.key.function_digest));
             if features.is_none() && call.key.thread_digest == compute_digest(&[]) {
                 let site = matcher.sites.entry(get_site(call.key)).or_default();
-                site.lacks_stack |= call.stack_digest.is_none();
+                site.lacks_stack |= call.stack_digest.is_none()
+                    || !matches!(call.source, CallSource::Current { code: own, .. } if own == code);
                 site.recorded.push(SiteCall {
                     stack_digest: call.stack_digest.unwrap_or_default(),
                     wait_count: call.key.wait_count,

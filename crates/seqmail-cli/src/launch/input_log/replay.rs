@@ -136,8 +136,8 @@ impl Replay {
             }
         }
         self.confirm_skips(recipient, count)?;
-        let sites = self.depends_only_on_clock.then(|| self.matcher.take_sites_with_stacks());
-        self.timed_reads.add_sites(sites.unwrap_or_default());
+        self.timed_reads
+            .add_sites(self.matcher.take_sites_with_stacks(), self.depends_only_on_clock);
         ensure!(
             !self.matcher.is_ambiguous(),
             "before message {count} to actor {recipient}, the input hook makes fewer reads or calls \
@@ -332,7 +332,7 @@ impl Replay {
             && !self.has_other_order
             && !self.earlier.has_worker_messages
             && self.inserted_message.is_none();
-        if self.depends_only_on_clock && self.timed_reads.should_match_by_stack() {
+        if self.timed_reads.should_match_by_stack() {
             self.matcher.split_sites_by_stack();
         }
         let keys = self.matcher.displaced_keys.iter();

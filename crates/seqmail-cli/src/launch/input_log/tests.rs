@@ -354,8 +354,7 @@ fn timed_record_without_a_stack_resumes() {
     assert_eq!(resume_calls((CallKind::Record, false), ".a.a", 0, "..a").unwrap(), [1]);
 }
 
-/// Expected failure: equally many timed reads cannot be told from reads around a timed wait. It
-/// lasts where another number of reads proves nothing, as beside threads that send.
+/// Expected failure: equally many timed reads cannot be told from reads around a timed wait.
 #[test]
 #[should_panic(expected = "fewer reads")]
 fn equally_many_timed_reads_without_a_stack_resume() {
@@ -428,7 +427,9 @@ fn shifted_reads_are_refused_unless_the_clock_has_changed_their_number() {
         // `s` and `t` are copies of one call.
         ("s.ss|.p.s|", 0, "ss.s|..t|"),
         (".ps|", 0, ".t|"),
+        // Other parameters can change the number too.
         ("..p..p|.p.p|", 1, ".p.p..|..|"),
+        (".p.p.s|", 1, "...ps|"),
     ] {
         let error = resume_helper_reads(earlier_steps, parameters, steps).unwrap_err();
         assert!(error.to_string().contains("cannot be assigned"), "{steps}: {error}");
@@ -464,6 +465,21 @@ fn only_a_shifted_read_after_a_failed_replay_delays_waits() {
         assert_eq!(run(steps).unwrap(), expected);
     }
     assert!(!run(".p...|").unwrap());
+}
+
+/// Expected failure: a timed wait changes the number of no reads, so nothing shows what is timed.
+#[test]
+#[should_panic(expected = "cannot be assigned")]
+fn reads_around_a_timed_wait_resume() {
+    assert_eq!(resume_helper_reads("..s..s|", 0, ".s.s..|").unwrap(), [0, 1]);
+}
+
+/// Expected failure: `s` and `t` are copies of one call, which look like two timed reads.
+#[test]
+#[should_panic(expected = "the score has the progress read's value")]
+fn duplicated_helper_read_after_a_timed_wait_gets_its_own_value() {
+    let values = resume_helper_reads(".p.s|", 0, "...t|").unwrap();
+    assert_eq!(values, [1], "the score has the progress read's value");
 }
 
 #[test]

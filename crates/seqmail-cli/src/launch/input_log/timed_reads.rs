@@ -22,7 +22,7 @@ pub struct SiteCall {
 pub struct SiteCalls {
     pub recorded: Vec<SiteCall>,
     pub repeated: Vec<SiteCall>,
-    /// Whether a recorded call has no stack digest, so that `TimedReads` cannot verify the site.
+    /// Whether a recorded call has no stack digest of this code, so `TimedReads` cannot verify it.
     pub lacks_stack: bool,
 }
 
@@ -133,15 +133,19 @@ impl TimedReads {
         delay
     }
 
-    /// Takes the sites before a message, whose calls only the clock can have changed.
-    pub fn add_sites(&mut self, sites: Vec<SiteCalls>) {
+    /// Takes the sites before a message. Without `depends_only_on_clock`, another number of reads
+    /// says nothing about those before other messages.
+    pub fn add_sites(&mut self, sites: Vec<SiteCalls>, depends_only_on_clock: bool) {
         self.delay_end_time = None;
         for mut site in sites {
             let changes = site.compare_counts();
             // Of a call that the compiler has duplicated, one copy gains what another loses.
-            if changes.values().collect::<HashSet<_>>().len() == 1 {
+            let has_one_direction = changes.values().collect::<HashSet<_>>().len() == 1;
+            if has_one_direction && depends_only_on_clock {
                 self.timed_stacks.extend(changes.keys());
-            } else if !self.should_match_by_stack() && site.is_consistent() {
+            } else if has_one_direction && !site.is_permuted()
+                || !self.should_match_by_stack() && site.is_consistent()
+            {
                 site.verify_without(&changes.into_keys().collect());
             }
             if !site.verify_without(&self.timed_stacks) {
