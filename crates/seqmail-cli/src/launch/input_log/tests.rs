@@ -441,7 +441,7 @@ fn next_driver_matches_the_reads_of_one_helper_by_their_stacks() {
     for (earlier_steps, steps, expected) in [
         (".p.s|", "..ps|", Some(1)),
         (".s|", ".ps|", Some(0)),
-        (".ps.|", ".s.p|", Some(1)),
+        (".ps|", ".s|", Some(1)),
         // `s` and `t` are copies of one call.
         (".pst|", ".ts|", None),
     ] {
