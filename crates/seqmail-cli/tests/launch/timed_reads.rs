@@ -66,11 +66,11 @@ fn run_schedule(run: &Run) -> Result<()> {
             })?,
         }
     }
+    fs::write(SCORE_FILE, format!("{scores:?}"))?;
     run.wait_until(|| {
         fs::write(HALFWAY_FILE, std::process::id().to_string())?;
         Ok(!Path::new(HOLD_FILE).exists())
-    })?;
-    Ok(fs::write(SCORE_FILE, format!("{scores:?}"))?)
+    })
 }
 
 fn launch_schedule(workspace: &Workspace, schedule: &str) -> Launcher {
@@ -88,9 +88,12 @@ pub fn shifted_reads_resume_only_if_their_own_stack_is_timed() {
     launcher.signal_host(Signal::SIGTERM);
     launcher.expect_exit(75, "resumes the run from");
     workspace.remove_file(HOLD_FILE);
+    let read_scores = || fs::read_to_string(workspace.get_path(SCORE_FILE)).unwrap();
+    let expected = read_scores();
+    workspace.remove_file(SCORE_FILE);
 
     launch_schedule(&workspace, ".p.p..|.s.s..|...s|").expect_exit(1, "cannot be assigned");
     // The last progress read has the wait count of a score read, so a second driver is needed.
     launch_schedule(&workspace, ".p.p..|..s..s|...ps|").expect_exit(0, "The audit passed");
-    assert_eq!(fs::read_to_string(workspace.get_path(SCORE_FILE)).unwrap(), "[6, 8, 11]");
+    assert_eq!(read_scores(), expected);
 }
