@@ -153,6 +153,8 @@ def test_edge_list_loads_as_written(
         ("# source target\n1.0e+00 2.0e+00\n2.0e+00 2.3\n", {}, "line 3: .* not a 64-bit integer"),
         ("from,to\n7.205759406E17,7.205759407E17\n", {}, "has lost its last digits"),
         ("i,j\n1,2\n2,3\npre,post\n", BY_NAME, "line 4: .*has_text_header"),
+        ("i,j\n1,2\n2,V1\nV1,1\n", BY_NAME, "line 3: .*has_text_header"),
+        ("from;to\n2,0;10,0\n10,0;3,0\n3,0;?\n", {}, "as integers .*has_text_header"),
         ("0,1,size\n1,5,0.5\n2,5,0.25\n", {}, "the header that pandas writes"),
         ("0,1,kind\n5,6,gap\n6,7,gap\n", {}, "the header that pandas writes"),
         ("from,to\n0,00\n0,01\n", {}, 'line 2: the target "00" .* zeros.*has_text_header'),
@@ -400,3 +402,60 @@ def test_pandas_file_with_the_bytes_of_another_edge_list(
 ) -> None:
     with contextlib.suppress(ValueError):
         assert len(load_text(tmp_path, frame.to_csv(index=False)).edges) == len(frame)
+
+
+@pytest.mark.parametrize(
+    ("text", "options"),
+    [
+        ("id,0,1\n0,2,1\n1,10,3\n", {}),
+        ("id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1")}),
+        ("id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1"), "has_numeric_header": True}),
+        ("id,0,1\n0,2,1\n1,10,3\n", {"has_numeric_header": True}),
+        ("serial,0,1\n0,2,1\n1,10,3\n", {"columns": (1, 2)}),
+        ("# id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1")}),
+        ("kind,1,0\na,1,2\nb,3,10\n", {"columns": ("0", "1")}),
+        # Concatenated files
+        (",0,1\n0,2,1\n,0,1\n1,10,3\n", {}),
+        ("id,0,1\n0,2,1\nid,0,1\n1,10,3\n", {"columns": (1, 2)}),
+        ("0,1,kind\n2,1,a\n0,1,kind\n10,3,b\n", {"has_numeric_header": True}),
+    ],
+)
+def test_numbered_header_is_not_an_edge(tmp_path: Path, text: str, options: Any) -> None:
+    assert list_edges(load_text(tmp_path, text, **options)) == [(2, 1), (10, 3)]
+
+
+def test_repeated_weight_header_is_not_an_edge(tmp_path: Path) -> None:
+    text = "0,1,weight\n1,5,0.5\n0,1,weight\n2,5,0.25\n"
+    assert list_edges(load_text(tmp_path, text)) == WEIGHTED_EDGES
+
+
+@pytest.mark.parametrize("header", [",1,0", "serial,1,0"])
+def test_reordered_numbered_header_needs_the_option(tmp_path: Path, header: str) -> None:
+    text = f"{header}\n0,10,2\n1,3,10\n"
+    with pytest.raises(ValueError, match="has_numeric_header"):
+        load_text(tmp_path, text, columns=(2, 1))
+    assert list_edges(load_text(tmp_path, text, columns=(2, 1), has_numeric_header=True)) == EDGES
+
+
+def test_byte_order_mark_of_a_concatenated_file_is_not_part_of_an_id(tmp_path: Path) -> None:
+    text = '\ufeffA,B\n\ufeff"B",C\n'
+    assert list_edges(load_text(tmp_path, text, has_text_header=False)) == TEXT_EDGES
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'from to note weight delay\n1 5 "a" 0.5 7.5\n2 5 "" 0.25 8.5\n',
+        'from to note weight delay\n1 5 "" 0.5 7.5\n2  5 "a "" b" 0.25 8.5\n',
+        'note from to delay weight\n"a" 1 5 7 0.5\n"" 2 5 8 0.25\n',
+        '"from" "to" "note" "weight"\n"1" 1 5 "a" 0.5\n"2" 2 5 "" 0.25\n',
+        '"" "from" "to" "weight"\n0 1 5 0.5\n1 2 5 0.25\n',
+    ],
+)
+def test_quoted_empty_field_between_spaces_keeps_its_column(tmp_path: Path, text: str) -> None:
+    assert list_edges(load_text(tmp_path, text)) == WEIGHTED_EDGES
+
+
+def test_quoted_ids_between_spaces_may_contain_commas(tmp_path: Path) -> None:
+    topology = load_text(tmp_path, '"0,1" "1,1"\n"1,1" "2,1"\n', has_text_header=False)
+    assert list_edges(topology) == [("0,1", "1,1"), ("1,1", "2,1")]

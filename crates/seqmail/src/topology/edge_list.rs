@@ -17,6 +17,7 @@ use super::{EdgeSink, RowOptions, TopologyError};
 /// The lines from which the layout is detected.
 const SAMPLE_LINE_COUNT: usize = 1000;
 const MAX_COMMENT_COUNT: usize = 100;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 pub(super) fn read_edges(
     reader: impl Read,
@@ -136,12 +137,22 @@ struct RowParser<'a, S> {
 
 impl<S: EdgeSink> RowParser<'_, S> {
     fn add_row(&mut self, row: &Line) -> Result<(), TopologyError> {
+        // The mark of a concatenated file must not become part of an id.
+        let unmarked_row = (row.text.strip_prefix(BYTE_ORDER_MARK))
+            .filter(|_| self.layout.has_text_ids)
+            .map(|text| Line { number: row.number, text: text.to_vec() });
+        let row = unmarked_row.as_ref().unwrap_or(row);
         if row.is_blank() {
             return Ok(());
         } else if let Some(comment) = row.get_comment() {
             return self.check_comment(row, comment);
         } else if self.layout.has_text_ids && self.is_header(row) {
             self.repeated_header.get_or_insert_with(|| row.clone());
+            return Ok(());
+        } else if self.is_header(row)
+            && self.layout.names.iter().any(|name| parse_number(name).is_none())
+        {
+            // `,0,1` would parse as an edge. Under a header of only numbers, its copy is one.
             return Ok(());
         } else if !self.layout.splitter.split(&row.text) {
             return Err(row.build_quote_error());
@@ -183,7 +194,7 @@ impl<S: EdgeSink> RowParser<'_, S> {
 
     /// Concatenated files repeat their header, with its byte order mark.
     fn is_header(&self, row: &Line) -> bool {
-        let text = row.text.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&row.text);
+        let text = row.text.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&row.text);
         self.layout.header.as_ref().is_some_and(|header| header.text == text)
     }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use csv_core::{ReadRecordResult, Reader, ReaderBuilder};
+use csv_core::{ReadFieldResult, Reader, ReaderBuilder};
 
 use super::lines::quote_text;
 
@@ -23,14 +23,13 @@ pub struct Splitter {
     reader: Reader,
     input: Vec<u8>,
     output: Vec<u8>,
-    ends: Vec<usize>,
     ranges: Vec<Range<usize>>,
 }
 
 impl Splitter {
     pub fn new(delimiter: u8) -> Self {
         let reader = ReaderBuilder::new().delimiter(delimiter).build();
-        let (input, output, ends, ranges) = Default::default();
+        let (input, output, ranges) = Default::default();
         Self {
             delimiter,
             allows_attributes: true,
@@ -39,7 +38,6 @@ impl Splitter {
             reader,
             input,
             output,
-            ends,
             ranges,
         }
     }
@@ -55,20 +53,24 @@ impl Splitter {
         if self.delimiter == WHITESPACE {
             self.input.iter_mut().filter(|byte| **byte == b'\t').for_each(|byte| *byte = b' ');
         }
-        if self.output.len().min(self.ends.len()) <= self.input.len() {
+        if self.output.len() <= self.input.len() {
             self.output.resize(self.input.len() + 1, 0);
-            self.ends.resize(self.input.len() + 1, 0);
         }
-        let (result, _, _, count) =
-            self.reader.read_record(&self.input, &mut self.output, &mut self.ends);
         self.ranges.clear();
-        let mut start = 0;
-        for &end in &self.ends[..count] {
-            if start < end || self.delimiter != WHITESPACE {
-                self.ranges.push(start..end);
+        let (mut input, mut start) = (&self.input[..], 0);
+        let is_complete = loop {
+            let (result, read_count, length) =
+                self.reader.read_field(input, &mut self.output[start..]);
+            let ReadFieldResult::Field { record_end } = result else { break false };
+            // Between spaces, only quotes make an empty field.
+            if length > 0 || self.delimiter != WHITESPACE || input.starts_with(b"\"") {
+                self.ranges.push(start..start + length);
             }
-            start = end;
-        }
+            (input, start) = (&input[read_count..], start + length);
+            if record_end {
+                break true;
+            }
+        };
         while self.ranges.len().checked_sub(1).is_some_and(|last| self.get_field(last).is_empty()) {
             self.ranges.pop();
         }
@@ -77,10 +79,10 @@ impl Splitter {
             self.output.extend_from_slice(attributes);
             self.ranges.push(start..self.output.len());
         }
-        if result != ReadRecordResult::Record {
+        if !is_complete {
             self.reader.reset();
         }
-        result == ReadRecordResult::Record
+        is_complete
     }
 
     pub fn get_field_count(&self) -> usize {

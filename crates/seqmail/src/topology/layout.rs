@@ -69,10 +69,20 @@ pub fn detect_layout(
     let data_lines = sample[first_index..].iter().filter(|line| line.get_comment().is_none());
     let mut rows: Vec<_> =
         data_lines.clone().map(|line| splitter.split_to_strings(&line.text)).collect();
+    // A row of data may hold names such as `0` and `1`, so an earlier line with them comes first.
+    let has_selected_names = |fields: &[String]| {
+        selection.has_names()
+            && fields.len() <= rows[0].len()
+            && selection.find_named_columns(fields).is_some()
+    };
+    let has_named_header = has_selected_names(&rows[0])
+        && !sample[..first_index].iter().any(|line| {
+            has_selected_names(&split_header(line, &mut splitter, rows[0].len(), selection))
+        });
     let has_numeric_header = options.has_numeric_header == Some(true)
         || (options.has_numeric_header.is_none()
             && (has_numbered_header(&rows) || has_weight_header(&rows)))
-        || (selection.has_names() && selection.find_named_columns(&rows[0]).is_some());
+        || has_named_header;
     let header_index = if has_numeric_header {
         if rows.len() == 1 {
             return Err(TopologyError::Format("the file has no edges".to_owned()));
@@ -166,10 +176,19 @@ fn find_first_row(
             let shifted = known_columns
                 .filter(|_| columns.is_none())
                 .map(|pair| pair.map(|column| column.saturating_add(1)));
+            // A header such as `id,0,1` is a row of numbers too.
+            let numbered_columns = match &fields[..] {
+                _ if selection.has_names() => selection.find_named_columns(&fields),
+                [name, names @ ..] if is_other_name(name) && may_be_pandas_header(names) => {
+                    Some([1, 2])
+                }
+                _ => None,
+            };
             let mut pairs = known_columns
                 .iter()
                 .copied()
                 .chain(shifted)
+                .chain(numbered_columns)
                 .chain([columns.unwrap_or([start, start + 1])]);
             if line.get_comment().is_none() && pairs.any(|pair| pair.iter().all(has_number)) {
                 return Ok((Splitter::new(splitter.delimiter), index));

@@ -13,7 +13,7 @@ pub(super) fn may_be_pandas_header(fields: &[String]) -> bool {
         .all(|(index, field)| *field == index.to_string() || (index >= 2 && is_name(field)))
 }
 
-/// pandas names unnamed columns by number, after an empty name for its index: `,0,1`. A first row
+/// pandas names unnamed columns by number, after a name for its index: `,0,1` or `id,0,1`. A first row
 /// with text may also be a labeled edge, so it needs a numeric index or a name above numbers.
 pub(super) fn has_numbered_header(rows: &[Vec<String>]) -> bool {
     may_be_indexed_header(rows)
@@ -28,9 +28,19 @@ pub(super) fn has_numeric_first_column(rows: &[Vec<String>]) -> bool {
 
 fn may_be_indexed_header(rows: &[Vec<String>]) -> bool {
     let [first, second, ..] = rows else { return false };
-    first.split_first().is_some_and(|(name, names)| name.is_empty() && may_be_pandas_header(names))
+    matches!(&first[..], [_, names @ ..] if may_be_pandas_header(names))
+        && (first[0].is_empty() || is_name_of_numbers(rows, 0))
         && second.first().is_some_and(|field| !field.is_empty())
         && !has_repeated_label(rows)
+}
+
+/// Whether the first row has the numbers from 0 in any order, and a name or an index above numbers.
+fn may_be_reordered_header(rows: &[Vec<String>]) -> bool {
+    let [first, _, ..] = rows else { return false };
+    let number_count = first.iter().filter(|field| parse_number(field).is_some()).count();
+    (0..number_count).all(|number| first.contains(&number.to_string()))
+        && ((first[0].is_empty() && has_numeric_first_column(&rows[1..]))
+            || (0..first.len()).any(|column| is_name_of_numbers(rows, column)))
 }
 
 /// Whether a text field of the first row recurs in its column, other than in a copy of that row.
@@ -40,9 +50,9 @@ fn has_repeated_label(rows: &[Vec<String>]) -> bool {
     })
 }
 
-/// Whether `column` has text in the first row, and numbers but no text below it.
+/// Whether `column` has text in the first row, and numbers but no text in the rows that differ from it.
 pub(super) fn is_name_of_numbers(rows: &[Vec<String>], column: usize) -> bool {
-    let mut fields = rows[1..].iter().filter_map(|row| row.get(column));
+    let mut fields = rows.iter().filter(|row| **row != rows[0]).filter_map(|row| row.get(column));
     is_name(&rows[0][column])
         && fields.clone().any(|field| parse_number(&field.replace(',', ".")).is_some())
         && !fields.any(|field| is_name(field))
@@ -101,7 +111,7 @@ impl FirstEdge {
             _ if has_matrix_size => Some("the size line of a Matrix Market file"),
             // Both readings give the same graph. A later repeat may be a concatenated file's header.
             Some(0) if fields.len() == 2 => None,
-            _ if is_from_pandas || may_be_indexed_header(rows) => {
+            _ if is_from_pandas || may_be_indexed_header(rows) || may_be_reordered_header(rows) => {
                 Some("the header that pandas writes for unnamed columns")
             }
             None if has_counts => Some("the numbers of keys and edges"),

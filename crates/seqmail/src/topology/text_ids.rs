@@ -157,6 +157,11 @@ pub fn detect_text_layout(
 }
 
 fn find_splitter(line: &Line) -> Option<Splitter> {
+    // In `"0,1" "1,1"`, the commas are inside the ids.
+    let quoted_parts: Vec<_> = line.text.splitn(4, |byte| *byte == b'"').collect();
+    if matches!(quoted_parts[..], [b"", _, b" ", _]) {
+        return Some(Splitter::new(WHITESPACE));
+    }
     DELIMITERS.into_iter().map(Splitter::new).find_map(|mut splitter| {
         let fields = splitter.split_to_strings(&line.text);
         fields.get(1).is_some_and(|field| !is_attributes(field.as_bytes())).then_some(splitter)
