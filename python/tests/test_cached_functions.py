@@ -355,6 +355,17 @@ def test_random_property_of_a_global_without_a_path_is_refused(
     assert "Encoder.weight draws random numbers" in error
 
 
+def test_numbers_of_a_nested_property_do_not_depend_on_settings(
+    unused_nodes: Iterator[Node],
+) -> None:
+    read = "ENCODER.decoder.decoder.weight, get_code(ENCODER.decoder)"
+    first, second = (
+        next(unused_nodes).evaluate_expression(Module, expression)
+        for expression in (read, f"np.errstate(divide='ignore')(lambda: ({read}))()")
+    )
+    assert first == second
+
+
 def test_argument_may_have_a_cycle_and_change(unused_nodes: Iterator[Node]) -> None:
     node = next(unused_nodes)
     for expression in (
