@@ -18,10 +18,11 @@ from seqmail._global_values import find_sampler_generator, is_generator, is_inst
 from seqmail._instances import choose_instance_reducer
 from seqmail._loading import current_load
 from seqmail._native import create_view
-from seqmail._object_graph import CONTAINER_TYPES, get_attributes
+from seqmail._object_graph import CONTAINER_TYPES, get_attributes, list_slot_names
 from seqmail._streams import is_stream_proxy, reduce_global_generator
 from seqmail._subclasses import (
     REDUCE_NAMES,
+    STATE_NAMES,
     Reducer,
     choose_subclass_reducer,
     fill_added_attributes,
@@ -105,7 +106,24 @@ def _choose_reducer(value: Any) -> Reducer | None:
         return reduce_block
     if is_instance_of_library(value, "pandas.core.internals.managers", "SingleBlockManager"):
         return reduce_series_manager
+    if _has_polynomial_pickling(value):
+        return _reduce_polynomial
     return None
+
+
+def _has_polynomial_pickling(value: Any) -> bool:
+    base = getattr(sys.modules.get("numpy.polynomial._polybase"), "ABCPolyBase", None)
+    return (
+        base is not None
+        and issubclass(type(value), base)
+        and inherits_methods(type(value), base, *REDUCE_NAMES, *STATE_NAMES)
+        and not (has_user_pickling(type(value)) or list_slot_names(type(value)))
+    )
+
+
+def _reduce_polynomial(polynomial: Any) -> Any:
+    """NumPy's `__getstate__` copies the arrays, which the state may also hold elsewhere."""
+    return *polynomial.__reduce_ex__(5)[:2], dict(vars(polynomial))
 
 
 def _reduce_generator(generator: Any) -> Any:
