@@ -1,5 +1,6 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
+mod buffered_dates;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -17,6 +18,7 @@ use seqmail::NodeOptions;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
+use self::buffered_dates::convert_buffered_dates;
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -49,10 +51,9 @@ impl Config {
     pub fn parse_parameters<T: DeserializeOwned>(&self) -> Result<T> {
         let mut unknown_keys = Vec::new();
         let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
-        let table = self.document.application.clone();
+        let table = convert_buffered_dates::<T>(self.document.application.clone());
         let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
-        // In a flattened field or an enum, a `toml::Table` presents a date as a string. Only the
-        // text deserializer can produce a `Datetime` there.
+        // A type that reads a `toml::Value` gets a date as a string, except from the text.
         let result = result.or_else(|error| {
             toml::Deserializer::parse(&self.document.application.to_string())
                 .and_then(|deserializer| serde_ignored::deserialize(deserializer, record_key))

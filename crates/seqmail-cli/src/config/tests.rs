@@ -1,3 +1,5 @@
+use toml::value::Datetime;
+
 use super::*;
 
 #[derive(Debug, PartialEq, Deserialize)]
@@ -97,7 +99,7 @@ fn find_buffered_error(text: &str) -> Option<String> {
     #[derive(Deserialize)]
     struct Inner {
         label: Option<Label>,
-        date: Option<toml::value::Datetime>,
+        date: Option<Datetime>,
         json: Option<serde_json::Value>,
     }
     #[derive(Deserialize)]
@@ -122,13 +124,88 @@ fn valid_parameters_of_buffered_and_custom_types_are_accepted() {
     assert_eq!(find_buffered_error(BUFFERED_PARAMETERS), None);
 }
 
-/// An expected failure: serde buffers these tables, so `serde_ignored` sees every key as read.
+#[test]
+fn date_gets_the_type_of_its_buffered_field() {
+    #[derive(Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
+    struct Name(String);
+    #[derive(Debug, PartialEq, Deserialize)]
+    enum Rule {
+        Oja,
+        Hebb { rate: f64 },
+    }
+    #[derive(Debug, PartialEq, Deserialize)]
+    #[serde(untagged)]
+    enum Limit {
+        Count(u64),
+        Date(Datetime),
+        Text(String),
+    }
+    #[derive(Debug, PartialEq, Deserialize)]
+    struct Treatment {
+        end: Datetime,
+        label: String,
+        start: Option<Datetime>,
+    }
+    #[derive(Debug, Deserialize)]
+    struct Study {
+        dates: Vec<Datetime>,
+        limits: Vec<Limit>,
+        name: String,
+        rules: BTreeMap<Name, Rule>,
+        #[serde(flatten)]
+        treatment: Option<Treatment>,
+    }
+    let date: Datetime = "2027-01-01".parse().unwrap();
+    let text = format!(
+        "[application]\ndates = [{}]\nlimits = [1, {date}, '{date}']\nname = {date}\n\
+         rules = {{a = 'Oja', b.Hebb.rate = 1}}\nend = {date}\nlabel = {date}\nstart = {date}",
+        format!("{date},").repeat(200)
+    );
+    let study: Study = Config::parse(&text).unwrap().parse_parameters().unwrap();
+    let expected = Treatment { end: date, label: date.to_string(), start: Some(date) };
+    assert_eq!(study.treatment, Some(expected));
+    assert_eq!(study.limits, [Limit::Count(1), Limit::Date(date), Limit::Text(date.to_string())]);
+    assert_eq!((study.dates, study.name), (vec![date; 200], date.to_string()));
+    assert!(study.rules.into_values().eq([Rule::Oja, Rule::Hebb { rate: 1.0 }]));
+}
+
+#[test]
+fn flattened_option_keeps_a_long_list_of_dates() {
+    #[derive(Deserialize)]
+    struct Schedule {
+        dates: Vec<Datetime>,
+    }
+    #[derive(Deserialize)]
+    struct Study {
+        #[serde(flatten)]
+        schedule: Option<Schedule>,
+    }
+    let text = format!("application.dates = [{}]", "2027-01-01,".repeat(1000));
+    let study: Study = Config::parse(&text).unwrap().parse_parameters().unwrap();
+    assert_eq!(study.schedule.map(|schedule| schedule.dates.len()), Some(1000));
+}
+
+/// Its callers are expected failures: serde buffers these tables, so `serde_ignored` sees every key as read.
+fn assert_misspelled_key_is_refused(key: &str, path: &str) {
+    let error = find_buffered_error(&BUFFERED_PARAMETERS.replace(key, "typo"));
+    let expected = format!("unknown key `{path}typo` in [application]");
+    assert_eq!(error.expect("the unknown key is accepted"), expected);
+}
+
 #[test]
 #[should_panic(expected = "the unknown key is accepted")]
 fn unknown_key_in_a_buffered_table_is_refused() {
-    for (key, path) in [("label", ""), ("momentum", "optimizers.0."), ("high", "bounds.")] {
-        let error = find_buffered_error(&BUFFERED_PARAMETERS.replace(key, "typo"));
-        let expected = format!("unknown key `{path}typo` in [application]");
-        assert_eq!(error.expect("the unknown key is accepted"), expected);
-    }
+    assert_misspelled_key_is_refused("label", "");
+}
+
+#[test]
+#[should_panic(expected = "the unknown key is accepted")]
+fn unknown_key_in_a_tagged_enum_is_refused() {
+    assert_misspelled_key_is_refused("momentum", "optimizers.0.");
+}
+
+#[test]
+#[should_panic(expected = "the unknown key is accepted")]
+fn unknown_key_in_an_untagged_enum_is_refused() {
+    assert_misspelled_key_is_refused("high", "bounds.");
 }
