@@ -42,6 +42,23 @@ class SlowSink:
             time.sleep(25)
 
 
+@app.actor(group=3)
+class Clock:
+    def __init__(self, key: int) -> None:
+        pass
+
+    def handle(self, context: Context, sender: Address, uses_messages: bool) -> None:
+        if uses_messages:
+            time.sleep(0.05)
+            context.send(Address(Clock, context.key), True)
+        else:
+            context.set_timer(0, 0.01)
+
+    def handle_timer(self, context: Context, timer: int) -> None:
+        time.sleep(0.05)
+        context.set_timer(0, 0.01)
+
+
 @app.finish_when
 def is_finished(run: Run) -> bool:
     raise RuntimeError("all input was accepted")
@@ -54,6 +71,8 @@ def supply_input(run: Run) -> None:
         for frame in [None] + [bytes(100_000)] * 500:
             run.send(Address(SlowSink, 0), frame)
         return
+    if Path("timer").exists() or Path("messages").exists():
+        run.send(Address(Clock, 0), Path("messages").exists())
     if Path("receive").exists():
         run.send(Address(Filter, 0), None)
         run.receive()
@@ -87,6 +106,18 @@ def test_send_that_waits_for_the_hooks_client_fails_the_launch(tmp_path: Path) -
 def test_send_that_waits_for_a_long_turn_is_no_deadlock(tmp_path: Path) -> None:
     (tmp_path / "slow").touch()
     assert "all input was accepted" in run_failing_launch(tmp_path, timeout=300)
+
+
+def test_short_turns_of_a_timer_hide_no_deadlock(tmp_path: Path) -> None:
+    (tmp_path / "timer").touch()
+    assert_launch_names_full_client(tmp_path, timeout=300)
+
+
+# It passes if several statuses in a row miss the turns.
+@pytest.mark.xfail(strict=False, reason="any turn that handles a message may make room")
+def test_unrelated_messages_hide_no_deadlock(tmp_path: Path) -> None:
+    (tmp_path / "messages").touch()
+    assert_launch_names_full_client(tmp_path, timeout=25)
 
 
 @pytest.mark.xfail(strict=True, reason="only a hook that waits in a send is monitored")
