@@ -20,4 +20,5 @@ key also refuses that valid file. These were considered, and not built:
 - A key that is not a string exposes a map with string keys, but no other. Like each probe, it passes invalid input to the application's code.
 - A comparison with the serialized result needs a new `Serialize` bound, and refuses keys with `alias` or `skip_serializing`.
 
-**Test.** The expected failure `unknown_key_in_a_buffered_table_is_refused`.
+**Test.** The expected failures `unknown_key_in_a_buffered_table_is_refused`, `unknown_key_in_a_tagged_enum_is_refused` and
+`unknown_key_in_an_untagged_enum_is_refused`.
