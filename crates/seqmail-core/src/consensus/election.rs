@@ -41,7 +41,8 @@ pub struct Election {
     started_at: Instant,
     /// The votes that the last campaign has received.
     votes: BTreeMap<NodeId, Sender>,
-    campaigned_at: Instant,
+    /// The last time at which a vote of that campaign was requested or known to be in a write queue.
+    vote_awaited_at: Instant,
     /// The last term whose leader has resigned. Its delayed messages do not renew the lease.
     resigned_term: u64,
     /// The holder whose failure was last reported, until its messages in flight have arrived. The
@@ -100,6 +101,7 @@ impl<S: StateMachine> Consensus<S> {
 
     /// Restarts the lease when a vote leaves this member, however long its write took.
     pub(super) fn renew_lease(&mut self) {
+        self.election.vote_awaited_at = self.now;
         if let Some(Lease { holder, incarnation, .. }) = self.election.lease {
             self.grant_lease(holder, incarnation);
         }
@@ -150,7 +152,9 @@ impl<S: StateMachine> Consensus<S> {
 
     pub(super) fn handle_election_timeout(&mut self) {
         self.node.raft.leader_id = INVALID_ID;
-        if self.now - self.election.campaigned_at >= self.timeouts.candidacy {
+        if self.has_queued_vote() {
+            self.election.vote_awaited_at = self.now;
+        } else if self.now - self.election.vote_awaited_at >= self.timeouts.candidacy {
             self.end_candidacy();
         }
         if self.election.poll_interval.is_zero() {
@@ -345,6 +349,17 @@ impl<S: StateMachine> Consensus<S> {
         }
     }
 
+    /// Whether this member or another is writing a vote of this term to a working disk. A new campaign
+    /// would queue behind the same backlog.
+    fn has_queued_vote(&self) -> bool {
+        let is_queued = |report: Report| {
+            report.term == self.node.raft.term && !report.can_vote && !report.is_disk_stalled
+        };
+        let responders = self.election.responses.keys();
+        (self.has_pending_vote() && !self.is_disk_stalled())
+            || responders.filter_map(|&voter| self.get_report(voter)).any(is_queued)
+    }
+
     fn end_candidacy(&mut self) {
         let raft = &mut self.node.raft;
         if raft.state == StateRole::Candidate {
@@ -390,7 +405,7 @@ impl<S: StateMachine> Consensus<S> {
 
     fn start_campaign(&mut self, round: u64) {
         let term = round << TERM_RANDOM_BITS | self.random.u64(1..1 << TERM_RANDOM_BITS);
-        self.election.campaigned_at = self.now;
+        self.election.vote_awaited_at = self.now;
         self.election.votes.clear();
         self.grant_lease(self.node_id, self.incarnation);
         // `become_candidate` increments the term.

@@ -27,6 +27,8 @@ pub struct Leadership {
     barrier_index: Option<u64>,
     elected_at: Instant,
     heartbeat_deadline: Instant,
+    /// Since when each heartbeat has found a committed entry that is not on this leader's disk.
+    behind_since: Option<Instant>,
     followers: BTreeMap<NodeId, Follower>,
 }
 
@@ -88,6 +90,7 @@ impl<S: StateMachine> Consensus<S> {
                 barrier_index: None,
                 elected_at: self.now,
                 heartbeat_deadline: self.now + self.timeouts.heartbeat,
+                behind_since: None,
                 followers: BTreeMap::new(),
             });
         }
@@ -109,12 +112,19 @@ impl<S: StateMachine> Consensus<S> {
                 self.node.report_snapshot(member.0, SnapshotStatus::Finish);
             }
         }
+        let raft_log = &self.node.raft.raft_log;
+        let behind_since = (raft_log.committed > raft_log.persisted)
+            .then(|| leadership.behind_since.unwrap_or(self.now));
+        leadership.behind_since = behind_since;
         let is_isolated = self.now - leadership.elected_at >= self.timeouts.quorum
             && !self.has_active_quorum(&self.build_quorum(), 0);
-        // If the followers cannot commit without this disk, no other leader would do better.
-        let raft_log = &self.node.raft.raft_log;
-        let is_disk_slow = self.get_write_delay() >= self.timeouts.leader_write
-            && raft_log.committed > raft_log.persisted;
+        // If the followers cannot commit without this disk, no other leader would do better. Nor would
+        // one whose queue is nearly as long, and its election would wait for two such queues.
+        let (write_delay, timeout) = (self.get_write_delay(), self.timeouts.leader_write);
+        let is_disk_slow = behind_since.is_some_and(|since| {
+            self.get_stall_duration() >= timeout
+                || (write_delay >= timeout && self.now - since >= write_delay * 2 / 3)
+        });
         if is_isolated || is_disk_slow || self.is_disk_stalled() {
             self.resign(None);
         } else {

@@ -99,6 +99,7 @@ pub struct Consensus<S: StateMachine> {
     /// Present while this member is the leader.
     leadership: Option<Leadership>,
     pending_writes: VecDeque<PendingWrite>,
+    disk_progress_at: Instant,
     outputs: VecDeque<Output>,
 }
 
@@ -329,6 +330,12 @@ impl<S: StateMachine> Consensus<S> {
         self.advance();
     }
 
+    /// Reports that the disk was completing writes until `time`. A [`Output::Persist`] that only waits
+    /// behind other data is late, but its disk is not stalled.
+    pub fn set_disk_progress_time(&mut self, time: Instant) {
+        self.disk_progress_at = time;
+    }
+
     fn new(node_id: NodeId, log: Log<S>, seed: u64, now: Instant) -> Self {
         let config = raft::Config {
             id: node_id.0,
@@ -365,6 +372,7 @@ impl<S: StateMachine> Consensus<S> {
             election: Election::default(),
             leadership: None,
             pending_writes: VecDeque::new(),
+            disk_progress_at: now,
             outputs: VecDeque::new(),
         };
         // `Restored` stands for the committed entries that this applies.

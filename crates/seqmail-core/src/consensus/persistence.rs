@@ -91,8 +91,13 @@ impl<S: StateMachine> Consensus<S> {
         self.pending_writes.front().map_or(Duration::ZERO, |write| self.now - write.started_at)
     }
 
+    /// Returns the part of the write delay since the disk last completed any write.
+    pub(super) fn get_stall_duration(&self) -> Duration {
+        self.get_write_delay().min(self.now - self.disk_progress_at)
+    }
+
     pub(super) fn is_disk_stalled(&self) -> bool {
-        self.get_write_delay() >= self.timeouts.disk_stall
+        self.get_stall_duration() >= self.timeouts.disk_stall
     }
 
     /// Returns whether the current term or vote is not yet durable.

@@ -17,15 +17,15 @@ pub struct Timeouts {
     /// learn of a leader's failure within milliseconds.
     pub(super) min_poll_interval: Duration,
     pub(super) max_poll_interval: Duration,
-    /// For how long a candidate counts votes. It allows for two slow disk writes in sequence.
+    /// For how long a candidate counts votes, once none is known to be queued on a working disk.
     pub(super) candidacy: Duration,
     pub(super) heartbeat: Duration,
     /// When the leader probes whether a snapshot has arrived. Only a rejection resends it.
     pub(super) snapshot: Duration,
     /// For how long the leader's write may be pending while the followers commit without it.
     pub(super) leader_write: Duration,
-    /// A member whose write has been pending for this long stops answering heartbeats and
-    /// supporting candidates, so that others do not count on it.
+    /// A member with a pending write, whose disk has completed nothing for this long, stops answering
+    /// heartbeats and supporting candidates, so that others do not count on it.
     pub(super) disk_stall: Duration,
     /// How long a leader stays before it hands over, in case its successor loses or hands back.
     pub(super) min_leadership: Duration,

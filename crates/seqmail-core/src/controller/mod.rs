@@ -287,6 +287,7 @@ impl Controller {
             self.unsynced.pop_front();
             consensus.handle_persisted();
         }
+        consensus.set_disk_progress_time(storage.get_write_started_at().unwrap_or(now));
         consensus.handle_time(now);
         consensus.set_join_version(links.get_last_join_version());
         self.process_outputs(now, config, tables, links, storage);

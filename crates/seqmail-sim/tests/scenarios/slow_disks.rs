@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_sim::{DiskCondition, Fault, WorldConfig, assert_scenario};
+use seqmail_sim::{DiskCondition, Fault, Reaction, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -88,5 +88,34 @@ fn hung_disk_of_the_leader_is_not_taken_for_congestion() {
         world.inject(Fault::Disk(leader, DiskCondition::Hung))?;
         assert!(world.run_for_at_most(millis(2400), |world| !is_up(world, leader))?);
         world.wait_until_delivered()
+    });
+}
+
+#[test]
+fn leader_stays_while_the_journals_of_its_quorum_have_a_backlog() {
+    let build_config = |seed| {
+        let mut config = WorldConfig::new(seed, 3);
+        // A write ends with its file, so these limit the disk's rate and not its latency.
+        config.limits.journal_segment_bytes = 4096;
+        config.workload.max_state_bytes = STATE_BYTES;
+        config
+    };
+    const STATE_BYTES: usize = 1_500_000;
+    assert_scenario(build_config, |world| {
+        world.create_cluster()?;
+        world.wait_until_redundant()?;
+        let leader = world.find_leader().unwrap();
+        let subject = world.add_subject(|[.., standby]| standby != leader);
+        let message = world.send_reaction(0, subject.actor, Reaction::Store(vec![7; STATE_BYTES]));
+        world.wait_for_attempt(message)?;
+        let slow_disks = (0..3).map(|node| Fault::Disk(node, DiskCondition::Slow(millis(100))));
+        world.inject_all(slow_disks.chain([Fault::Kill(subject.standby)]))?;
+        let start = world.get_time();
+        world.run_until("the standby is evicted", |world| {
+            assert_eq!(world.find_leader(), Some(leader));
+            !is_up(world, subject.standby)
+        })?;
+        assert!(world.get_time() - start > seconds(5), "the eviction did not wait for a backlog");
+        world.check_convergence()
     });
 }

@@ -64,6 +64,8 @@ pub struct Member {
     /// Every durable entry, so that a prefix is an old copy of the disk.
     pub disk: Vec<Bytes>,
     pub is_disk_hung: bool,
+    /// How long each write waits while the disk completes those of other data.
+    pub queue_delay: Duration,
     pub is_paused: bool,
     pub wakeup_count: usize,
     /// A zero timeout would otherwise stop the clock.
@@ -306,6 +308,9 @@ impl Cluster {
     pub fn call(&mut self, node: NodeId, action: impl FnOnce(&mut Consensus<HashChain>, Instant)) {
         let member = self.members.get_mut(&node).unwrap();
         let Some(process) = member.process.as_mut().filter(|_| !member.is_paused) else { return };
+        if !member.queue_delay.is_zero() && !member.is_disk_hung {
+            process.set_disk_progress_time(self.now);
+        }
         action(process, self.now);
         let state = process.get_state().copied();
         if process.is_leader() {
@@ -334,7 +339,8 @@ impl Cluster {
             Output::Persist { bytes, is_checkpoint } => {
                 let is_first = member.disk.is_empty() && member.pending_writes.is_empty();
                 assert!(is_checkpoint || !is_first, "the first Persist is not a checkpoint");
-                let durable_at = Instant(self.now.0 + self.random.u64(self.write_micros.clone()));
+                let durable_at = Instant(self.now.0 + self.random.u64(self.write_micros.clone()))
+                    + member.queue_delay;
                 return member.pending_writes.push_back((durable_at, bytes.into()));
             }
             Output::Applied { command } => member.reported_state.apply(&command),

@@ -147,6 +147,33 @@ fn slow_disks_do_not_prevent_an_election_or_depose_the_leader() {
 }
 
 #[test]
+fn long_write_queues_do_not_prevent_an_election_or_depose_the_leader() {
+    run_scenario(&[3, 5], |mut cluster| {
+        cluster.crash(cluster.get_leader());
+        for member in cluster.members.values_mut() {
+            member.queue_delay = to_duration(cluster.random.u64(8000..16_000));
+        }
+        let leader = cluster.wait_for_leader(to_duration(120_000), None);
+        let (leaders, length) = (cluster.leaders_by_term.clone(), cluster.history.len());
+        cluster.wait_until(to_duration(60_000), |cluster| {
+            cluster.propose_command();
+            cluster.history.len() >= length + 3
+        });
+        assert_eq!((cluster.get_leader(), cluster.leaders_by_term), (leader, leaders));
+    });
+}
+
+#[test]
+fn leader_with_the_only_long_write_queue_steps_down() {
+    run_scenario(&[3, 5], |mut cluster| {
+        let leader = cluster.get_leader();
+        cluster.get_member_mut(leader).queue_delay = to_duration(10_000);
+        cluster.propose_command();
+        cluster.wait_for_leader(to_duration(1200), Some(leader));
+    });
+}
+
+#[test]
 fn paused_member_resumes_without_a_burst_or_an_election() {
     run_scenario(&[3, 5], |mut cluster| {
         let paused = cluster.get_leader();
