@@ -98,7 +98,7 @@ impl Creation {
         }
         let created_count = seeds.iter().filter(|seed| seed.node.table_version > 0).count();
         if created_count == routing.get_seed_addresses().len() {
-            if self.is_controller_durable() {
+            if self.is_controller_durable(&seeds) {
                 links.pin_creation(genesis_id?);
                 return Some(Ok(()));
             }
@@ -122,9 +122,14 @@ impl Creation {
 
     /// Whether every voter has the group on disk. A node shows a table before that, and a voter
     /// without state cannot vote, so until then the loss of one machine could take the quorum.
-    fn is_controller_durable(&self) -> bool {
+    fn is_controller_durable(&self, seeds: &[Seed]) -> bool {
+        // An added node that is not listed is never asked. It was promoted with the log on its disk.
+        let must_report = |voter: &&NodeId| {
+            self.genesis.iter().any(|genesis| genesis.members.contains_key(voter))
+                || seeds.iter().any(|seed| seed.node.node_id == **voter)
+        };
         let is_agreed = |voters: &Vec<NodeId>| {
-            voters.iter().all(|voter| self.voters.get(voter) == Some(voters))
+            voters.iter().filter(must_report).all(|voter| self.voters.get(voter) == Some(voters))
         };
         self.voters.values().any(is_agreed)
     }
