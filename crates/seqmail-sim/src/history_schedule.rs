@@ -67,8 +67,7 @@ fn run_earlier_creation(config: &WorldConfig, rng: &mut Rng) -> Result<Vec<DiskI
     }
     world.set_load(true);
     world.run_for(rng.draw_duration(millis(100), millis(2000)))?;
-    let copy_disk = |node| DiskImage { is_leftover: true, ..world.copy_disk(node) };
-    Ok(world.iter_surviving_nodes().map(copy_disk).collect())
+    Ok(world.iter_surviving_nodes().map(|node| world.copy_disk(node)).collect())
 }
 
 impl HistorySchedule<'_> {
@@ -182,7 +181,7 @@ impl HistorySchedule<'_> {
         self.world.inject(Fault::PowerLoss(machine))?;
         self.unmounted_disks = self.copy_machine(machine);
         for node in self.list_nodes(machine) {
-            self.world.mount_disk(node, self.leftover_disks[node].clone());
+            self.world.mount_leftover_disk(node, self.leftover_disks[node].clone());
         }
         self.absent_machines.insert(machine);
         self.world.lift(&Fault::PowerLoss(machine))?;

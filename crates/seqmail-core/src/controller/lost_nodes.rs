@@ -55,6 +55,19 @@ impl LostNodes {
         self.declared.extend(iter_replaced_members(table, hello));
     }
 
+    /// Undoes `declare_replaced` for `address`, whose node now belongs to another creation. Otherwise
+    /// an obsolete creation could elect itself once the current one has replaced each disk in turn.
+    pub fn revoke_replacement(&mut self, table: &Table, address: &str) {
+        let previous_count = self.declared.len();
+        self.declared.retain(|node_id| {
+            self.operator_addresses.contains_key(node_id)
+                || table.members.get(node_id).is_none_or(|member| member.address != address)
+        });
+        if self.declared.len() < previous_count {
+            self.survey.revoke_address(address);
+        }
+    }
+
     pub fn record_seed_addresses(
         &mut self,
         table: &Table,

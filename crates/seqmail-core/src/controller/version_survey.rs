@@ -59,6 +59,12 @@ impl VersionSurvey {
         }
     }
 
+    /// Makes the survey wait for `address` again.
+    pub fn revoke_address(&mut self, address: &str) {
+        self.declared_addresses.remove(address);
+        self.answered_addresses.remove(address);
+    }
+
     /// Keeps the declarations, which an operator may give one by one.
     pub fn pause(&mut self) {
         self.answered_addresses.clear();

@@ -40,6 +40,12 @@ impl Controller {
         }
     }
 
+    pub fn handle_other_creation(&mut self, tables: &TableCopy, address: &str) {
+        if let Some(table) = &tables.table {
+            self.lost_nodes.revoke_replacement(table, address);
+        }
+    }
+
     pub fn handle_seed_addresses(
         &mut self,
         tables: &TableCopy,

@@ -10,7 +10,7 @@ use crate::config::NodeConfig;
 use crate::creation_survey::{CreationVote, CreationVotes};
 use crate::format::client::{RECEIVING_REPORT_INTERVAL, Response};
 use crate::format::encode_value;
-use crate::format::handshake::{Hello, NodeHello};
+use crate::format::handshake::{HandshakeError, Hello, NodeHello};
 use crate::id::{ConnectionId, CreationId, NodeId};
 use crate::io::{CloseReason, NetworkCommand};
 use crate::placement::{Member, Table, get_generation};
@@ -74,13 +74,15 @@ impl Links {
         }
     }
 
-    /// Returns the creation that most listed addresses have, and dials those that it lacks a vote of.
+    /// Returns the creation that most listed machines have, and dials the addresses that have not voted.
     pub fn survey_creations(&mut self, now: Instant, config: &NodeConfig) -> Option<CreationId> {
         let (start, asked_addresses) = self.survey.get_or_insert_with(|| (now, BTreeSet::new()));
         let elapsed = now - *start;
         let seeds = self.links.values().filter(|link| link.is_seed);
-        let votes: CreationVotes =
-            seeds.filter_map(|link| link.established.as_ref()?.vote).collect();
+        let votes = CreationVotes::count_machines(seeds.filter_map(|link| {
+            let established = link.established.as_ref()?;
+            Some((established.hello.machine.as_str(), established.vote?))
+        }));
         let addresses: Vec<_> = (votes.select_addresses(&config.seed_addresses))
             .filter(|address| {
                 **address != config.address && asked_addresses.insert((*address).clone())
@@ -202,10 +204,16 @@ impl Links {
             let node = Box::new(node.clone());
             self.events.push_back(LinkEvent::SeedAddressesReceived(node, seed_addresses.clone()));
         }
-        if let State::Handshaking { address: Some(address), .. } = state
-            && let Ok(Hello { node: Some(node), .. }) = &hello
-        {
-            self.events.push_back(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())));
+        if let State::Handshaking { address: Some(address), .. } = state {
+            self.events.extend(match &hello {
+                Ok(Hello { node: Some(node), .. }) => {
+                    Some(LinkEvent::DialAnswered(address.clone(), Box::new(node.clone())))
+                }
+                Err(HandshakeError::Creation { .. }) => {
+                    Some(LinkEvent::OtherCreationAnswered(address.clone()))
+                }
+                _ => None,
+            });
         }
         if let Ok(Hello { node: Some(node), last_join_version, .. }) = &hello
             && let Some(member) = table.and_then(|table| table.members.get(&node.node_id))

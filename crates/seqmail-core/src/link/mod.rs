@@ -47,6 +47,8 @@ pub(crate) enum LinkEvent {
     PeerExited(NodeId),
     /// A node has answered a dial of the address. If it is not the expected one, no frame follows.
     DialAnswered(String, Box<NodeHello>),
+    /// A node of another creation has answered a dial of the address.
+    OtherCreationAnswered(String),
     /// The handshake of a new disk has listed the addresses of its cluster file.
     SeedAddressesReceived(Box<NodeHello>, Vec<String>),
     ClientClosed(ConnectionId),

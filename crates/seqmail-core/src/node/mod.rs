@@ -409,6 +409,9 @@ impl Node {
                 LinkEvent::DialAnswered(address, hello) => {
                     self.controller.handle_dial_answer(&self.tables, address, &hello)
                 }
+                LinkEvent::OtherCreationAnswered(address) => {
+                    self.controller.handle_other_creation(&self.tables, &address)
+                }
                 LinkEvent::SeedAddressesReceived(hello, addresses) => {
                     self.controller.handle_seed_addresses(&self.tables, &hello, &addresses)
                 }

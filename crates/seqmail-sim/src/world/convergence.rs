@@ -50,7 +50,7 @@ impl World {
     }
 
     /// The same for a cluster that continues while `absent_machines` are off.
-    pub(crate) fn find_missing_redundancy_without(
+    pub fn find_missing_redundancy_without(
         &self,
         absent_machines: &BTreeSet<usize>,
     ) -> Option<String> {

@@ -123,6 +123,11 @@ impl World {
         self.get_idle_disk(node_index).image = image;
     }
 
+    /// Gives a node that is down its disk from another `World`, as from an earlier creation.
+    pub fn mount_leftover_disk(&mut self, node_index: usize, image: DiskImage) {
+        self.mount_disk(node_index, DiskImage { is_leftover: true, ..image });
+    }
+
     /// Gives a node that is down an empty disk, and so a new `NodeId`.
     pub fn wipe_disk(&mut self, node_index: usize) {
         self.record_fault(format_args!("empty disk in node {node_index}"));

@@ -6,6 +6,7 @@ mod addresses;
 mod administration;
 mod bad_links;
 mod clocks;
+mod creations;
 mod disks;
 mod flow_control;
 mod forks;
