@@ -313,3 +313,84 @@ fn machine_that_was_wrongly_declared_lost_keeps_its_commits_and_fails_the_audit(
     assert!(read_files(&journal_path) == journal);
     assert!(!client.audit().unwrap().is_balanced());
 }
+
+/// Runs `action` while only the nodes of `half` run. They keep their indexes in the cluster file.
+fn run_half<T>(
+    cluster: &mut TestCluster,
+    half: [usize; 2],
+    action: impl FnOnce(&TestCluster) -> T,
+) -> T {
+    half.into_iter().for_each(|index| cluster.start_node(index));
+    let result = action(cluster);
+    half.into_iter().for_each(|index| cluster.stop_node(index));
+    result
+}
+
+/// Each of two machines is wrongly told that the other is lost, and continues with a new one.
+/// Returns the stopped halves, in the order of their generations. The counter is 1 in both.
+fn fork_cluster() -> (TestCluster, [[usize; 2]; 2]) {
+    let mut cluster = start_cluster(2);
+    assert_eq!(increment_counter(&cluster), 1);
+    let node_ids = [0, 1].map(|index| get_node_id(&cluster, index));
+    (0..2).for_each(|index| cluster.stop_node(index));
+    (0..2).for_each(|_| _ = append_listed_address(&mut cluster));
+    let mut halves = [0, 1].map(|survivor| {
+        let (half, peer) = ([survivor, survivor + 2], 1 - survivor);
+        let generation = run_half(&mut cluster, half, |cluster| {
+            let client = connect_anonymously(cluster);
+            let addresses =
+                [peer, peer + 2].map(|index| cluster.file.get_addresses()[index].clone());
+            client.declare_lost_with_addresses(&[node_ids[peer]], &addresses).unwrap();
+            wait_until("every shard commits", || {
+                let table = client.get_status().ok()?.table?;
+                let is_active = table.assignments.iter().all(|entry| entry.is_active());
+                Some(table.get_generation()).filter(|generation| is_active && *generation > 0)
+            })
+        });
+        (generation, half)
+    });
+    halves.sort();
+    (cluster, halves.map(|(_, half)| half))
+}
+
+/// Waits until all nodes have one table, which admits or excludes each. Returns the excluded indexes.
+fn wait_for_merge(cluster: &TestCluster) -> Vec<usize> {
+    let client = connect_anonymously(cluster);
+    wait_until("one table admits or excludes every node", || {
+        let status = client.get_status().ok()?;
+        let table = status.table?;
+        let mut excluded_indexes = Vec::new();
+        for (index, address) in cluster.file.get_addresses().iter().enumerate() {
+            let node = status.nodes.iter().find(|node| node.address == *address)?;
+            let node = node.status.as_ref().filter(|node| node.table_version == table.version)?;
+            if !node.is_joined {
+                excluded_indexes.push(table.is_excluded(node.node_id).then_some(index)?);
+            }
+        }
+        Some(excluded_indexes)
+    })
+}
+
+#[test]
+fn idle_generation_does_not_displace_an_earlier_one_with_accepted_sends() {
+    let (mut cluster, [earlier, later]) = fork_cluster();
+    assert_eq!(run_half(&mut cluster, earlier, increment_counter), 2);
+    cluster.start_all();
+    assert_eq!(wait_for_merge(&cluster), later);
+    assert_eq!(increment_counter(&cluster), 3);
+}
+
+#[test]
+fn generations_that_both_have_accepted_sends_report_the_loss() {
+    let (mut cluster, halves @ [earlier, _]) = fork_cluster();
+    for half in halves {
+        assert_eq!(run_half(&mut cluster, half, increment_counter), 2);
+    }
+    cluster.start_all();
+    assert_eq!(wait_for_merge(&cluster), earlier);
+    let client = connect_anonymously(&cluster);
+    let mismatches = client.audit().unwrap().mismatches;
+    assert!(matches!(mismatches[..], [Mismatch::LostCommits(_), Mismatch::LostCommits(_)]));
+    let result = client.write_checkpoint(tempfile::tempdir().unwrap());
+    assert!(matches!(result, Err(CheckpointError::LostCommits(_))));
+}

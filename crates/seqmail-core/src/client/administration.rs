@@ -80,7 +80,9 @@ fn is_applied(administration: &Administration, table: &Table) -> bool {
         Administration::PlaceGraph { group, .. } => table.shard_map.graphs.contains_key(group),
         Administration::SetRunPhase { expected, .. } => table.run != *expected,
         Administration::DeclareLost { node_id, .. } => table.is_lost(*node_id),
-        Administration::DeclareAddressLost { .. } => false,
+        Administration::DeclareAddressLost { .. } | Administration::RecordDivergence { .. } => {
+            false
+        }
         Administration::SetDraining { node_id, sequence, .. } => {
             table.members.get(node_id).is_none_or(|member| member.drain_sequence >= *sequence)
         }

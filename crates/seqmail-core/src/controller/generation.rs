@@ -5,7 +5,7 @@
 //! of its own. Each generation therefore has a random number, from which its versions and epochs follow,
 //! and a fork in every shard says where it has branched off.
 
-use crate::id::{Epoch, NodeId, Position};
+use crate::id::{Epoch, NodeId};
 use crate::placement::{Fork, Table, get_first_version};
 
 /// A generation has room for more epochs than a shard can have in it.
@@ -26,10 +26,8 @@ pub fn start_generation(table: &Table, generation: u64, lost_voters: Vec<NodeId>
         (member.is_up, member.is_lost) = (false, true);
     }
     for assignment in &mut next.assignments {
-        // Only another history can have a commit of a later epoch than the floor's.
-        let position = Position { epoch: assignment.floor.epoch, index: u64::MAX };
         assignment.epoch = Epoch((generation << EPOCH_SHIFT).max(assignment.epoch.0 + 1));
-        assignment.add_fork(Fork { position, epoch: assignment.epoch, declared_peer: None });
+        assignment.add_fork(Fork::for_generation(assignment.floor, assignment.epoch));
         // A forgotten table may have named another witness.
         (assignment.witness, assignment.witness_change_version) = (None, None);
         (assignment.confirmed_position, assignment.unconfirmed_position) = (None, None);

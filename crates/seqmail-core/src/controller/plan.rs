@@ -28,6 +28,7 @@ pub(super) fn plan_table(
     may_rebalance: bool,
 ) -> Table {
     let mut next = table.clone();
+    let mut has_pending_confirmation = false;
     for report in reports.iter().filter(|report| is_admitted(table, report)) {
         for &(shard, epoch, shard_report) in &report.shards {
             if let Some(assignment) = next.assignments.get_mut(shard.to_index())
@@ -35,6 +36,7 @@ pub(super) fn plan_table(
                 && assignment.primary == Some(report.node_id)
             {
                 apply_shard_report(assignment, shard_report);
+                has_pending_confirmation |= shard_report == ShardReport::ConfirmationPending;
                 if let ShardReport::Overloaded { target, table_version } = shard_report
                     && table_version == table.version
                     && may_rebalance
@@ -44,6 +46,9 @@ pub(super) fn plan_table(
                 }
             }
         }
+    }
+    if has_pending_confirmation {
+        next.end_idleness();
     }
     for (node_id, member) in &mut next.members {
         member.is_up &= !decision.evicted.contains(node_id);
@@ -137,15 +142,22 @@ fn apply_shard_report(assignment: &mut Assignment, report: ShardReport) {
 fn check_lost_records(table: &Table, next: &mut Table, request: &JoinRequest) -> bool {
     let JoinRequest { hello, lost_records, .. } = request;
     let has_lost_commit = lost_records.iter().any(|records| records.is_committed);
-    let diverged_nodes = &mut next.recovery.diverged_nodes;
-    let is_recorded = diverged_nodes
-        .get(&hello.node_id)
-        .is_some_and(|previous| previous.has_lost_commit() || !has_lost_commit);
-    if !lost_records.is_empty() && !is_recorded && diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT {
-        let (machine, records) = (hello.machine.clone(), lost_records.clone());
-        diverged_nodes.insert(hello.node_id, Divergence { machine, records });
-    }
+    let (machine, records) = (hello.machine.clone(), lost_records.clone());
+    record_divergence(next, hello.node_id, Divergence { machine, records });
     !table.is_excluded(hello.node_id) && (!has_lost_commit || table.is_copy_needed(hello.node_id))
+}
+
+fn record_divergence(table: &mut Table, node_id: NodeId, divergence: Divergence) {
+    let diverged_nodes = &mut table.recovery.diverged_nodes;
+    let is_recorded = diverged_nodes
+        .get(&node_id)
+        .is_some_and(|previous| previous.has_lost_commit() || !divergence.has_lost_commit());
+    if !divergence.records.is_empty()
+        && !is_recorded
+        && diverged_nodes.len() < MAX_DIVERGED_NODE_COUNT
+    {
+        diverged_nodes.insert(node_id, divergence);
+    }
 }
 
 fn admit_node(table: &mut Table, hello: &NodeHello) -> NodeId {
@@ -190,6 +202,11 @@ fn apply_administration(table: &mut Table, request: &Administration) {
             }
         }
         Administration::DeclareAddressLost { .. } => {}
+        Administration::RecordDivergence { generation, node_id, divergence } => {
+            if *generation == table.get_generation() {
+                record_divergence(table, *node_id, divergence.clone());
+            }
+        }
         Administration::SetDraining { node_id, is_draining, min_machine_count, sequence } => {
             let has_enough_machines = table.count_machines_without(*node_id) >= *min_machine_count;
             if let Some(member) = table.members.get_mut(node_id)

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{ImportBatch, RunDescription};
 use crate::id::{ActorId, GroupId, NodeId, ShardId};
-use crate::placement::{GraphMap, RunPhase, RunState, Table, TableDelta};
+use crate::placement::{Divergence, GraphMap, RunPhase, RunState, Table, TableDelta};
 use crate::status::NodeStatus;
 use crate::turn::SendError;
 
@@ -67,6 +67,8 @@ pub enum Request {
         /// From the last `SessionHeld`. The name is taken from another instance only if this is
         /// still its session, so the delayed request of a crashed client cannot fence a later one.
         predecessor: Option<SessionId>,
+        /// The name's sends that this instance knows to be accepted.
+        confirmed_count: u64,
     },
     /// `messages` are concatenated `Message`s, addressed by recipient. A name's accepted sends are
     /// numbered 1, 2, 3... and a batch is ignored unless `first_number` is the next number, so a
@@ -141,6 +143,7 @@ pub(crate) struct SessionRequest<'a> {
     pub id: SessionId,
     pub is_reconnect: bool,
     pub predecessor: Option<SessionId>,
+    pub confirmed_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,6 +162,8 @@ pub enum Administration {
     /// Says that no intact disk is at an address in `NodeStatus::awaited_addresses`. No table records
     /// it, so it is repeated until it is cancelled.
     DeclareAddressLost { address: String },
+    /// From a node that has rejected `generation`, and so does not ask to join it. Ignored in any other.
+    RecordDivergence { generation: u64, node_id: NodeId, divergence: Divergence },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -252,6 +252,7 @@ impl Listing {
             ShardReport::Overloaded { target: NODE, table_version: 1 },
             ShardReport::Unconfirmed { position: END },
             ShardReport::WitnessReleased { change_version: 1, floor: BASE },
+            ShardReport::ConfirmationPending,
         ]);
         let mark = DiskMark { table_version: 1, durable_end: Lsn(2) };
         self.add_enum(&[
@@ -334,6 +335,7 @@ impl Listing {
                 attempt: 3,
                 is_reconnect: true,
                 predecessor: Some(SessionId { instance: 4, attempt: 5 }),
+                confirmed_count: 6,
             },
             Request::Send { first_number: 1, messages: BODY },
             Request::Consume { count: 1 },
@@ -348,6 +350,11 @@ impl Listing {
             Administration::SetRunPhase { expected: build_table().run, phase: RunPhase::Running },
             Administration::DeclareLost { node_id: NODE, seed_addresses: vec!["h:1".into()] },
             Administration::DeclareAddressLost { address: "host:7400".to_owned() },
+            Administration::RecordDivergence {
+                generation: 7,
+                node_id: NODE,
+                divergence: build_table().recovery.diverged_nodes.pop_first().unwrap().1,
+            },
         ]);
         self.add_enum(&[
             RunPhase::Running,

@@ -44,14 +44,7 @@ impl Node {
             {
                 tracing::warn!(group, "ignored a graph for a group without Placement::Graph");
             }
-            Request::Administer(request) => {
-                // This node may be a Raft voter that its table does not list.
-                let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
-                let node_id = self.config.node_id;
-                for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
-                    self.links.send(controller, PeerMessage::Administer(request.clone()), vec![]);
-                }
-            }
+            Request::Administer(request) => self.forward_administration(&request),
             Request::GetStatus { request_id } => self
                 .respond(connection, &Response::Status { request_id, status: self.get_status() }),
             Request::Query { request_id, body } => {
@@ -76,14 +69,27 @@ impl Node {
                     None => self.respond(connection, &Response::NotPrimary { request_id }),
                 }
             }
-            Request::OpenSession { name, instance, attempt, is_reconnect, predecessor } => {
+            Request::OpenSession {
+                name,
+                instance,
+                attempt,
+                is_reconnect,
+                predecessor,
+                confirmed_count,
+            } => {
                 self.close_session(connection);
                 let shard = self.find_shard(ActorId::for_client_unchecked(&name));
                 let shard = shard.filter(|_| self.run.is_running());
                 match shard.and_then(|shard| Some((shard, self.shards.get_host(shard)?))) {
                     Some((shard, (host, log))) => {
                         let id = SessionId { instance, attempt };
-                        let request = SessionRequest { name: &name, id, is_reconnect, predecessor };
+                        let request = SessionRequest {
+                            name: &name,
+                            id,
+                            is_reconnect,
+                            predecessor,
+                            confirmed_count,
+                        };
                         let limits = &self.config.limits;
                         let slot = host.open_session(connection, request, limits, log);
                         self.sessions.extend(slot.map(|slot| (connection, (shard, slot))));
@@ -115,6 +121,15 @@ impl Node {
             Request::Receiving => {}
         }
         Ok(())
+    }
+
+    pub(super) fn forward_administration(&mut self, request: &Administration) {
+        // This node may be a Raft voter that its table does not list.
+        let controllers = self.tables.table.iter().flat_map(|table| &table.controllers);
+        let node_id = self.config.node_id;
+        for controller in controllers.copied().chain([node_id]).collect::<BTreeSet<_>>() {
+            self.links.send(controller, PeerMessage::Administer(request.clone()), vec![]);
+        }
     }
 
     pub(super) fn close_session(&mut self, connection: ConnectionId) {

@@ -4,10 +4,13 @@ use std::mem;
 use std::time::Duration;
 
 use super::Node;
+use super::confirmation_gate::ConfirmationGate;
 use super::divergence::find_lost_records;
 use crate::controller::reporter::ReportInput;
-use crate::id::ShardId;
+use crate::format::peer::ShardReport;
+use crate::id::{Epoch, ShardId};
 use crate::outbox::ChunkChange;
+use crate::placement::Table;
 use crate::shard::ShardHost;
 
 /// The resolution of heartbeats, failure detection, delayed receipts and parking.
@@ -145,6 +148,9 @@ impl Node {
         if self.tables.table.is_none() {
             return;
         }
+        if self.storage.is_table_durable() {
+            self.confirmation_gate.handle_durable_table();
+        }
         let (is_busy, durable_end) = (self.is_busy(), self.storage.get_durable_end());
         for shard in self.shards.list_present_ids() {
             self.update_replica(shard, |replica| replica.handle_synced(durable_end));
@@ -210,7 +216,21 @@ impl Node {
             Box::new(host)
         });
         host.set_window_budget(self.window_budget);
-        host.release_committed(now, log, &table.shard_map, &mut self.outbox, &mut self.links);
+        let (outbox, links) = (&mut self.outbox, &mut self.links);
+        let may_confirm_sends = self.confirmation_gate == ConfirmationGate::Open;
+        host.release_committed(now, log, &table.shard_map, outbox, links, may_confirm_sends);
+        self.is_report_due |= !may_confirm_sends && host.has_pending_confirmation(log);
+    }
+
+    fn build_confirmation_report(&self, table: &Table) -> Option<(ShardId, Epoch, ShardReport)> {
+        if self.confirmation_gate != ConfirmationGate::Closed {
+            return None;
+        }
+        let local = self.shards.iter().find(|local| {
+            let log = &local.replica.copy.log;
+            local.host.as_ref().is_some_and(|host| host.has_pending_confirmation(log))
+        })?;
+        Some((local.id, table.get_assignment(local.id)?.epoch, ShardReport::ConfirmationPending))
     }
 
     fn send_report(&mut self) {
@@ -226,6 +246,7 @@ impl Node {
             self.reporter.set_lost_records(find_lost_records(node_id, table, floors, copies));
         }
         let shards = self.shards.iter().filter_map(|local| local.replica.get_report());
+        let shards = shards.chain(self.build_confirmation_report(table));
         let shards = shards.chain(self.build_overload_report(table)).collect();
         let input = ReportInput {
             is_joined: self.is_joined,

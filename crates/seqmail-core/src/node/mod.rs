@@ -6,6 +6,7 @@
 mod client_pacing;
 mod clients;
 mod clocks;
+mod confirmation_gate;
 mod crashes;
 mod delays;
 mod dispatch;
@@ -38,6 +39,7 @@ pub use self::loan::ShardLoan;
 pub use crate::storage::RecoveryError;
 
 use self::clocks::PeerClocks;
+use self::confirmation_gate::ConfirmationGate;
 use self::crashes::Crashes;
 use self::imports::ShardImport;
 use self::load::LoadMeter;
@@ -100,6 +102,7 @@ pub struct Node {
     tables: TableCopy,
     /// The table lists this incarnation as up. Until then the node acts for no shard.
     is_joined: bool,
+    confirmation_gate: ConfirmationGate,
     /// Each member's `join_version`, to notice readmissions. Sorted.
     join_versions: Vec<(NodeId, u64)>,
     /// Peers of which something was dropped on the current connection. It is reset once they are
@@ -191,6 +194,7 @@ impl Node {
             clocks: PeerClocks::default(),
             application,
             tables: TableCopy::new(recovered.table),
+            confirmation_gate: ConfirmationGate::default(),
             is_joined: false,
             join_versions: Vec::new(),
             fenced_peers: BTreeSet::new(),

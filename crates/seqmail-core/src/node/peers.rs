@@ -5,12 +5,14 @@ use bytes::Bytes;
 use super::Node;
 use super::loan::DeferredAck;
 use crate::format::DecodeError;
+use crate::format::client::Administration;
 use crate::format::data::visit_sections;
 use crate::format::peer::{
     EvidenceMessage, FrameHeader, LaneMessage, PeerMessage, ReplicationMessage, TableMessage,
     decode_frame,
 };
 use crate::id::{Epoch, NodeId, ShardId};
+use crate::placement::get_generation;
 
 impl Node {
     pub(super) fn handle_peer_frame(
@@ -24,7 +26,7 @@ impl Node {
             self.links.handle_header(self.now, peer, &header);
             return self.fetch_first_table(peer, &header, messages);
         }
-        let is_fenced = self.is_fenced(peer, header.join_version);
+        let is_fenced = self.is_fenced(peer, &header);
         if is_fenced {
             self.fenced_peers.extend((!floors.is_empty()).then_some(peer));
         } else if self.fenced_peers.contains(&peer) {
@@ -131,9 +133,14 @@ impl Node {
         Ok(())
     }
 
-    /// Whether the table shows that the run of `peer` which `join_version` admitted is not up. It
-    /// may hold commits that a fork leaves out, so nothing that depends on them may spread.
-    fn is_fenced(&self, peer: NodeId, join_version: u64) -> bool {
+    /// Whether the table shows that the sender's run is not up, or the sender has a later generation,
+    /// which this node may reject. It may hold commits that a fork leaves out, so nothing that depends
+    /// on them may spread.
+    fn is_fenced(&self, peer: NodeId, header: &FrameHeader) -> bool {
+        if get_generation(header.table_version) > self.tables.get_generation() {
+            return true;
+        }
+        let join_version = header.join_version;
         let member = self.tables.table.as_ref().and_then(|table| table.members.get(&peer));
         join_version <= self.tables.get_version()
             && !member.is_some_and(|member| member.is_up && member.join_version == join_version)
@@ -191,6 +198,12 @@ impl Node {
             PeerMessage::Evidence(message) => self.handle_evidence(peer, message),
             PeerMessage::Clock(message) => self.handle_clock_message(peer, message),
             PeerMessage::Crashes(message) => self.handle_crash_message(peer, message),
+            // Its origin is of another generation, and may have no link to this one's leader.
+            PeerMessage::Administer(request @ Administration::RecordDivergence { node_id, .. })
+                if node_id == peer && peer != self.config.node_id =>
+            {
+                self.forward_administration(&request)
+            }
             PeerMessage::Administer(request) => self.controller.handle_administration(request),
         }
         Ok(())

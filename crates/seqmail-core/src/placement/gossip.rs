@@ -3,15 +3,17 @@
 //! Deltas are pushed down a tree. Every frame names its sender's version, so a node that the tree
 //! misses pulls what it lacks. No change waits for any node.
 //!
-//! A higher version alone does not make a table right. A node rejects a later generation that only
-//! lacks commits of its own history, and its controller then starts a generation above that one.
+//! A higher version alone does not make a table right. A node rejects a later generation that its own
+//! table [is ahead of](Table::is_ahead_of), and its controller then starts a generation above that one.
 
 use std::collections::vec_deque::Iter;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use super::{Table, TableDelta, get_generation};
+use super::{Divergence, LostRecords, Table, TableDelta, get_generation};
 use crate::config::NodeConfig;
+use crate::format::client::Administration;
+use crate::format::handshake::NodeHello;
 use crate::format::peer::{PeerMessage, TableMessage};
 use crate::id::NodeId;
 use crate::link::Links;
@@ -42,6 +44,10 @@ pub(crate) struct TableCopy {
     behind_since: Option<Instant>,
     /// The highest rejected version of each generation above the table's.
     rejected_versions: BTreeMap<u64, u64>,
+    /// For each rejected generation that commits, the floors that it lacks, until it records a loss.
+    unreported_floors: BTreeMap<u64, Vec<LostRecords>>,
+    /// The floors of a replaced table that the new generation lacks.
+    pub displaced_floors: Vec<LostRecords>,
     /// The table has changed since the node last acted on it.
     pub is_changed: bool,
 }
@@ -73,11 +79,23 @@ impl TableCopy {
         self.rejected_versions.get(&get_generation(version)).is_some_and(|max| version <= *max)
     }
 
-    /// Tells the controller members of a rejected generation, which they may never meet.
+    /// Tells the controller members of a rejected generation, which they may never meet. They may
+    /// have no quorum while that generation serves clients, so it is told what it lacks.
     pub fn report_rejection(&self, links: &mut Links) {
         let Some(&version) = self.rejected_versions.values().next_back() else { return };
         for &controller in self.table.iter().flat_map(|table| &table.controllers) {
             links.send(controller, PeerMessage::Table(TableMessage::Rejected { version }), vec![]);
+        }
+        for (&generation, records) in &self.unreported_floors {
+            let peers = links.iter_links().filter(|(_, link)| {
+                link.get_hello().is_some() && get_generation(link.table_version) == generation
+            });
+            for peer in peers.map(|(peer, _)| peer).collect::<Vec<_>>() {
+                let NodeHello { node_id, machine, .. } = links.get_node_hello().clone();
+                let divergence = Divergence { machine, records: records.clone() };
+                let request = Administration::RecordDivergence { generation, node_id, divergence };
+                links.send(peer, PeerMessage::Administer(request), vec![]);
+            }
         }
     }
 
@@ -91,8 +109,22 @@ impl TableCopy {
                 .as_ref()
                 .is_none_or(|current| get_identity(current) == get_identity(&table))
         {
-            if self.table.as_ref().is_some_and(|current| current.is_ahead_of(&table)) {
+            if let Some(current) = self.table.as_ref().filter(|current| current.is_ahead_of(&table))
+            {
+                let mut divergences = table.recovery.diverged_nodes.values();
+                if current.lacks_commits_of(&table) && !divergences.any(Divergence::has_lost_commit)
+                {
+                    let floors = table.iter_lacking_floors(current).collect();
+                    self.unreported_floors.insert(table.get_generation(), floors);
+                } else {
+                    self.unreported_floors.remove(&table.get_generation());
+                }
                 return self.reject_version(table.version);
+            }
+            if let Some(current) = &self.table
+                && table.get_generation() > current.get_generation()
+            {
+                self.displaced_floors.extend(table.iter_lacking_floors(current));
             }
             storage.append_table(&table);
             self.table = Some(table);
@@ -222,7 +254,9 @@ impl TableCopy {
 
     fn record_change(&mut self) {
         (self.is_changed, self.behind_since) = (true, None);
-        self.rejected_versions = self.rejected_versions.split_off(&(self.get_generation() + 1));
+        let next_generation = self.get_generation() + 1;
+        self.rejected_versions = self.rejected_versions.split_off(&next_generation);
+        self.unreported_floors = self.unreported_floors.split_off(&next_generation);
     }
 
     /// Returns false if the deltas from `known_version` onward are not available, or change more

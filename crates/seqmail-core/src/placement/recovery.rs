@@ -12,6 +12,8 @@ use crate::id::{Epoch, NodeId, Position, ShardId};
 const GENERATION_SHIFT: u32 = 32;
 /// Older forks of a shard are forgotten. Each takes a restart of one replica without the other.
 const MAX_FORK_COUNT: usize = 16;
+/// The index of a generation's fork is beyond every record. It is this one while the history is idle.
+const IDLE_FORK_INDEX: u64 = u64::MAX - 1;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct RecoveryState {
@@ -60,6 +62,19 @@ pub(crate) fn get_first_version(generation: u64) -> u64 {
     generation << GENERATION_SHIFT
 }
 
+impl Fork {
+    /// Returns the fork of a generation that starts in `epoch`. Only another history can have a commit
+    /// of a later epoch than `floor`.
+    pub(crate) fn for_generation(floor: Position, epoch: Epoch) -> Self {
+        Self { position: Position { index: IDLE_FORK_INDEX, ..floor }, epoch, declared_peer: None }
+    }
+
+    /// Whether it starts a generation, and no send has been confirmed to a client since.
+    fn is_idle(&self) -> bool {
+        self.position.index == IDLE_FORK_INDEX
+    }
+}
+
 impl Divergence {
     pub fn has_lost_commit(&self) -> bool {
         self.records.iter().any(|records| records.is_committed)
@@ -90,22 +105,61 @@ impl Table {
     }
 
     /// Whether a node keeps this table although `other` is of a later generation: `other` has branched
-    /// off before some commits of this history, and has none of its own.
+    /// off before some commits of this history, and has none of its own. If both have commits, as
+    /// after any takeover, only this one may have confirmed sends that the other lacks.
     pub fn is_ahead_of(&self, other: &Table) -> bool {
         other.get_generation() > self.get_generation()
             && other.lacks_commits_of(self)
-            && !self.lacks_commits_of(other)
+            && (!self.lacks_commits_of(other)
+                || (other.lacks_sends_of(self)
+                    && !self.lacks_sends_of(other)
+                    && !self.has_replica_in(other)))
+    }
+
+    /// Whether a complete replica may hold a copy of the history of `other`. A takeover would prefer
+    /// that copy for its later epoch, and overwrite this history.
+    fn has_replica_in(&self, other: &Table) -> bool {
+        self.assignments
+            .iter()
+            .flat_map(|entry| entry.complete)
+            .any(|node_id| !other.is_lost(node_id))
+    }
+
+    /// Whether no send has been confirmed to a client since the generation began. None may be,
+    /// until [`Table::end_idleness`] has committed.
+    pub fn is_idle(&self) -> bool {
+        self.assignments.iter().any(|entry| entry.forks.iter().any(Fork::is_idle))
+    }
+
+    pub(crate) fn end_idleness(&mut self) {
+        let forks = self.assignments.iter_mut().flat_map(|entry| &mut entry.forks);
+        forks.filter(|fork| fork.is_idle()).for_each(|fork| fork.position.index = u64::MAX);
+    }
+
+    /// Iterates over the floors of `other` that this table's history lacks.
+    pub(crate) fn iter_lacking_floors(&self, other: &Table) -> impl Iterator<Item = LostRecords> {
+        let assignments = self.iter_assignments().zip(&other.assignments);
+        assignments
+            .filter(|((_, own), other)| own.lacks_position(other.floor))
+            .map(|((shard, _), other)| LostRecords { shard, end: other.floor, is_committed: true })
+    }
+
+    /// Whether `other` may have confirmed a send in an epoch that this table's history has not.
+    fn lacks_sends_of(&self, other: &Table) -> bool {
+        self.assignments.iter().zip(&other.assignments).any(|(own, other)| {
+            let idle_fork = other.forks.iter().find(|fork| fork.is_idle());
+            let epoch = idle_fork.map_or(other.floor.epoch, |fork| fork.position.epoch);
+            own.lacks_position(Position { epoch, index: 0 })
+        })
     }
 
     /// Whether `other` has recorded a pair of replicas or a graph that this table's history has not.
-    fn lacks_commits_of(&self, other: &Table) -> bool {
-        let mut assignments = self.assignments.iter().zip(&other.assignments);
+    pub(crate) fn lacks_commits_of(&self, other: &Table) -> bool {
         // No actor has used a graph while no shard commits.
         let is_committing = other.assignments.iter().any(Assignment::is_active);
         let mut graphs = other.shard_map.graphs.iter().filter(|_| is_committing);
-        assignments.any(|(own, other)| {
-            other.floor.epoch > own.epoch || own.find_excluding_fork(other.floor).is_some()
-        }) || graphs.any(|(group, graph)| self.shard_map.graphs.get(group) != Some(graph))
+        self.iter_lacking_floors(other).next().is_some()
+            || graphs.any(|(group, graph)| self.shard_map.graphs.get(group) != Some(graph))
     }
 
     /// Whether the node stays out, and sets its journal aside at its next start. It knows of a commit
@@ -148,6 +202,10 @@ impl Assignment {
             self.forks.remove(0);
         }
         self.forks.push(fork);
+    }
+
+    fn lacks_position(&self, position: Position) -> bool {
+        position.epoch > self.epoch || self.find_excluding_fork(position).is_some()
     }
 
     /// Returns the fork that left `position` out of the shard's history.

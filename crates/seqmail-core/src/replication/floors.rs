@@ -96,7 +96,7 @@ impl Floors {
     }
 
     /// A record here may depend on this commit, so it is kept even if a later epoch's came first.
-    fn record_first_hand(&mut self, shard: ShardId, position: Position) {
+    pub fn record_first_hand(&mut self, shard: ShardId, position: Position) {
         self.raise_floor(shard, position);
         let is_covering = |&(other, floor): &(ShardId, Position)| {
             other == shard && floor.epoch == position.epoch && floor >= position

@@ -62,7 +62,7 @@ use self::inbox::{Inbox, LaneSection};
 use self::mailbox::Mailbox;
 use self::pacing::RoomWaiters;
 use self::reclamation::Reclamation;
-use self::requests::Session;
+use self::requests::{QueuedResponse, Session};
 use self::scheduler::{Schedule, Scheduler, TurnState};
 use self::slow_batches::RunningBatch;
 use self::stale_votes::VoteScan;
@@ -72,7 +72,7 @@ use self::steps::StepState;
 use self::unused_votes::VoterlessActors;
 use crate::format::client::Response;
 use crate::format::encode_value;
-use crate::id::{ActorId, ConnectionId, Epoch, ShardId};
+use crate::id::{ActorId, Epoch, ShardId};
 use crate::image::{ActorImage, ShardLog, Slot};
 use crate::link::Links;
 use crate::outbox::Outbox;
@@ -99,7 +99,7 @@ pub(crate) struct ShardHost {
     arrivals: Arrivals,
     /// Each with the record index that it waits for, in order.
     acks: VecDeque<(u64, LaneSection)>,
-    responses: VecDeque<(u64, ConnectionId, Response)>,
+    responses: VecDeque<QueuedResponse>,
     /// Outbox chunks before this record index are in the node's outbox.
     next_routed_index: u64,
     holds: Vec<OutputHold>,
@@ -212,6 +212,7 @@ impl ShardHost {
         shard_map: &ShardMap,
         outbox: &mut Outbox,
         links: &mut Links,
+        may_confirm_sends: bool,
     ) {
         let commit_index = log.commit_index;
         let commit_index = commit_index.min(self.get_releasable_index(now));
@@ -233,17 +234,18 @@ impl ShardHost {
         }
         self.inbox.send_acks(now, self.shard, links);
         self.flow.send_messages(links);
-        while let Some((index, connection, response)) = self.responses.front()
-            && *index <= commit_index
+        while let Some(next) = self.responses.front()
+            && next.index <= commit_index
+            && (may_confirm_sends || !next.confirms_sends)
         {
-            links.send_to_client(*connection, encode_value(response));
+            links.send_to_client(next.connection, encode_value(&next.response));
             self.responses.pop_front();
         }
     }
 
     /// Tells waiting clients to look for the new primary. What did not commit left no trace.
     pub fn stop(self, links: &mut Links) {
-        for (_, connection, response) in self.responses {
+        for QueuedResponse { connection, response, .. } in self.responses {
             let redirect = match response {
                 Response::Read { request_id, .. } => Response::NotPrimary { request_id },
                 Response::SessionHeld { attempt, .. } => Response::SessionMoved { attempt },

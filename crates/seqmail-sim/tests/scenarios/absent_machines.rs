@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use seqmail_core::placement::ShardHealth;
+use seqmail_core::placement::{ShardHealth, get_generation};
 use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
@@ -301,13 +301,14 @@ fn declaration_does_not_override_a_known_commit() {
     );
 }
 
-/// The declaration is wrong, and no other machine has seen the commits. They are lost to the run,
-/// but not silently. An early copy also lacks table versions, epochs and Raft terms.
-#[test]
-fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
-    for (is_copy_early, outage) in [false, true].into_iter().flat_map(|is_copy_early| {
-        [Fault::Kill as fn(usize) -> Fault, Fault::Pause].map(|outage| (is_copy_early, outage))
-    }) {
+/// Calls `check` once the subject's shard continues on an old disk, after a wrong declaration of its
+/// backup. No other machine has seen the backup's commits. It gets the fault that keeps the backup
+/// away. An early copy also lacks table versions, epochs and Raft terms.
+fn assert_after_wrong_declaration(
+    is_copy_early: bool,
+    check: impl Fn(&mut World, Subject, Fault) -> Outcome,
+) {
+    for outage in [Fault::Kill as fn(usize) -> Fault, Fault::Pause] {
         assert_scenario(
             |seed| build_lagging_standbys(seed, 3),
             |world| {
@@ -337,19 +338,55 @@ fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
                     let assignment = world.get_assignment(subject.shard);
                     assignment.is_active() && !assignment.complete.contains(&backup_id)
                 })?;
-                world.lift(&outage(subject.backup))?;
-                world.run_for(seconds(10))?;
-                let divergence = &world.get_table().recovery.diverged_nodes[&backup_id];
-                assert!(divergence.has_lost_commit());
-                assert!(divergence.records.iter().any(|records| records.shard == subject.shard));
-                assert!(!world.get_status(subject.backup).unwrap().is_joined);
-                // Its next start leaves that journal as it is, and takes a new one.
-                world.restart_machine(subject.backup)?;
-                assert_ne!(world.get_node_id(subject.backup), backup_id);
-                world.wait_until_redundant()
+                check(world, subject, outage(subject.backup))
             },
         );
     }
+}
+
+/// The backup's commits are lost to the run, but not silently.
+#[test]
+fn replica_that_returns_with_lost_commits_keeps_them_and_is_reported() {
+    for is_copy_early in [false, true] {
+        assert_after_wrong_declaration(is_copy_early, |world, subject, outage| {
+            let backup_id = world.get_node_id(subject.backup);
+            world.lift(&outage)?;
+            world.run_for(seconds(10))?;
+            let divergence = &world.get_table().recovery.diverged_nodes[&backup_id];
+            assert!(divergence.has_lost_commit());
+            assert!(divergence.records.iter().any(|records| records.shard == subject.shard));
+            assert!(!world.get_status(subject.backup).unwrap().is_joined);
+            // Its next start leaves that journal as it is, and takes a new one.
+            world.restart_machine(subject.backup)?;
+            assert_ne!(world.get_node_id(subject.backup), backup_id);
+            world.wait_until_redundant()
+        });
+    }
+}
+
+/// A known issue: the old disk is a complete replica of the backup's table, which therefore gives way.
+#[test]
+#[should_panic(expected = "the idle generation continues")]
+fn replica_that_returns_with_accepted_sends_replaces_an_idle_generation() {
+    assert_after_wrong_declaration(true, |world, subject, outage| {
+        let (backup_id, generation) =
+            (world.get_node_id(subject.backup), world.get_table().get_generation());
+        world.cancel_declarations();
+        world.lift(&outage)?;
+        let has_generation = |world: &World| {
+            (0..3).all(|node| {
+                get_generation(world.get_status(node).unwrap().table_version) > generation
+            })
+        };
+        assert!(
+            world.run_for_at_most(seconds(10), has_generation)?,
+            "the idle generation continues"
+        );
+        world.set_operator(true);
+        world.check_convergence()?;
+        assert_eq!(world.get_node_id(subject.backup), backup_id);
+        Ok(())
+    });
 }
 
 /// The replicas hear the other machines and reach none, so an old disk could undo their records.

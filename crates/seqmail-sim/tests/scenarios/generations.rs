@@ -1,8 +1,10 @@
 //! Disks that return after the cluster has replaced, retired or declared machines.
 
+use std::cell::Cell;
+
 use seqmail_core::id::{ActorId, ShardId};
-use seqmail_core::placement::{ShardHealth, get_generation};
-use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
+use seqmail_core::placement::{Divergence, ShardHealth, get_generation};
+use seqmail_sim::{Fault, SendOutcome, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -393,7 +395,7 @@ fn disk_replacement_does_not_wait_for_a_listed_machine_that_is_lost() {
 }
 
 /// Declares the peer of `survivor` lost, and gives it the new machine `survivor + 2`.
-fn continue_without_peer(world: &mut World, survivor: usize) -> Outcome {
+fn replace_peer(world: &mut World, survivor: usize) -> Outcome {
     let (peer, new_node) = (1 - survivor, survivor + 2);
     world.declare_lost(world.get_node_id(peer));
     world.run_for(seconds(6))?;
@@ -404,13 +406,32 @@ fn continue_without_peer(world: &mut World, survivor: usize) -> Outcome {
     world.cancel_declarations();
     // The checkers accept a lost commit only beside a changed disk. This one is still empty.
     world.restore_disk(new_node, world.copy_disk(new_node));
-    world.lift(&Fault::Kill(new_node))?;
+    world.lift(&Fault::Kill(new_node))
+}
+
+fn continue_without_peer(world: &mut World, survivor: usize) -> Outcome {
+    replace_peer(world, survivor)?;
+    let new_node = survivor + 2;
     world.run_until("the new machine is a voter", |world| {
         world
             .get_status(new_node)
             .is_some_and(|status| status.controller_voters.contains(&status.node_id))
     })?;
     world.run_for(seconds(2))
+}
+
+/// Separates nodes 0 and 2 from nodes 1 and 3. Nodes 2 and 3 are new, and have not started.
+fn partition_cluster(world: &mut World) -> Outcome {
+    world.allow_branches();
+    world.inject_all([2, 3].map(Fault::Kill))?;
+    (2..4).try_for_each(|machine| world.add_node(machine).map(drop))?;
+    world.inject(world.build_block(&[0, 2], &[1, 3]))?;
+    world.inject(world.build_block(&[1, 3], &[0, 2]))
+}
+
+fn reconnect_halves(world: &mut World) -> Outcome {
+    world.lift(&world.build_block(&[0, 2], &[1, 3]))?;
+    world.lift(&world.build_block(&[1, 3], &[0, 2]))
 }
 
 /// Each history has two machines, and so needs no node of the other.
@@ -420,11 +441,7 @@ fn histories_with_separate_commits_meet_and_report_the_loss() {
         |seed| WorldConfig::new(seed, 2),
         |world| {
             world.create_cluster()?;
-            world.allow_branches();
-            world.inject_all([2, 3].map(Fault::Kill))?;
-            (2..4).try_for_each(|machine| world.add_node(machine).map(drop))?;
-            world.inject(world.build_block(&[0, 2], &[1, 3]))?;
-            world.inject(world.build_block(&[1, 3], &[0, 2]))?;
+            partition_cluster(world)?;
             (0..2).try_for_each(|survivor| continue_without_peer(world, survivor))?;
             // The last dials of the declared peers expire.
             world.run_for(seconds(10))?;
@@ -439,4 +456,143 @@ fn histories_with_separate_commits_meet_and_report_the_loss() {
             Ok(())
         },
     );
+}
+
+/// The primary of client 0, which is returned, starts a generation. That client reaches only this half,
+/// and sends there. Client 1, which has earlier sends, reaches only the other half.
+///
+/// An early send is in the primary's journal before the generation starts, and commits in it.
+fn continue_half_with_send(world: &mut World, is_send_early: bool) -> Outcome<usize> {
+    world.create_cluster()?;
+    commit_to_every_shard(world)?;
+    let actor = world.add_actor(ShardId(0));
+    let message = world.send(1, &[actor]);
+    world.wait_for_outcome(message)?;
+    world.wait_until_delivered()?;
+    world.run_for(seconds(5))?;
+    let [writer, _] = world.list_client_nodes();
+    partition_cluster(world)?;
+    for (client, node) in [(0, 1 - writer), (1, writer)] {
+        let clients = vec![world.get_client_host(client)];
+        let nodes = [node, node + 2].map(|node| world.get_node_host(node)).to_vec();
+        world.inject(Fault::Block { sources: clients.clone(), destinations: nodes.clone() })?;
+        world.inject(Fault::Block { sources: nodes, destinations: clients })?;
+    }
+    let early_message = is_send_early.then(|| world.send(0, &[actor]));
+    let message = if let Some(message) = early_message {
+        replace_peer(world, writer)?;
+        message
+    } else {
+        continue_without_peer(world, writer)?;
+        world.send(0, &[actor])
+    };
+    assert_eq!(world.wait_for_outcome(message)?, SendOutcome::Accepted);
+    Ok(writer)
+}
+
+/// The other half starts a generation too.
+fn fork_cluster_with_send(world: &mut World, is_send_early: bool) -> Outcome<usize> {
+    let writer = continue_half_with_send(world, is_send_early)?;
+    world.run_for(seconds(2))?;
+    continue_without_peer(world, 1 - writer)?;
+    world.run_for(seconds(10))?;
+    Ok(writer)
+}
+
+fn get_node_generation(world: &World, node: usize) -> u64 {
+    get_generation(world.get_status(node).unwrap().table_version)
+}
+
+#[test]
+fn idle_generation_does_not_displace_one_with_accepted_sends() {
+    for is_send_early in [false, true] {
+        let later_idle_count = Cell::new(0);
+        assert_scenario(
+            |seed| WorldConfig::new(seed, 2),
+            |world| {
+                let writer = fork_cluster_with_send(world, is_send_early)?;
+                let is_idle_later =
+                    get_node_generation(world, 1 - writer) > get_node_generation(world, writer);
+                later_idle_count.set(later_idle_count.get() + u32::from(is_idle_later));
+                world.lift_all()?;
+                let is_excluded =
+                    |world: &World, node| world.get_table().is_excluded(world.get_node_id(node));
+                world.run_until("all nodes have one generation, which excludes two", |world| {
+                    let generation = world.get_table().get_generation();
+                    (0..4).all(|node| get_node_generation(world, node) == generation)
+                        && (0..4).filter(|node| is_excluded(world, *node)).count() == 2
+                })?;
+                assert!(!is_excluded(world, writer), "the idle generation has won");
+                world.set_operator(true);
+                world.check_convergence()
+            },
+        );
+        assert!(later_idle_count.get() > 0, "the idle generation never had the higher number");
+    }
+}
+
+/// One node of the half with sends is down, so the other cannot start a generation.
+#[test]
+fn idle_generation_reports_the_commits_of_a_node_that_rejects_it() {
+    let rejection_count = Cell::new(0);
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let writer = fork_cluster_with_send(world, false)?;
+            let generation = get_node_generation(world, writer);
+            if generation > get_node_generation(world, 1 - writer) {
+                return Ok(());
+            }
+            rejection_count.set(rejection_count.get() + 1);
+            world.inject_all([writer, writer + 2].map(Fault::PowerLoss))?;
+            reconnect_halves(world)?;
+            world.lift(&Fault::PowerLoss(writer))?;
+            world.run_until("the idle generation records the commits", |world| {
+                let divergences = &world.get_table().recovery.diverged_nodes;
+                divergences.get(&world.get_node_id(writer)).is_some_and(Divergence::has_lost_commit)
+            })?;
+            world.run_for(seconds(5))?;
+            assert_eq!(get_node_generation(world, writer), generation);
+            world.lift(&Fault::PowerLoss(writer + 2))?;
+            world.run_until("the idle half is excluded", |world| {
+                world.get_table().is_excluded(world.get_node_id(1 - writer))
+            })?;
+            world.set_operator(true);
+            world.check_convergence()
+        },
+    );
+    assert!(rejection_count.get() > 0, "the idle generation never had the higher number");
+}
+
+/// The first half loses power as it confirms its send, before its nodes have journaled their floors.
+#[test]
+fn displaced_generation_reports_a_send_that_it_confirmed_just_before_a_power_loss() {
+    let displacement_count = Cell::new(0);
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 2),
+        |world| {
+            let writer = continue_half_with_send(world, true)?;
+            let (node_id, generation) =
+                (world.get_node_id(writer), get_node_generation(world, writer));
+            world.inject_all([writer, writer + 2].map(Fault::PowerLoss))?;
+            continue_without_peer(world, 1 - writer)?;
+            if generation > get_node_generation(world, 1 - writer) {
+                return Ok(());
+            }
+            displacement_count.set(displacement_count.get() + 1);
+            let actor = world.add_actor(ShardId(0));
+            let message = world.send(1, &[actor]);
+            assert_eq!(world.wait_for_outcome(message)?, SendOutcome::Accepted);
+            // Client 0 would fail, because its accepted send is gone.
+            let (sources, destinations) = (
+                vec![world.get_client_host(0)],
+                (0..4).map(|node| world.get_node_host(node)).collect(),
+            );
+            world.inject(Fault::Block { sources, destinations })?;
+            reconnect_halves(world)?;
+            world.lift(&Fault::PowerLoss(writer))?;
+            world.run_until("the loss is reported", |world| world.get_table().is_excluded(node_id))
+        },
+    );
+    assert!(displacement_count.get() > 0, "the second generation never had the higher number");
 }
