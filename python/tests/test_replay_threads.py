@@ -368,6 +368,47 @@ def wait_after_another_task(run: Run) -> None:
     assert is_polled.is_set(), "the open wait has been skipped"
 
 
+def wait_behind_a_faster_worker(run: Run, next_call: str) -> None:
+    """In the second driver, the worker reaches new input before the hook's thread starts."""
+    is_ahead = threading.Event()
+
+    def stream_values() -> None:
+        for index in range(1 + is_resumed()):
+            run.send(Address(Cell, 1), index)
+        is_ahead.set()
+        if next_call == "wait":
+            run.wait_until(lambda: True)
+        while next_call == "send" and is_resumed() and not is_done.wait(0.2):
+            run.send(Address(Cell, 2), 0)
+
+    is_done = threading.Event()
+    future = POOL.submit(stream_values)
+    is_ahead.wait()
+    for index in range(3):
+        run.send(Address(Cell, 0), index)
+        run.wait_until(lambda: not is_resumed() or index == 2)  # noqa: B023
+    is_done.set()
+    future.result()
+
+
+def report_progress_beside_a_pool(run: Run) -> None:
+    """The workers' order differs between the drivers. Each read starts between their messages."""
+
+    def send_late(key: int) -> None:
+        is_reading.wait()
+        time.sleep(0.5)
+        run.send(Address(Cell, key), 0)
+
+    is_reading = threading.Event()
+    POOL.submit(run.send, Address(Cell, int(is_resumed())), 0).result()
+    future = POOL.submit(send_late, 1 - is_resumed())
+    if is_resumed():
+        is_reading.set()
+    count_values(run, 0)
+    is_reading.set()
+    future.result()
+
+
 @app.on_start
 def supply_input(run: Run) -> None:
     name, *arguments = json.loads(Path("hook.json").read_text())
@@ -499,6 +540,19 @@ def test_smaller_pool_is_refused_and_the_run_stays_resumable(tmp_path: Path) -> 
     workspace.write_config()
     workspace.launch_run("run", 0)
     assert workspace.count_accepted("run") == 4
+
+
+@pytest.mark.parametrize("next_call", ["wait", "send"])
+def test_new_message_of_a_worker_does_not_block_the_main_thread(
+    tmp_path: Path, next_call: str
+) -> None:
+    workspace = interrupt_hook(tmp_path, wait_behind_a_faster_worker, next_call)
+    workspace.write_config('launch.client_timeout = "10s"')
+    workspace.launch_run("run", 0)
+
+
+def test_main_thread_reports_progress_beside_a_pool(tmp_path: Path) -> None:
+    interrupt_hook(tmp_path, report_progress_beside_a_pool).launch_run("run", 0)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,6 @@
 //! What the earlier drivers' files say about the accepted input.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::mem;
 use std::path::Path;
 use std::time::Duration;
@@ -10,7 +10,7 @@ use crc_fast::crc32_iscsi;
 use seqmail::ActorId;
 
 use super::file::{
-    CallKey, Entry, Features, HookVersion, Position, Prefix, WaitCounts, read_entries,
+    CallKey, Entry, Features, HookVersion, Position, Prefix, ValueKey, WaitCounts, read_entries,
 };
 use super::{SUFFIX, build_path};
 use crate::launch::shared_file::list_numbers;
@@ -27,6 +27,8 @@ pub struct EarlierFiles {
     pub hooks: BTreeMap<u64, HookVersion>,
     /// By key. A wait counts as ended only if accepted input follows it.
     pub wait_counts: HashMap<u64, WaitCounts>,
+    /// Those of `Entry::UnconfirmedSkip`.
+    pub polled_wait_keys: HashSet<u64>,
     /// The valid length for each file's number.
     pub lengths: BTreeMap<u32, u64>,
     /// Whether any file has version 2 or later.
@@ -51,7 +53,7 @@ pub struct EarlierInput {
     pub version_1_count: u64,
     /// The accepted messages from files of version 1 or 2, whose digests have no fingerprints.
     pub payload_digest_count: u64,
-    /// Up to here, a wait has followed the messages, or their file does not record waits.
+    /// Up to here, a wait has followed the messages. Versions 1 and 2 record no waits.
     pub awaited_count: u64,
     /// The last accepted message from the hook's own thread.
     pub main_thread_count: u64,
@@ -104,6 +106,7 @@ struct FileScan {
     is_worker: bool,
     features: Option<Box<Features>>,
     stack_digest: Option<u64>,
+    has_removed_stale_values: bool,
     /// The calls before `Entry::ReplayEnd`, or `None` after it.
     provisional_calls: Option<BTreeMap<u64, EarlierCalls>>,
     /// These count once an accepted message follows them.
@@ -165,8 +168,7 @@ impl EarlierFiles {
     pub fn add_unverified_input(&mut self, recipient: ActorId, count: u64) {
         let input = self.recipients.entry(recipient).or_default();
         if count <= input.accepted_count {
-            (input.version_1_count, input.awaited_count, input.digests) =
-                (count, count, Vec::new());
+            (input.version_1_count, input.awaited_count, input.digests) = (count, 0, Vec::new());
             input.payload_digest_count = count;
         }
         if count == input.accepted_count {
@@ -199,6 +201,7 @@ impl EarlierFiles {
             }
             Entry::Hook(hook) => scan.hook = Some(hook),
             Entry::Value(key, value) => {
+                self.remove_stale_values(scan, key);
                 let source = CallSource::Version2 { repeat_count: key.repeat_count };
                 let call_key =
                     CallKey { argument_digest: key.argument_digest, ..CallKey::default() };
@@ -242,8 +245,28 @@ impl EarlierFiles {
             }
             Entry::Features(features) => scan.features = Some(Box::new(features)),
             Entry::StackDigest(digest) => scan.stack_digest = Some(digest),
+            Entry::UnconfirmedSkip(key) => _ = self.polled_wait_keys.insert(key),
             Entry::MaxSendInterval(interval) => {
                 self.max_send_interval = self.max_send_interval.max(interval);
+            }
+        }
+    }
+
+    /// Version 2 has no `ReplayEnd`, but it stored a second value for `key` only after its replay.
+    /// No accepted input depends on the earlier files' values from there on.
+    fn remove_stale_values(&mut self, scan: &mut FileScan, key: ValueKey) {
+        let calls = self.calls.get(&key.message_count).filter(|_| !scan.has_removed_stale_values);
+        let has_earlier_value = (calls.iter().flat_map(|calls| &calls.calls))
+            .take_while(|(call, _)| call.file_number < scan.number)
+            .any(|(call, _)| {
+                call.key.argument_digest == key.argument_digest
+                    && matches!(call.source,
+                        CallSource::Version2 { repeat_count } if repeat_count == key.repeat_count)
+            });
+        if has_earlier_value {
+            scan.has_removed_stale_values = true;
+            for (_, calls) in self.calls.range_mut(key.message_count..) {
+                calls.calls.retain(|(call, _)| call.file_number == scan.number);
             }
         }
     }
@@ -273,9 +296,9 @@ impl EarlierFiles {
         }
         input.version_1_count =
             if scan.predecessor.is_none() { count } else { input.version_1_count.min(count - 1) };
-        for end in [&mut input.awaited_count, &mut input.payload_digest_count] {
-            *end = if scan.hook.is_none() { count } else { (*end).min(count - 1) };
-        }
+        input.payload_digest_count =
+            if scan.hook.is_none() { count } else { input.payload_digest_count.min(count - 1) };
+        input.awaited_count = input.awaited_count.min(count - 1);
         input.main_thread_count =
             if scan.is_worker { input.main_thread_count.min(count - 1) } else { count };
         if input.first_counts.iter().any(|&(number, first)| number > scan.number && first <= count)

@@ -56,6 +56,9 @@ pub enum Entry<'a> {
     MaxSendInterval(Duration),
     /// The `CallDescription::stack_digest` of the next `Call`.
     StackDigest(u64),
+    /// The replay has failed after the hook's own thread had skipped a wait with this key, within
+    /// input of version 1 or 2. Later drivers poll its condition.
+    UnconfirmedSkip(u64),
 }
 
 /// The sorted digests of the values that describe a worker's function, and of those of its task.

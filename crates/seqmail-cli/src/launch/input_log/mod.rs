@@ -11,7 +11,11 @@ mod matching;
 mod replay;
 #[cfg(test)]
 mod tests;
+#[cfg(test)]
+mod thread_tests;
 mod timed_reads;
+#[cfg(test)]
+mod upgrade_tests;
 mod waits;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -106,6 +110,7 @@ pub struct LiveCall {
     features: Option<Features>,
     stack_digest: Option<u64>,
     start_index: u64,
+    is_delayed: bool,
 }
 
 /// A wait that no earlier driver is known to have ended.
@@ -288,7 +293,14 @@ impl InputLog {
             let start_index = self.live_call_count;
             self.live_call_count += 1;
             let position = self.position;
-            return Ok(Err(LiveCall { position, key, features, stack_digest, start_index }));
+            return Ok(Err(LiveCall {
+                position,
+                key,
+                features,
+                stack_digest,
+                start_index,
+                is_delayed: false,
+            }));
         };
         let path = build_path(&self.directory, call.file_number);
         let value = retry_storage_errors(|| read_value(&path, call.offset));
@@ -296,10 +308,19 @@ impl InputLog {
         Ok(Ok(if call.is_failure { Err(value) } else { Ok(value) }))
     }
 
+    /// Returns true while `call` must not run yet.
+    pub fn poll_delayed_read(&mut self, call: &mut LiveCall) -> Result<bool> {
+        let is_delayed = self.check_replay(Replay::poll_delayed_read)? == Some(true);
+        if std::mem::replace(&mut call.is_delayed, is_delayed) {
+            call.position = self.position;
+        }
+        Ok(is_delayed)
+    }
+
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(
         &mut self,
-        LiveCall { position, key, features, stack_digest, start_index }: LiveCall,
+        LiveCall { position, key, features, stack_digest, start_index, .. }: LiveCall,
         result: Result<&[u8], &[u8]>,
     ) {
         let (Ok(value) | Err(value)) = result;
@@ -360,7 +381,7 @@ impl InputLog {
         idle_time: Option<Duration>,
         timeout: Duration,
     ) -> bool {
-        let (Some(replay), Some(&function_key)) = (&mut self.replay, wait.keys.get(1)) else {
+        let (Some(replay), Some(&function_key)) = (&mut self.replay, wait.keys.last()) else {
             return false;
         };
         let counts = self.wait_counter.get_counts(function_key);
@@ -496,7 +517,14 @@ impl InputLog {
     ) -> Result<Option<T>> {
         self.check_error()?;
         let result = self.replay.as_mut().map(check).transpose();
-        result.inspect_err(|error| self.error = Some(format!("{error:#}")))
+        if let Err(error) = &result {
+            self.error = Some(format!("{error:#}"));
+            if let Some(key) = self.replay.as_mut().and_then(Replay::take_unconfirmed_wait_key) {
+                Entry::UnconfirmedSkip(key).append_to(&mut self.unsynced);
+                retry_storage_errors(|| self.sync_file())?;
+            }
+        }
+        result
     }
 
     /// A provisional skip may have been wrong if the thread's next message is a new one, also after

@@ -120,9 +120,13 @@ impl WaitMatcher {
         {
             WaitStatus::PresumedEnded
         } else {
-            self.unknown_waits.insert((key, own.started_count));
-            WaitStatus::Unknown((key, own.started_count))
+            self.add_unknown_wait(key, own)
         }
+    }
+
+    pub fn add_unknown_wait(&mut self, key: u64, own: WaitCounts) -> WaitStatus {
+        self.unknown_waits.insert((key, own.started_count));
+        WaitStatus::Unknown((key, own.started_count))
     }
 
     /// Returns whether to skip a wait whose condition does not hold. Only the oldest of its
