@@ -2,6 +2,7 @@
 
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -30,13 +31,11 @@ fn forward_connection(mut client: TcpStream, node_address: &str) -> io::Result<(
     Ok(())
 }
 
-#[test]
-fn poll_of_every_node_succeeds_at_a_round_trip_above_a_second() {
-    let cluster = TestCluster::start(App::new("distant-client", 1));
-    let directory = tempfile::tempdir().unwrap();
-    let path = directory.path().join("cluster.toml");
+/// Returns a client for which the listed nodes from `near_count` on are distant.
+fn connect_distant_client(cluster: &TestCluster, directory: &Path, near_count: usize) -> Client {
+    let path = directory.join("cluster.toml");
     cluster.file.save_new(&path).unwrap();
-    for address in cluster.file.get_addresses().iter().cloned() {
+    for address in cluster.file.get_addresses().iter().skip(near_count).cloned() {
         let proxy_address = allocate_address();
         let listener = TcpListener::bind(&proxy_address).unwrap();
         ClusterFile::redirect_node(&path, &address, &proxy_address).unwrap();
@@ -48,7 +47,33 @@ fn poll_of_every_node_succeeds_at_a_round_trip_above_a_second() {
     }
     let client = Client::connect_anonymous(&ClusterFile::load(&path).unwrap()).unwrap();
     client.set_timeout(TIMEOUT);
+    client
+}
+
+fn check_poll(cluster: &TestCluster, near_count: usize) {
+    let directory = tempfile::tempdir().unwrap();
+    let client = connect_distant_client(cluster, directory.path(), near_count);
     let start_time = Instant::now();
     assert_eq!(client.list_suspended_actors().unwrap(), []);
     assert!(start_time.elapsed() >= ROUND_TRIP, "the client has bypassed the proxies");
+    while client.get_status().unwrap().nodes[near_count].status.is_none() {
+        assert!(start_time.elapsed() < TIMEOUT, "get_status reports a distant node as silent");
+    }
+}
+
+#[test]
+fn poll_of_every_node_succeeds_at_a_round_trip_above_a_second() {
+    check_poll(&TestCluster::start(App::new("distant-client", 1)), 0);
+}
+
+#[test]
+fn poll_of_distant_nodes_succeeds_beside_a_near_node() {
+    check_poll(&TestCluster::start(App::new("distant-client", 1)), 1);
+}
+
+#[test]
+fn poll_of_distant_nodes_succeeds_beside_a_dead_node() {
+    let mut cluster = TestCluster::start(App::new("distant-client", 1));
+    cluster.stop_node(2);
+    check_poll(&cluster, 0);
 }

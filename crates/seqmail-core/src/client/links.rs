@@ -159,6 +159,10 @@ impl Links {
         link.probe_time.map_or(Duration::ZERO, |time| self.now - time.max(link.progress_time))
     }
 
+    pub fn get_round_trip(&self, connection: ConnectionId) -> Duration {
+        self.links.get(&connection).map_or(Duration::ZERO, |link| link.round_trip)
+    }
+
     pub fn is_transferring(&self) -> bool {
         let mut shared = self.peers.values().filter_map(|peer| self.links.get(&peer.shared?));
         shared.any(|link| link.transfer_time.is_some())
@@ -190,9 +194,21 @@ impl Links {
     /// Returns the next connection after `previous`, cyclically, of those that answer and whose node
     /// has shown a table.
     pub fn find_responsive(&self, previous: Option<ConnectionId>) -> Option<ConnectionId> {
+        self.find_next(previous, |link| link.probe_time.is_none())
+    }
+
+    /// Like `find_responsive`, and includes the connections that owe an answer.
+    pub fn find_connected(&self, previous: Option<ConnectionId>) -> Option<ConnectionId> {
+        self.find_next(previous, |_| true)
+    }
+
+    fn find_next(
+        &self,
+        previous: Option<ConnectionId>,
+        is_eligible: impl Fn(&Link) -> bool,
+    ) -> Option<ConnectionId> {
         let has_table = |link: &Link| link.node.as_ref().is_some_and(|node| node.table_version > 0);
-        let links =
-            self.links.iter().filter(|(_, link)| link.probe_time.is_none() && has_table(link));
+        let links = self.links.iter().filter(|(_, link)| is_eligible(link) && has_table(link));
         links.map(|(id, _)| *id).min_by_key(|id| (Some(*id) <= previous, *id))
     }
 

@@ -12,6 +12,7 @@ mod imports;
 mod links;
 mod node_calls;
 mod output;
+mod pause_renewal;
 mod reads;
 mod routing;
 mod send_queue;
@@ -177,7 +178,7 @@ impl ClientCore {
         operation_id
     }
 
-    /// Asks one node's driver, once. Completes with `Reply::Query` or fails by `timeout`.
+    /// Asks one node's driver, once. Completes with `Reply::Query` or fails one round trip after `timeout`.
     pub fn query(&mut self, address: &str, body: Bytes, timeout: Duration) -> OperationId {
         let operation_id = self.start_operation();
         self.node_calls.start(operation_id, address, Some(body), timeout, &mut self.links);
@@ -480,7 +481,7 @@ impl ClientCore {
             self.links.close(connection);
             self.handle_failure(connection, NodeFailure::Silent);
         }
-        self.node_calls.expire(self.links.now, &mut self.events);
+        self.node_calls.expire(&self.links, &mut self.events);
         let session_connection = self.session.as_ref().and_then(Session::get_connection);
         let connections = self.reads.iter_connections().chain(self.node_calls.iter_connections());
         let connections = connections.chain(self.imports.iter_connections());

@@ -11,6 +11,9 @@ use crate::format::client::{Request, RequestId};
 use crate::id::ConnectionId;
 use crate::time::Instant;
 
+/// A round trip that was measured during a node's stall extends a call's timeout by at most this.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(4);
+
 #[derive(Default)]
 pub(super) struct NodeCalls {
     calls: BTreeMap<RequestId, Call>,
@@ -76,8 +79,12 @@ impl NodeCalls {
         self.fail_where(|call| call.connection == connection, failure, events);
     }
 
-    pub fn expire(&mut self, now: Instant, events: &mut VecDeque<Event>) {
-        self.fail_where(|call| now >= call.deadline, &NodeFailure::Silent, events);
+    /// A call's timeout excludes its connection's round trip, or a distant node would always be silent.
+    pub fn expire(&mut self, links: &Links, events: &mut VecDeque<Event>) {
+        let is_late = |call: &Call| {
+            links.now >= call.deadline + links.get_round_trip(call.connection).min(MAX_ROUND_TRIP)
+        };
+        self.fail_where(is_late, &NodeFailure::Silent, events);
     }
 
     fn fail_where(

@@ -9,18 +9,18 @@ use bytes::Bytes;
 use super::administration::Change;
 use super::cut::Cut;
 use super::links::Links;
+use super::pause_renewal::PauseRenewal;
 use super::routing::Routing;
 use super::{ClientCore, OperationId};
 use crate::checkpoint::RunDescription;
 use crate::format::client::{Administration, RequestId, SnapshotContent, SnapshotReply};
 use crate::id::{ConnectionId, ShardId};
-use crate::placement::{PAUSE_LEASE, RunPhase, RunState, ShardMap};
+use crate::placement::{RunPhase, RunState, ShardMap};
 use crate::time::Instant;
 
 /// The delay after a failed attempt doubles, since each attempt holds up the cluster's output.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(1600);
-const RENEWALS_PER_LEASE: u32 = 5;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum SnapshotKind {
@@ -53,11 +53,12 @@ pub(super) struct Snapshot {
     retry_delay: Duration,
     /// The caller has stored the complete cut.
     is_stored: bool,
-    /// The newest run state, and when it was first seen.
-    run: Option<(RunState, Instant)>,
+    /// The newest run state.
+    run: Option<RunState>,
     /// The first run state that the operation has seen.
     initial_run: Option<RunState>,
     run_change: Option<Change>,
+    renewal: Option<PauseRenewal>,
 }
 
 impl ClientCore {
@@ -76,6 +77,7 @@ impl ClientCore {
             run: None,
             initial_run: None,
             run_change: None,
+            renewal: None,
         };
         self.snapshots.insert(operation_id, snapshot);
         operation_id
@@ -176,15 +178,13 @@ impl Snapshot {
 
     /// Starts, renews or makes permanent the pause. Returns whether the cluster is paused.
     fn maintain_pause(&mut self, run: RunState, links: &mut Links) -> bool {
-        self.run.take_if(|(previous, _)| *previous != run);
-        if self.run.is_none() {
+        if self.run.replace(run) != Some(run) {
             self.run_change = None;
         }
-        let (_, seen_at) = *self.run.get_or_insert((run, links.now));
+        self.renewal.take_if(|renewal| renewal.generation != run.generation);
         if self.cut.as_ref().is_some_and(|cut| cut.table.run.generation != run.generation) {
             self.fail_attempt(Vec::new(), links);
         }
-        let is_renewal_due = links.now - seen_at >= PAUSE_LEASE / RENEWALS_PER_LEASE;
         let is_earlier_stop =
             *self.initial_run.get_or_insert(run) == run && run.phase == RunPhase::Stopped;
         let next_phase = match run.phase {
@@ -192,8 +192,10 @@ impl Snapshot {
                 Some(RunPhase::Paused { renewal_count: 0 })
             }
             RunPhase::Paused { .. } if self.is_stored => Some(RunPhase::Stopped),
-            RunPhase::Paused { renewal_count } if is_renewal_due => {
-                Some(RunPhase::Paused { renewal_count: renewal_count.wrapping_add(1) })
+            RunPhase::Paused { renewal_count } => {
+                let start = || PauseRenewal::new(run.generation, links.now);
+                self.renewal.get_or_insert_with(start).send_if_due(run, renewal_count, links);
+                None
             }
             RunPhase::Stopped if is_earlier_stop => Some(RunPhase::Stopped),
             RunPhase::Stopped if self.is_stored => {

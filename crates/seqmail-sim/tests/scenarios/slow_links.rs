@@ -224,3 +224,24 @@ fn checkpoint_keeps_its_cut_while_one_part_takes_50_seconds() {
     });
     assert!(report.result.is_ok(), "{report}");
 }
+
+#[test]
+fn final_checkpoint_keeps_its_pause_while_parts_fill_every_link() {
+    let report = run_scenario(build_config(0), |world| {
+        world.create_cluster()?;
+        (0..32).for_each(|shard| store_state(world, ShardId(shard)));
+        world.wait_until_delivered()?;
+        world.run_for(seconds(3))?;
+        // Even one part takes longer than the lease.
+        world.inject(Fault::SlowLinks(STATE_BYTES / 12))?;
+        world.start_checkpoints();
+        world.request_stop();
+        world.run_for(seconds(60))?;
+        assert!(!world.is_stopped(), "the links are not slow");
+        // The client crashes at random, so it can need several attempts.
+        world.run_for_at_most(seconds(600), |world| world.is_stopped())?;
+        assert!(world.is_stopped(), "the pause keeps expiring");
+        Ok(())
+    });
+    assert!(report.result.is_ok(), "{report}");
+}

@@ -261,8 +261,8 @@ impl Client {
                 return Err(deadline.build_error(cause));
             }
             thread::sleep(self.scale_by_nodes(POLL_INTERVAL).min(deadline.get_remaining()));
-            // The round trip may be longer than the timeout. A dead machine must not slow the polls.
-            if answers.iter().all(|answer| matches!(answer.status, Err(NodeFailure::Silent))) {
+            // Every answer may take longer than the timeout. A dead machine must not slow the polls.
+            if answers.iter().all(|answer| answer.status.is_err()) {
                 timeout = (timeout + min_timeout).min(min_timeout * 4);
             }
             timeout = timeout.min(deadline.get_remaining()).max(min_timeout);
