@@ -11,17 +11,15 @@ earlier versions the sensor's two pairs are equal. Only the recipients differ, a
 
 **Fix.** A restore sees both ends (`checkpoint/base_counts.rs`). A step takes or discards one vote of a pair, so a recipient that has
 handled more messages of a pair than it has run steps has handled ordinary ones. Their count becomes the base in the sender's record.
-The same mistake had three other forms, which this fixes too:
+The same mistake had two other forms, which this fixes too:
 
 - A step actor of version 2 had sent the ordinary messages before its first step.
 - A sensor that gained steps had handled messages of its new voter group. It subtracted their count from its votes for the cell.
-- A step actor of version 1 had removed its voters, and so restarted at step 0, while its voter or its recipient kept its count.
+
+A recipient that may be [a paused step actor of version 1](bug-paused-old-actor-restarts-steps.md) gives no base.
 
 **Cost.** No format change and no further pass over the file. The restoring process holds one map entry for each pair between step actors
 that has a base.
-
-**Limit, by the code.** The votes that a paused actor of version 1 has sent now count as votes before its first step, also if it was
-rewired. If it sends no further one before that step, an edge that it no longer uses can set its lead, and a recipient is then suspended.
 
 **Why journals stay open.** Take a sensor with 5 messages to readout 0, and a readout 1 that does not exist yet. If readouts took votes
 before, the sensor has a lead of 5 for their type. If they did not, it has none, and its first step votes for step 0 of readout 1. The
@@ -36,5 +34,5 @@ query to other shards before the first turn of a primary, which is a new phase i
 
 **Workaround for journals.** Restore a checkpoint, or pass the step of each vote for that recipient.
 
-**Tests.** Those with `version_2` in their names in `crates/seqmail/tests/step_adoption.rs`, of which the one for journals is an expected
-failure, and `paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient` in `crates/seqmail/tests/vote_numbering.rs`.
+**Tests.** Those with `version_2` in their names in `crates/seqmail/tests/step_adoption.rs`. On journals, readout 0 continues without
+step numbers, and the test of readout 1 is an expected failure. Also `paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient` in `crates/seqmail/tests/vote_numbering.rs`.

@@ -29,6 +29,7 @@ enum Command {
     VoteForReadout(u64),
     VoteForSensor,
     VoteInSteps,
+    VoteForNewReadoutInSteps,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -36,6 +37,8 @@ struct Module<const GROUP: u16, const VOTER_GROUP: u16 = 1> {
     message_count: u64,
     step_count: u64,
     votes_in_steps: bool,
+    votes_for_new_readout: bool,
+    last_step: Option<u64>,
 }
 
 type Sensor = Module<1>;
@@ -59,6 +62,7 @@ impl<const GROUP: u16, const VOTER_GROUP: u16> Actor for Module<GROUP, VOTER_GRO
             Command::VoteForNeighbor => context.send_empty_vote([NEIGHBOR]).unwrap(),
             Command::VoteForSensor => context.send_empty_vote([SENSOR]).unwrap(),
             Command::VoteInSteps => self.votes_in_steps = true,
+            Command::VoteForNewReadoutInSteps => self.votes_for_new_readout = true,
             Command::SetVoters => context.set_voters([SENSOR]),
             Command::SetVoter(key) => context.set_voters([Address::<Sensor>::new(*key)]),
             Command::PingReadout => context.send(READOUT, &Command::Ping).unwrap(),
@@ -75,6 +79,10 @@ impl<const GROUP: u16, const VOTER_GROUP: u16> StepActor for Module<GROUP, VOTER
 
     fn handle_step(&mut self, context: &mut Context, _: &mut Votes<'_, ()>) {
         self.step_count += 1;
+        self.last_step = context.get_step();
+        if self.votes_for_new_readout {
+            context.send_empty_vote([Address::<Readout>::new(1)]).unwrap();
+        }
         if self.votes_in_steps {
             context.send_empty_vote([CELL]).unwrap();
             context.send_empty_vote([READOUT]).unwrap();
@@ -165,11 +173,9 @@ fn messages_to_another_type_that_gains_steps_are_not_counted_as_votes() {
 fn messages_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
     let directory = TempDir::new().unwrap();
     let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directory);
-    check_sensor_votes(&TestCluster::restore(
-        build_upgraded_app(),
-        &remove_histories(checkpoint),
-        2,
-    ));
+    let cluster = TestCluster::restore(build_upgraded_app(), &remove_histories(checkpoint), 2);
+    check_sensor_votes(&cluster);
+    assert_eq!(read_last_step(&cluster), Some(2));
 }
 
 #[test]
@@ -184,10 +190,38 @@ fn messages_of_version_2_before_a_first_step_are_not_counted_as_votes() {
     ));
 }
 
+#[test]
+fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_do_not_suspend_it() {
+    check_sensor_votes(&start_on_journals_of_version_2());
+}
+
 /// A known issue: a node that starts on journals does not see the recipients in other shards.
 #[test]
 #[should_panic(expected = "no vote for step 0")]
 fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_are_not_counted_as_votes() {
+    let cluster = start_on_journals_of_version_2();
+    let (client, new_readout) = (cluster.connect("driver"), Address::<Readout>::new(1));
+    client.send(new_readout, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForNewReadoutInSteps).unwrap();
+    client.send(SENSOR, &Command::SetVoter(1)).unwrap();
+    client.send(NEIGHBOR, &Command::VoteForSensor).unwrap();
+    wait_for_steps(&client, new_readout, 1);
+}
+
+/// A known issue: its record equals that of a paused step actor of version 1.
+#[test]
+#[should_panic(expected = "left: None")]
+fn recipient_in_journals_of_version_2_that_gains_steps_has_step_numbers() {
+    let cluster = start_on_journals_of_version_2();
+    check_sensor_votes(&cluster);
+    assert_eq!(read_last_step(&cluster), Some(2));
+}
+
+fn read_last_step(cluster: &TestCluster) -> Option<u64> {
+    cluster.connect("reader").read(READOUT).unwrap().unwrap().last_step
+}
+
+fn start_on_journals_of_version_2() -> TestCluster {
     let (directory, build_old_app) = (TempDir::new().unwrap(), || build_app().register::<Sensor>());
     let checkpoint = remove_histories(write_sensor_checkpoint(build_old_app(), &directory));
     let mut cluster = prepare_cluster(build_old_app().register::<Readout>());
@@ -196,7 +230,7 @@ fn messages_in_journals_of_version_2_to_a_type_that_gains_steps_are_not_counted_
     cluster.stop_all();
     cluster.app = build_upgraded_app();
     cluster.start_all();
-    check_sensor_votes(&cluster);
+    cluster
 }
 
 #[test]

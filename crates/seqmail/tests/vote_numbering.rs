@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::fs::File;
+use std::time::Duration;
 
 use bytes::Bytes;
 use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
-    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, StepActor, Votes,
+    Actor, ActorFault, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
 };
 use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Delivery, Record};
 use seqmail_core::format::encode_value;
@@ -326,6 +327,77 @@ fn paused_layer_of_version_1_votes_for_the_next_step_of_its_recipient() {
     run_turn(&client, 1, vec![SetVoters(vec![2]), plan]);
     run_turn(&client, 2, (2..5).map(|step| Inferred(vec![1], step)).collect());
     check_steps(&client, 0, 0, &[1; 5]);
+}
+
+/// Restores with code that has no step handler, so that the journals have the records unchanged.
+fn start_on_journals(checkpoint: &Checkpoint) -> (TestCluster, Client) {
+    let app = App::new("vote-numbering", 1).register::<Module>();
+    let mut cluster = TestCluster::prepare(app, Limits::default());
+    cluster.timeouts.idle_pair = Duration::from_secs(3600);
+    cluster.start_all();
+    Client::restore_cluster(&cluster.file, &cluster.app, checkpoint, Duration::from_secs(120))
+        .unwrap();
+    cluster.stop_all();
+    cluster.app = build_app();
+    cluster.start_all();
+    let client = cluster.connect("driver");
+    (cluster, client)
+}
+
+/// Actors 0 and 1 vote for each other and for actor 2. Those in `paused_keys` remove their voters in
+/// step 2, in which neither votes. After `upgrade`, a message resumes them.
+fn check_paused_actors(paused_keys: &[u64], upgrade: fn(&Checkpoint) -> (TestCluster, Client)) {
+    let run_steps = |client: &Client, steps: std::ops::Range<u64>| {
+        for key in 0..2 {
+            let vote = |step| Inferred(vec![1 - key, 2], step);
+            let plan = build_plan(steps.clone(), |step| match step + 1 < steps.end {
+                true => vec![vote(step + 1)],
+                false => Vec::from_iter(paused_keys.contains(&key).then_some(SetVoters(vec![]))),
+            });
+            run_turn(client, key, vec![SetVoters(vec![1 - key]), vote(steps.start), plan]);
+        }
+        for (key, vote_count) in [(0, 1), (1, 1), (2, 2)] {
+            let module = wait_until("the steps have run", || {
+                assert_eq!(read_faults(client).next(), None);
+                let module = client.read(Address::<Module>::new(key)).unwrap()?;
+                (module.steps.len() as u64 >= steps.end.min(4)).then_some(module)
+            });
+            for (step, (_, votes)) in (0..).zip(module.steps) {
+                assert_eq!(votes, vec![step; vote_count]);
+            }
+        }
+    };
+    let (_cluster, client) = start_cluster();
+    run_turn(&client, 2, vec![SetVoters(vec![0, 1])]);
+    run_steps(&client, 0..3);
+    let directory = TempDir::new().unwrap();
+    let checkpoint = convert_to_version_1(&write_checkpoint(&client, &directory), &directory);
+    let (_cluster, client) = upgrade(&checkpoint);
+    run_steps(&client, 3..8);
+    check_steps(&client, 2, 0, &[2; 8]);
+}
+
+#[test]
+fn votes_of_paused_actors_in_journals_of_version_1_are_not_discarded() {
+    check_paused_actors(&[0, 1], start_on_journals);
+}
+
+#[test]
+fn paused_actor_in_a_checkpoint_of_version_1_takes_the_votes_of_one_with_voters() {
+    check_paused_actors(&[1], restore_cluster);
+}
+
+#[test]
+fn receiver_in_journals_whose_type_gains_steps_starts_at_step_0() {
+    let mut cluster = TestCluster::start(App::new("vote-numbering", 1).register::<Module>());
+    let client = cluster.connect("driver");
+    run_turn(&client, 1, vec![Greet(0)]);
+    wait_until("the greeting is handled", || client.read(Address::<Module>::new(0)).unwrap());
+    cluster.stop_all();
+    cluster.app = build_app();
+    cluster.start_all();
+    start_pair(&client, 5, 2);
+    check_steps(&client, 0, 0, &[2, 2, 1, 2, 2]);
 }
 
 /// Actor 0 has run two steps, and has had voter 2 only in the second.

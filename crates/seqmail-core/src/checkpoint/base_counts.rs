@@ -3,32 +3,51 @@
 //! Those versions do not record it at the sender, which needs it if new code gives it a step handler.
 //! The recipients' records show it, and only a restore sees both ends of a pair.
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{ActorRecord, Record};
-use crate::id::ActorId;
+use crate::id::{ActorId, GroupId};
 use crate::turn::{Application, EdgeHistory};
 
 pub struct BaseCounts<'a> {
     application: &'a Application,
     /// The sequence number before a pair's first vote, by sender and recipient, unless that is 0.
     counts: FxHashMap<(ActorId, ActorId), u64>,
+    /// The actors whose records fit both a paused step actor of version 1 and one that gains steps.
+    ambiguous_actors: FxHashSet<ActorId>,
+    /// The groups that had a step handler before the checkpoint.
+    step_groups: FxHashSet<GroupId>,
+    /// The file has version 1, or a step actor of that version with voters.
+    has_version_1_steps: bool,
 }
 
 impl<'a> BaseCounts<'a> {
     /// `application` is the code that continues the checkpoint.
-    pub fn new(application: &'a Application) -> Self {
-        Self { application, counts: FxHashMap::default() }
+    pub fn new(application: &'a Application, format_version: u32) -> Self {
+        Self {
+            application,
+            counts: FxHashMap::default(),
+            ambiguous_actors: FxHashSet::default(),
+            step_groups: FxHashSet::default(),
+            has_version_1_steps: format_version == 1,
+        }
     }
 
     pub fn add_record(&mut self, record: &Record) {
         let Record::Actor(actor) = record else { return };
         let history = actor.vote_history.as_deref();
+        let has_no_history = history.is_none() && actor.step_progress.is_none();
+        self.has_version_1_steps |= has_no_history && !actor.voters.is_empty();
+        self.step_groups.extend(actor.step_progress.is_some().then_some(actor.id.group));
+        let is_vote_pair = |sender: ActorId| self.application.is_vote(sender.group, actor.id.group);
+        if has_no_history && actor.inbound.iter().any(|it| it.1 > 0 && is_vote_pair(it.0)) {
+            self.ambiguous_actors.insert(actor.id);
+        }
         // A step takes or discards one vote of a pair. `None` if the actor's count is not bounded.
         let max_vote_count = find_next_step(actor)
             .filter(|_| history.is_none_or(|history| !history.summary.is_discarding));
         for &(sender, sequence) in &actor.inbound {
-            if !self.application.is_vote(sender.group, actor.id.group) || !self.has_steps(sender) {
+            if !is_vote_pair(sender) || !self.has_steps(sender) {
                 continue;
             }
             let vote_count = history.map_or(sequence, |it| it.count_votes(sender, sequence));
@@ -44,17 +63,24 @@ impl<'a> BaseCounts<'a> {
         let Record::Actor(actor) = record else { return };
         if actor.vote_history.is_some()
             || actor.edge_history.is_some()
-            || actor.outbound.is_empty()
+            || self.may_be_paused(actor.id)
             || !self.has_steps(actor.id)
             || find_next_step(actor) != Some(0)
         {
             return;
         }
-        let base_counts = actor.outbound.iter().filter_map(|&(recipient, _)| {
+        let pairs = actor.outbound.iter().filter(|(recipient, _)| !self.may_be_paused(*recipient));
+        let base_counts = pairs.filter_map(|&(recipient, _)| {
             Some((recipient, *self.counts.get(&(actor.id, recipient))?))
         });
         let history = EdgeHistory { base_counts: base_counts.collect(), ..EdgeHistory::default() };
         actor.edge_history = Some(Box::new(history));
+    }
+
+    /// Such an actor gets no step numbers, and the messages that it has handled count as votes.
+    fn may_be_paused(&self, actor: ActorId) -> bool {
+        (self.has_version_1_steps || self.step_groups.contains(&actor.group))
+            && self.ambiguous_actors.contains(&actor)
     }
 
     fn has_steps(&self, actor: ActorId) -> bool {

@@ -67,6 +67,7 @@ pub struct CheckpointReader<R> {
     content: Vec<u8>,
     content_offset: usize,
     is_finished: bool,
+    version: u32,
 }
 
 impl<W: Write> CheckpointWriter<W> {
@@ -114,6 +115,7 @@ impl<R: Read> CheckpointReader<R> {
             content: Vec::new(),
             content_offset: 0,
             is_finished: false,
+            version: 0,
         };
         match reader.read_array() {
             Ok(MAGIC) => reader.digest.update(&MAGIC),
@@ -122,8 +124,9 @@ impl<R: Read> CheckpointReader<R> {
         }
         let version = reader.read_array()?;
         reader.digest.update(&version);
-        if !(1..=FILE_VERSION).contains(&u32::from_le_bytes(version)) {
-            return Err(FileError::Version(u32::from_le_bytes(version)));
+        reader.version = u32::from_le_bytes(version);
+        if !(1..=FILE_VERSION).contains(&reader.version) {
+            return Err(FileError::Version(reader.version));
         }
         if reader.read_block()? != MANIFEST_BLOCK {
             return Err(reader.describe_damage(DecodeError("it is not the manifest")));
@@ -132,6 +135,10 @@ impl<R: Read> CheckpointReader<R> {
         let manifest = manifest.map_err(|cause| reader.describe_damage(cause))?;
         reader.content.clear();
         Ok((reader, manifest))
+    }
+
+    pub fn get_format_version(&self) -> u32 {
+        self.version
     }
 
     /// Returns `None` after the last block.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::{ActorImage, EdgeChange, ShardLog, Slot};
-use crate::id::ActorId;
+use crate::id::{ActorId, CLIENT_GROUP};
 use crate::turn::{Application, SendSource, StepProgress, VoteHistory};
 
 impl ShardLog {
@@ -36,10 +36,20 @@ impl ShardLog {
         if let Some(actor) = unnumbered_actor {
             tracing::warn!(
                 %actor,
-                "a step actor was rewired under format version 1, which stores no step numbers. \
-                 Until it calls skip_to_step, a vote from or for it that a step does not name waits \
-                 for a later step, and is not discarded"
+                "the data of an earlier release does not give the step of a step actor, which has been \
+                 rewired or has no voters. Until it calls skip_to_step, a vote from or for it that a \
+                 step does not name waits for a later step, and is not discarded"
             );
+        }
+    }
+
+    /// Gives an actor that only receives a history, which distinguishes it from a paused step actor of
+    /// format version 1. A sender of an earlier version gets none, since its pairs may carry votes.
+    #[cold]
+    pub fn record_empty_history(&mut self, slot: Slot) {
+        let outbound = &self.image.actors[slot as usize].outbound;
+        if outbound.iter_pairs().all(|(recipient, _)| recipient.group == CLIENT_GROUP) {
+            self.record_vote_summary(slot, |_| {});
         }
     }
 
@@ -118,18 +128,16 @@ fn derive_steps(
         return (Some(progress.clone()), history);
     }
     let handled_count = inbound.values().copied().max().unwrap_or(0);
-    let is_regular = is_regular(actor, &inbound, &outbound, handled_count);
-    if actor.voters.is_empty() {
-        // Only a restore gives an actor an edge history alone: see `checkpoint/base_counts.rs`.
-        let has_restored_bases = actor.vote_history.is_none() && edges.is_some();
-        if history.summary.source.is_some() || has_restored_bases {
+    // Without any history, the handled messages may be the votes of steps before a pause. A restore
+    // adds an edge history if they are not: see `checkpoint/base_counts.rs`.
+    let may_have_stepped = handled_count > 0 && actor.vote_history.is_none() && edges.is_none();
+    if actor.voters.is_empty() && !may_have_stepped {
+        if history.summary.source.is_some() || actor.vote_history.is_none() {
             add_initial_votes(&mut history, 0, 0);
-        } else if actor.vote_history.is_none() && is_regular {
-            add_initial_votes(&mut history, handled_count, 0);
         }
         history.base_counts = inbound;
         (Some(StepProgress::default()), history)
-    } else if is_regular {
+    } else if !actor.voters.is_empty() && is_regular(actor, &inbound, &outbound, handled_count) {
         let step = handled_count;
         add_initial_votes(&mut history, step, step);
         history.base_counts = inbound.into_keys().map(|sender| (sender, 0)).collect();
@@ -158,6 +166,6 @@ fn is_regular(
     step_count == 0
         || (voter_counts.all(|count| count == step_count)
             && inbound.values().all(|count| [0, step_count].contains(count))
-            && (actor.voters.is_empty() || used_count == actor.voters.len())
+            && used_count == actor.voters.len()
             && outbound.iter().all(&mut is_regular_recipient))
 }

@@ -38,6 +38,11 @@ impl ActorImage {
         self.vote_history.as_deref().unwrap_or(&EMPTY_HISTORY)
     }
 
+    #[inline(always)]
+    pub fn has_vote_history(&self) -> bool {
+        self.vote_history.is_some()
+    }
+
     /// Returns the step after the last one that has taken a vote of the pair.
     pub fn get_voter_end(&self, pair_index: usize, is_voter: bool) -> u64 {
         match self.get_step_progress() {

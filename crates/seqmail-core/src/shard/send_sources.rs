@@ -23,6 +23,11 @@ impl ShardHost {
             }
         }
         if groups.is_empty() {
+            if !log.image.actors[slot as usize].has_vote_history()
+                && self.iter_senders(slot, log).any(|sender| sender.group != CLIENT_GROUP)
+            {
+                log.record_empty_history(slot);
+            }
             return;
         }
         let sources = self.list_turn_sources(slot, turn, log);

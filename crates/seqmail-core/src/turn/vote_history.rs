@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{EdgeHistory, SendSources};
 use crate::id::{ActorId, GroupId};
 
-/// Present on each actor that has sent a message or has a step handler.
+/// Present on each actor that has exchanged a message with an actor, or has a step handler.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VoteHistory {
     pub summary: VoteSummary,
@@ -30,7 +30,7 @@ pub struct VoteSummary {
     /// Without voters, such an actor has been pruned. Any other one is not set up yet, or has
     /// skipped to a step at which it returns.
     pub has_set_voters: bool,
-    /// Format version 1 has stored the actor, and its pairs' counts do not agree on a step.
+    /// An earlier format version has stored the actor, and its pairs' counts do not give its step.
     pub is_unnumbered: bool,
     /// The actor has had no voters for so long that it keeps only its newest votes.
     pub is_discarding: bool,

@@ -60,6 +60,10 @@ impl Checkpoint {
         self.read_inventory(app, |_| {}).map(drop)
     }
 
+    pub(crate) fn read_format_version(&self) -> Result<u32, CheckpointError> {
+        Ok(open_reader(&self.path)?.0.get_format_version())
+    }
+
     /// Also calls `visit` with each record.
     pub(crate) fn read_inventory(
         &self,

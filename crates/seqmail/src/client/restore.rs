@@ -32,7 +32,7 @@ impl Client {
         let manifest = &checkpoint.manifest;
         let shard_count = cluster.get_addresses().len() * SHARDS_PER_NODE;
         let application = app.build_application();
-        let mut base_counts = BaseCounts::new(&application);
+        let mut base_counts = BaseCounts::new(&application, checkpoint.read_format_version()?);
         let shard_map = checkpoint
             .read_inventory(app, |record| base_counts.add_record(record))?
             .resize_shard_map(
