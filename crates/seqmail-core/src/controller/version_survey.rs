@@ -33,8 +33,15 @@ pub fn list_surveyed_addresses<'a>(
     voters: &BTreeSet<NodeId>,
     seed_addresses: &'a [String],
 ) -> BTreeSet<&'a String> {
+    // A drained member stays up in the table if it stops together with the controller.
+    let has_role = |node_id: &NodeId| {
+        let mut replicas = table.assignments.iter().flat_map(|entry| entry.iter_replicas());
+        table.controllers.contains(node_id) || replicas.any(|replica| replica == *node_id)
+    };
     let members = table.members.iter().filter(|(node_id, member)| {
-        voters.contains(node_id) || member.is_up || !(member.is_lost || member.is_draining)
+        voters.contains(node_id)
+            || (member.is_up && (!member.is_draining || has_role(node_id)))
+            || !(member.is_lost || member.is_draining)
     });
     members.map(|(_, member)| &member.address).chain(seed_addresses).collect()
 }

@@ -2,7 +2,7 @@
 
 use seqmail_core::format::client::Administration;
 use seqmail_core::placement::RunPhase;
-use seqmail_sim::{Fault, World, assert_scenario};
+use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
 use crate::support::*;
 
@@ -44,4 +44,26 @@ fn expired_pause_keeps_the_step_limit() {
         assert_eq!(world.get_table().run.phase, expected);
         world.check_convergence()
     });
+}
+
+#[test]
+fn disk_replacement_after_a_power_loss_does_not_wait_for_a_drained_machine() {
+    assert_scenario(
+        |seed| WorldConfig::new(seed, 4),
+        |world| {
+            world.create_cluster()?;
+            let drained_id = world.get_node_id(3);
+            world.inject(Fault::Drain(3))?;
+            world.run_for(seconds(10))?;
+            world.unlist_node(3);
+            let member = &world.get_table().members[&drained_id];
+            assert!(member.is_up && member.is_draining);
+            world.inject_all((0..4).map(Fault::PowerLoss))?;
+            world.wipe_disk(0);
+            (0..3).try_for_each(|machine| world.lift(&Fault::PowerLoss(machine)))?;
+            world.run_until("the new disk joins", |world| is_up(world, 0))?;
+            assert!(world.get_status(3).is_none(), "the drained machine is running");
+            world.check_convergence()
+        },
+    );
 }
