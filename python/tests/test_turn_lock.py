@@ -98,3 +98,45 @@ def test_endless_turn_shares_the_node_only_between_its_native_calls(
     intervals = run_calls(node, compute_twice, key + 1)
     (tmp_path / "stopped").touch()
     assert_disjoint(intervals + request.wait())
+
+
+@app.actor(2)
+class Ticker:
+    """Computes for `duration` seconds in one timer's turn after another."""
+
+    def __init__(self, key: int) -> None:
+        self.duration = 0.0
+        self.start_times: list[float] = []
+
+    def handle(self, context: Context, sender: Any, duration: float) -> None:
+        self.duration = duration
+        context.set_timer(0, 0.01)
+
+    def handle_timer(self, context: Context, timer: int) -> None:
+        self.start_times.append(time.monotonic())
+        while time.monotonic() < self.start_times[-1] + self.duration:
+            pass
+        context.set_timer(0, 0.01)
+
+
+def test_wait_for_the_lock_does_not_queue_a_quick_actor_behind_the_slow_ones(node: Node) -> None:
+    client, slow_count, slow_duration = node.cluster.connect(), 20, 0.05
+    queue_duration, keys = slow_count * slow_duration, [node.find_key(Ticker)]
+    while len(keys) <= slow_count:
+        keys.append(node.find_key(Ticker, keys[-1] + 1))
+    quick_key, *slow_keys = keys
+    for send in [client.start_send(Address(Ticker, key), slow_duration) for key in slow_keys]:
+        send.wait()
+    node.cluster.wait_until(
+        lambda: all(ticker and ticker.start_times for ticker in client.read_many(Ticker, slow_keys))
+    )
+    client.send(Address(Ticker, quick_key), 0.0)
+
+    def has_bypassed_whole_queue() -> bool:
+        ticker = client.read(Address(Ticker, quick_key))
+        pairs = itertools.pairwise(ticker.start_times if ticker else [])
+        gaps = (later - earlier for earlier, later in pairs)
+        groups = itertools.groupby(gaps, lambda gap: gap < queue_duration / 2)
+        return any(is_short and sum(group) > 1.5 * queue_duration for is_short, group in groups)
+
+    node.cluster.wait_until(has_bypassed_whole_queue)

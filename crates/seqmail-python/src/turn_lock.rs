@@ -153,9 +153,11 @@ fn acquire_lock(worker: &Arc<Worker>, may_overtake: bool) {
     {
         return state.assign_holder(worker);
     }
-    state.waiters.push_back((worker.clone(), Instant::now()));
+    let start_time = Instant::now();
+    state.waiters.push_back((worker.clone(), start_time));
     drop(state);
     wait_for_lock(worker);
+    seqmail::record_lock_wait(start_time.elapsed());
 }
 
 #[inline]

@@ -6,6 +6,7 @@
 mod io_pass;
 mod io_thread;
 mod limits;
+pub(crate) mod lock_wait;
 mod options;
 mod pool;
 mod queries;

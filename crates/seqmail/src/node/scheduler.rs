@@ -17,6 +17,8 @@ use rustc_hash::FxHashMap;
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
+use super::watchdog::PERIOD;
+
 /// The most worker threads of one node. The last one runs no turns, so that I/O always continues.
 pub(super) const MAX_WORKER_COUNT: usize = 2048;
 
@@ -270,11 +272,18 @@ impl Scheduler {
         if is_save_only || self.roles[worker] == Some(Role::Offloaded) {
             return;
         }
-        if duration < SLICE_DURATION {
-            Arc::make_mut(&mut self.slow_actors).remove(&actor);
+        // Under a global lock, a computing turn too short to stall gains nothing from its own thread.
+        let is_serialized = self.has_global_lock && self.roles[worker] == Some(Role::Computing);
+        if duration < if is_serialized { PERIOD } else { SLICE_DURATION } {
+            self.forget_slow_actor(actor);
         } else {
             self.record_slow_actor(worker, actor);
         }
+    }
+
+    /// Makes the next turn of `actor` start in the loop.
+    pub fn forget_slow_actor(&mut self, actor: ActorId) {
+        Arc::make_mut(&mut self.slow_actors).remove(&actor);
     }
 
     /// `worker` has been in one slice or slow turn for a watchdog period.
@@ -520,6 +529,22 @@ mod tests {
         scheduler.end_task(0);
         for (duration, expected) in [(LONG, Some(Workload::Blocking)), (SHORT, None)] {
             scheduler.defer_turn(Box::default(), scheduler.get_workload(ACTOR).unwrap());
+            assert!(matches!(scheduler.take_task(0), Some(Task::SlowTurn(..))));
+            scheduler.handle_slow_turn_end(0, ACTOR, duration, false);
+            scheduler.end_task(0);
+            assert_eq!(scheduler.get_workload(ACTOR), expected);
+        }
+    }
+
+    #[test]
+    fn computing_turn_too_short_to_stall_is_quick_under_a_global_lock() {
+        let mut scheduler = Scheduler::with_global_lock();
+        for (workload, duration, expected) in [
+            (Workload::Blocking, PERIOD / 2, Some(Workload::Blocking)),
+            (Workload::Computing, PERIOD, Some(Workload::Computing)),
+            (Workload::Computing, PERIOD / 2, None),
+        ] {
+            scheduler.defer_turn(Box::default(), workload);
             assert!(matches!(scheduler.take_task(0), Some(Task::SlowTurn(..))));
             scheduler.handle_slow_turn_end(0, ACTOR, duration, false);
             scheduler.end_task(0);

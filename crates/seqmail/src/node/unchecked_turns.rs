@@ -6,6 +6,7 @@ use std::time::Instant;
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
+use super::lock_wait::get_total_lock_wait;
 use super::runtime::{Runtime, State, StateGuard, Stopped};
 
 /// While other turns can run, the node waits this many times a check's duration before the next.
@@ -72,9 +73,10 @@ impl Runtime {
         let mut turns = std::mem::take(&mut state.unchecked_turns.turns);
         drop(state);
         let actors: Vec<_> = turns.iter().flat_map(TurnBatch::iter_actors).collect();
-        let start_time = Instant::now();
+        let (start_time, earlier_lock_wait) = (Instant::now(), get_total_lock_wait());
         let results = check.check_turns(&actors);
-        let duration = start_time.elapsed();
+        let duration =
+            start_time.elapsed().saturating_sub(get_total_lock_wait() - earlier_lock_wait);
         assert_eq!(
             results.len(),
             actors.len(),

@@ -18,7 +18,7 @@ use super::scheduler::{SLICE_DURATION, Workload};
 const LONG_SLICE_DURATION: Duration = SLICE_DURATION.saturating_mul(2);
 
 /// While the watchdog is awake, a stall is noticed after one to two periods.
-const PERIOD: Duration = Duration::from_millis(4);
+pub(super) const PERIOD: Duration = Duration::from_millis(4);
 
 /// After about 2 s, a turn that still computes no longer counts as the occupant of a core.
 const OVERDUE_PERIOD_COUNT: u32 = 500;

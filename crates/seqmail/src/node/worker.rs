@@ -7,11 +7,12 @@ use std::time::{Duration, Instant};
 use seqmail_core::id::ActorId;
 use seqmail_core::turn::TurnBatch;
 
+use super::lock_wait::get_total_lock_wait;
 use super::runtime::{Runtime, StateGuard, Stopped};
 use super::scheduler::{SLICE_DURATION, Task};
 use super::turn_markers::{Marker, SignalScope};
 use super::turn_source::{LoanSource, NodeSource, TurnSource};
-use super::watchdog::WorkerMonitor;
+use super::watchdog::{PERIOD, WorkerMonitor};
 
 /// A slice reads the clock around turns 1, 2, 4 and 8, and then once in this many turns.
 const CLOCK_STRIDE: u32 = 16;
@@ -56,6 +57,8 @@ struct Slice {
     last_actor: ActorId,
     /// Only handlers count. The waits for a lock would make every added thread a reason for another.
     mean_turn_duration: Duration,
+    /// It has waited for the global lock, and without that wait it was too short to stall.
+    is_only_contended: bool,
 }
 
 impl<'a> Worker<'a> {
@@ -111,14 +114,18 @@ impl<'a> Worker<'a> {
         let mut state = source.into_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state = self.runtime.check_turns(state)?;
-        let stays_in_loop = slice.is_none_or(|Slice { last_actor, mean_turn_duration }| {
+        let stays_in_loop = slice.is_none_or(|slice| {
             let has_ready_turn = state.core.has_ready_turn();
-            state.scheduler.handle_slice_end(
+            let stays_in_loop = state.scheduler.handle_slice_end(
                 self.index,
-                last_actor,
-                mean_turn_duration,
+                slice.last_actor,
+                slice.mean_turn_duration,
                 has_ready_turn,
-            )
+            );
+            if !stays_in_loop && slice.is_only_contended {
+                state.scheduler.forget_slow_actor(slice.last_actor);
+            }
+            stays_in_loop
         });
         self.runtime.wake_workers(&mut state);
         Ok(if stays_in_loop { ControlFlow::Continue(state) } else { ControlFlow::Break(state) })
@@ -139,9 +146,10 @@ impl<'a> Worker<'a> {
             state.core.set_time(self.runtime.clock.get_now());
             state.core.end_loan(source.loan);
             state.loan_time += duration;
-            let may_continue = slice.is_none_or(|Slice { last_actor, mean_turn_duration }| {
-                state.scheduler.handle_loan_end(self.index, last_actor, mean_turn_duration)
-            });
+            let may_continue =
+                slice.is_none_or(|Slice { last_actor, mean_turn_duration, .. }| {
+                    state.scheduler.handle_loan_end(self.index, last_actor, mean_turn_duration)
+                });
             self.runtime.wake_workers(&mut state);
             self.runtime.interrupt_poll(&mut state);
             if !may_continue {
@@ -161,6 +169,7 @@ impl<'a> Worker<'a> {
         let (start_time, is_timed) = (Instant::now(), self.monitor.is_slice_timed());
         let (mut turn_count, mut last_actor, mut is_over) = (0_u32, None, false);
         let (mut sampled_duration, mut sample_count) = (Duration::ZERO, 0);
+        let earlier_lock_wait = get_total_lock_wait();
         while !is_over && source.start_turns(batch)? {
             let length = batch.get_length() as u32;
             turn_count += length;
@@ -185,9 +194,11 @@ impl<'a> Worker<'a> {
             source.finish_turns(batch, duration, is_over)?;
         }
         batch.release_buffers();
+        let lock_wait = get_total_lock_wait() - earlier_lock_wait;
         Ok(last_actor.map(|last_actor| Slice {
             last_actor,
             mean_turn_duration: sampled_duration / sample_count,
+            is_only_contended: !lock_wait.is_zero() && start_time.elapsed() < lock_wait + PERIOD,
         }))
     }
 
@@ -209,15 +220,16 @@ impl<'a> Worker<'a> {
         let (actor, is_save_only) = (batch.get_first_actor(), batch.is_first_turn_save_only());
         self.monitor.begin_slice(self.runtime, &mut state);
         drop(state);
-        let start_time = Instant::now();
+        let (start_time, earlier_lock_wait) = (Instant::now(), get_total_lock_wait());
         self.run_batch(&mut batch);
         let duration = start_time.elapsed();
+        let own_duration = duration.saturating_sub(get_total_lock_wait() - earlier_lock_wait);
         state = self.runtime.lock_state()?;
         self.monitor.end_slice(self.runtime, &mut state);
         state.core.set_time(self.runtime.clock.get_now());
         state.core.record_turn_duration(actor, duration / batch.get_length() as u32);
         state.finish_turns(&mut batch);
-        state.scheduler.handle_slow_turn_end(self.index, actor, duration, is_save_only);
+        state.scheduler.handle_slow_turn_end(self.index, actor, own_duration, is_save_only);
         Ok(state)
     }
 }
