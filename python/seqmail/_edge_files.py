@@ -175,11 +175,11 @@ def _read_text(stream: IO[bytes], options: LoadOptions) -> Edges:
 def _has_text_ids(edges: NDArray[np.uint64], ids: list[str]) -> bool:
     """Tells text `ids` from integers of which some are damaged. `edges` has indexes into `ids`."""
     is_integer = np.array([bool(_INTEGER_NUMBER.fullmatch(text)) for text in ids])[edges]
-    # `3,0` may also be a cell of a grid, so only a majority of both columns counts.
-    has_decimal_comma = np.array([bool(re.fullmatch(r"\d+,0+", text)) for text in ids])[edges]
+    # `3,0` has a decimal comma, unless an id such as `3,1` shows it to be a cell of a grid.
+    decimals = {int(match[1]) for text in ids if (match := re.fullmatch(r"\d+,(\d{1,20})", text))}
     return (
         not is_integer.all(axis=0).any()
-        and not (has_decimal_comma.any() and (has_decimal_comma | is_integer).mean() > 0.5)
+        and decimals != {0}
         and bool(is_integer[:, 0].mean() <= 0.5)
         and not all(map(_INTEGER_FIELD.fullmatch, ids))
     )

@@ -104,6 +104,17 @@ def load_text(directory: Path, text: str, **options: Any) -> Topology:
         ),
         ("i,j\n6140.05,5329.03\n", BY_NAME, [("6140.05", "5329.03")]),
         ('from,to\n"0,0","3,4"\n', {}, [("0,0", "3,4")]),
+        ('from,to\n"0,0","1,0"\n"1,0","1,1"\n', {}, [("0,0", "1,0"), ("1,0", "1,1")]),
+        # A first edge that resembles a numbered header
+        ("layer,source,target\nid,0,1\n1,1,2\n", {}, [(0, 1), (1, 2)]),
+        ("layer,i,j\ninput,0,1\n1,1,2\n", {"columns": (1, 2)}, [(0, 1), (1, 2)]),
+        ("note,target,source\n,0,1\ngap,1,2\n", {}, [(1, 0), (2, 1)]),
+        ("note,i,j\n,0,1\n7,1,2\n", BY_NAME, [(0, 1), (1, 2)]),
+        # An empty last field
+        ("\tsource\ttarget\tnote\n0\t2\t10\t\n1\t10\t3\t\n", {}, EDGES),
+        ("\tsource\ttarget\tnote\ne0\tA\tB\t\ne1\tB\tC\t\n", {}, TEXT_EDGES),
+        ('"" "from" "to" "note"\n0 2 10 ""\n1 10 3 "a"\n', {}, EDGES),
+        ('"" "from" "to" "note"\n0 "A" "B" ""\n1 "B" "C" ""\n', {}, TEXT_EDGES),
         # Weights
         ('from,to,weight\n1,5,"1,125"\n2,5,"0,25"\n', {}, [(1, 5, 1.125), (2, 5, 0.25)]),
         ("1 5 {'weight': np.float64(0.5)}\n2 5 {}\n", {}, [(1, 5, 0.5), (2, 5, 1)]),
@@ -155,6 +166,7 @@ def test_edge_list_loads_as_written(
         ("i,j\n1,2\n2,3\npre,post\n", BY_NAME, "line 4: .*has_text_header"),
         ("i,j\n1,2\n2,V1\nV1,1\n", BY_NAME, "line 3: .*has_text_header"),
         ("from;to\n2,0;10,0\n10,0;3,0\n3,0;?\n", {}, "as integers .*has_text_header"),
+        ("index,0,1\ne0,9,7\ne1,9,8\n", {"columns": (1, 2)}, "the header that pandas writes"),
         ("0,1,size\n1,5,0.5\n2,5,0.25\n", {}, "the header that pandas writes"),
         ("0,1,kind\n5,6,gap\n6,7,gap\n", {}, "the header that pandas writes"),
         ("from,to\n0,00\n0,01\n", {}, 'line 2: the target "00" .* zeros.*has_text_header'),
@@ -411,7 +423,7 @@ def test_pandas_file_with_the_bytes_of_another_edge_list(
         ("id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1")}),
         ("id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1"), "has_numeric_header": True}),
         ("id,0,1\n0,2,1\n1,10,3\n", {"has_numeric_header": True}),
-        ("serial,0,1\n0,2,1\n1,10,3\n", {"columns": (1, 2)}),
+        ("id,0,1\n0,2,1\n1,10,3\n", {"columns": (1, 2)}),
         ("# id,0,1\n0,2,1\n1,10,3\n", {"columns": ("0", "1")}),
         ("kind,1,0\na,1,2\nb,3,10\n", {"columns": ("0", "1")}),
         # Concatenated files
@@ -429,8 +441,8 @@ def test_repeated_weight_header_is_not_an_edge(tmp_path: Path) -> None:
     assert list_edges(load_text(tmp_path, text)) == WEIGHTED_EDGES
 
 
-@pytest.mark.parametrize("header", [",1,0", "serial,1,0"])
-def test_reordered_numbered_header_needs_the_option(tmp_path: Path, header: str) -> None:
+@pytest.mark.parametrize("header", [",1,0", "serial,1,0", "serial,0,1"])
+def test_doubtful_numbered_header_needs_the_option(tmp_path: Path, header: str) -> None:
     text = f"{header}\n0,10,2\n1,3,10\n"
     with pytest.raises(ValueError, match="has_numeric_header"):
         load_text(tmp_path, text, columns=(2, 1))

@@ -42,7 +42,8 @@ impl Splitter {
         }
     }
 
-    /// Returns false if `text` ends inside quotes. Empty fields at the end are left out.
+    /// Returns false if `text` ends inside quotes. Empty fields at the end are left out, unless spaces
+    /// separate them.
     pub fn split(&mut self, text: &[u8]) -> bool {
         let offset = find_attributes(text).filter(|_| self.allows_attributes);
         let (text, attributes) = text.split_at(offset.unwrap_or(text.len()));
@@ -71,7 +72,9 @@ impl Splitter {
                 break true;
             }
         };
-        while self.ranges.len().checked_sub(1).is_some_and(|last| self.get_field(last).is_empty()) {
+        while self.delimiter != WHITESPACE
+            && self.ranges.len().checked_sub(1).is_some_and(|last| self.get_field(last).is_empty())
+        {
             self.ranges.pop();
         }
         if !attributes.is_empty() && self.comment_offset.is_none() {

@@ -65,24 +65,28 @@ pub fn detect_layout(
     sink: &mut impl EdgeSink,
 ) -> Result<Layout, TopologyError> {
     let selection = Selection(options.columns.as_ref());
-    let (mut splitter, first_index) = find_first_row(sample, selection)?;
+    let (mut splitter, first_index) =
+        find_first_row(sample, selection, options.has_numeric_header)?;
     let data_lines = sample[first_index..].iter().filter(|line| line.get_comment().is_none());
     let mut rows: Vec<_> =
         data_lines.clone().map(|line| splitter.split_to_strings(&line.text)).collect();
-    // A row of data may hold names such as `0` and `1`, so an earlier line with them comes first.
-    let has_selected_names = |fields: &[String]| {
-        selection.has_names()
-            && fields.len() <= rows[0].len()
-            && selection.find_named_columns(fields).is_some()
-    };
-    let has_named_header = has_selected_names(&rows[0])
-        && !sample[..first_index].iter().any(|line| {
-            has_selected_names(&split_header(line, &mut splitter, rows[0].len(), selection))
-        });
+    // A row of data may resemble a numbered header, so an earlier header comes first.
+    let field_count = rows[0].len();
+    let has_earlier_header = sample[..first_index].iter().any(|line| {
+        let names = split_header(line, &mut splitter, field_count, selection);
+        let is_prose = splitter.delimiter == WHITESPACE && names.len() > field_count;
+        let is_filled = line.get_comment().is_none() && count_filled(&names) >= field_count;
+        !is_prose
+            && names.len() >= field_count
+            && (selection.find_directed_columns(&names).is_some()
+                || (is_filled && !selection.has_names()))
+    });
+    let has_selected_names =
+        selection.has_names() && selection.find_named_columns(&rows[0]).is_some();
+    let has_numbered_names = options.has_numeric_header.is_none()
+        && (has_numbered_header(&rows) || has_weight_header(&rows));
     let has_numeric_header = options.has_numeric_header == Some(true)
-        || (options.has_numeric_header.is_none()
-            && (has_numbered_header(&rows) || has_weight_header(&rows)))
-        || has_named_header;
+        || (!has_earlier_header && (has_selected_names || has_numbered_names));
     let header_index = if has_numeric_header {
         if rows.len() == 1 {
             return Err(TopologyError::Format("the file has no edges".to_owned()));
@@ -163,6 +167,7 @@ pub const DELIMITERS: [u8; 5] = [b'\t', b';', b',', b'|', WHITESPACE];
 fn find_first_row(
     sample: &[Line],
     selection: Selection,
+    has_numeric_header: Option<bool>,
 ) -> Result<(Splitter, usize), TopologyError> {
     let columns = selection.get_indexes();
     let mut candidates = DELIMITERS.map(|delimiter| (Splitter::new(delimiter), columns));
@@ -179,7 +184,10 @@ fn find_first_row(
             // A header such as `id,0,1` is a row of numbers too.
             let numbered_columns = match &fields[..] {
                 _ if selection.has_names() => selection.find_named_columns(&fields),
-                [name, names @ ..] if is_other_name(name) && may_be_pandas_header(names) => {
+                [name, names @ ..]
+                    if (is_other_name(name) || has_numeric_header == Some(true))
+                        && may_be_pandas_header(names) =>
+                {
                     Some([1, 2])
                 }
                 _ => None,
@@ -309,7 +317,8 @@ pub fn split_header(
         .and_then(|text| find_names(&text[memchr::memmem::find(text, b": ")? + 1..]));
     let text = line.get_comment().unwrap_or(&line.text);
     let fields = unprefixed.unwrap_or_else(|| splitter.split_to_strings(text));
-    if has_key_names(&fields) {
+    // A row omits its last empty fields, and a split at spaces would omit an empty name.
+    if has_key_names(&fields) || (splitter.delimiter != WHITESPACE && fields.len() > field_count) {
         return fields;
     }
     // pandas keeps the comment marker in the first name, as in `#node1`.

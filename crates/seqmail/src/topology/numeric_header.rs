@@ -4,6 +4,7 @@
 //! No property of the graph proves that such a row is an edge, so it is refused.
 //! `journal/edge-lists.md` has the other rules that were considered.
 
+use super::columns::is_other_name;
 use super::fields::{is_attributes, parse_number};
 use super::weights::is_missing_value;
 
@@ -29,7 +30,7 @@ pub(super) fn has_numeric_first_column(rows: &[Vec<String>]) -> bool {
 fn may_be_indexed_header(rows: &[Vec<String>]) -> bool {
     let [first, second, ..] = rows else { return false };
     matches!(&first[..], [_, names @ ..] if may_be_pandas_header(names))
-        && (first[0].is_empty() || is_name_of_numbers(rows, 0))
+        && is_other_name(&first[0])
         && second.first().is_some_and(|field| !field.is_empty())
         && !has_repeated_label(rows)
 }

@@ -454,6 +454,16 @@ fn next_driver_matches_the_reads_of_one_helper_by_their_stacks() {
     }
 }
 
+/// Expected failure: the progress read has moved behind the score's, and no number has changed.
+#[test]
+#[should_panic(expected = "cannot be assigned")]
+fn next_driver_resumes_helper_reads_in_another_order() {
+    let directory = tempdir().unwrap();
+    let run = |steps| run_helper_reads(directory.path(), 0, steps).map(|(values, _)| values);
+    run(".ps.|").unwrap();
+    assert_eq!(run(".s.p|").or_else(|_| run(".s.p|")).unwrap()[0], 1);
+}
+
 #[test]
 fn only_a_shifted_read_after_a_failed_replay_delays_waits() {
     let directory = tempdir().unwrap();
