@@ -33,6 +33,7 @@ from seqmail._global_values import (
     is_instance_of_library,
 )
 from seqmail._global_watch import ResultWatch, accept_global_changes, is_watched_object
+from seqmail._instance_keys import instance_keys, set_instance_key
 from seqmail._native import StreamScope, get_streams
 from seqmail._object_graph import (
     ATOM_TYPES,
@@ -67,8 +68,6 @@ _turn_search = contextvars.ContextVar[tuple[dict[int, Any], dict[int, tuple[Any,
 _miss_depth = _max_miss_depth = 0
 _locks_lock = threading.Lock()
 _property_names: set[str] = set()
-# The call that has created an instance, and its path in the result, by the instance's `id`
-_instance_keys: dict[int, tuple[Any, str]] = {}
 
 
 class _MissStreams(Streams):
@@ -162,7 +161,7 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
 
     @functools.wraps(function)
     def compute_value(instance: Any) -> Any:
-        key = (instance_path := scan.find_path(instance)) or _instance_keys.get(id(instance))
+        key = (instance_path := scan.find_path(instance)) or instance_keys.get(id(instance))
         # The value of any other instance is saved with it.
         if not (key or is_watched_object(instance)):
             return function(instance)
@@ -271,7 +270,7 @@ def _add_instance_keys(result: Any, streams: _MissStreams) -> None:
     """The cached properties of a result's new instances draw numbers that depend on its call."""
 
     def is_new(value: Any) -> bool:
-        return id(value) not in _instance_keys and not is_watched_object(value)
+        return id(value) not in instance_keys and not is_watched_object(value)
 
     if not _property_names:
         return
@@ -284,8 +283,7 @@ def _add_instance_keys(result: Any, streams: _MissStreams) -> None:
             and is_new(value)
             and streams.owner
         ):
-            _instance_keys[id(value)] = streams.owner, path
-            weakref.finalize(value, _instance_keys.pop, id(value), None)
+            set_instance_key(value, (streams.owner, path))
 
 
 def _enter_miss() -> None:

@@ -2,7 +2,6 @@
 
 import dataclasses
 import enum
-import math
 import tomllib
 import types
 import typing
@@ -113,32 +112,21 @@ def _convert_value(name: str, value: Any, value_type: Any) -> Any:
 
 
 def _convert_union(name: str, value: Any, member_types: tuple[Any, ...]) -> Any:
-    """Prefers the member that coerces the fewest values, so `Path | Literal["a"]` keeps "a"."""
-    results, errors = [], []
-    # The value's own type goes first, so that `Rule | str` keeps a string.
-    for member_type in sorted(member_types, key=lambda member: member is not type(value)):
+    """Takes the first member that converts, but any string would pass for a `Path`."""
+    errors = []
+
+    def get_rank(member_type: Any) -> tuple[bool, bool]:
+        is_choice = typing.get_origin(member_type) is typing.Literal or (
+            isinstance(member_type, enum.EnumMeta) and type(value) is str
+        )
+        return member_type is not type(value), not is_choice
+
+    for member_type in sorted(member_types, key=get_rank):
         try:
-            results.append(_convert_value(name, value, member_type))
+            return _convert_value(name, value, member_type)
         except ValueError as error:
             errors += [str(error)] * (member_type is not types.NoneType)
-            continue
-        if not _count_coercion_targets(value) < _count_coercion_targets(results[-1]) < math.inf:
-            break
-    if not results:
-        raise ValueError("; or ".join(errors))
-    return min(results, key=_count_coercion_targets)
-
-
-def _count_coercion_targets(value: Any) -> float:
-    """Counts the values of the types to which any string or any integer converts."""
-    # A dataclass is not ranked, so the order of the members decides.
-    if dataclasses.is_dataclass(value):
-        return math.inf
-    if type(value) is dict:
-        value = list(value.items())
-    if type(value) in _SEQUENCE_TYPES:
-        return sum(map(_count_coercion_targets, value))
-    return isinstance(value, Path) or type(value) in (float, complex)
+    raise ValueError("; or ".join(errors))
 
 
 def _convert_choice(name: str, value: Any, choices: tuple[Any, ...]) -> Any:

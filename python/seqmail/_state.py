@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 from seqmail._errors import StateError
 from seqmail._generator_state import restore_generators
 from seqmail._hashed_containers import RefillingUnpickler, refill_containers
+from seqmail._instance_keys import add_key_to_reduction, instance_keys
 from seqmail._load_check import check_loaded_state
 from seqmail._loading import Load, current_load, set_state
 from seqmail._native import Address
@@ -42,8 +43,13 @@ _ALIGNMENT_BYTES = 64
 _COMPLETE_KEY_PACKAGES = {"datetime", "fractions", "pandas", "pathlib", "uuid"}
 
 
+def _reduce_state_object(value: Any) -> Any:
+    reduced = reduce_special_object(value)
+    return add_key_to_reduction(value, reduced) if id(value) in instance_keys else reduced
+
+
 class StatePickler(pickle.Pickler):
-    reducer_override = staticmethod(reduce_special_object)
+    reducer_override = staticmethod(_reduce_state_object)
 
     def __init__(self, output: Any, persistent_id: Any) -> None:
         self.persistent_id = persistent_id  # type: ignore[method-assign]

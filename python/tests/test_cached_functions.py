@@ -480,6 +480,18 @@ def test_lazy_parts_of_a_global_keep_their_identity() -> None:
         assert client.request(address, f"self.parts == {parts}")
 
 
+def test_property_of_a_stored_result_keeps_its_numbers_through_restarts() -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), seqmail.Address(Module, 0)
+        client.request(address, "setattr(self, 'parts', get_encoders(1))")
+        cluster.restart_all()
+        client.request(address, "self.parts.append(self.parts[0].decoder)")
+        cluster.restart_all()
+        expression = "[part.weight for part in (*get_encoders(1), get_encoders(1)[0].decoder)]"
+        expected = client.request(address, expression)
+        assert client.request(address, "[part.weight for part in self.parts]") == expected
+
+
 MODEL = """
 import functools, random, sys
 import seqmail

@@ -1,6 +1,5 @@
 //! The configuration file: limits, timeouts, launch settings and the application's parameters.
 
-mod buffered_dates;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -18,7 +17,6 @@ use seqmail::NodeOptions;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
-use self::buffered_dates::convert_buffered_dates;
 pub(crate) use self::values::parse_size;
 use self::values::{Interval, PortRange, Size};
 
@@ -51,9 +49,10 @@ impl Config {
     pub fn parse_parameters<T: DeserializeOwned>(&self) -> Result<T> {
         let mut unknown_keys = Vec::new();
         let mut record_key = |path: serde_ignored::Path| unknown_keys.push(path.to_string());
-        let table = convert_buffered_dates::<T>(self.document.application.clone());
+        let table = self.document.application.clone();
         let result = T::deserialize(serde_ignored::Deserializer::new(table, &mut record_key));
-        // A type that reads a `toml::Value` gets a date as a string, except from the text.
+        // In a flattened field or an enum, a `toml::Table` presents a date as a string. Only the
+        // text deserializer can produce a `Datetime` there.
         let result = result.or_else(|error| {
             toml::Deserializer::parse(&self.document.application.to_string())
                 .and_then(|deserializer| serde_ignored::deserialize(deserializer, record_key))

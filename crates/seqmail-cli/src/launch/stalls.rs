@@ -1,17 +1,13 @@
 //! Finds stalls that have no fault. Most may be intended, so only a deadlock ends the launch.
 
 use std::collections::BTreeMap;
-use std::mem;
 use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
-use seqmail::metrics::{DelayCause, NodeMetrics};
+use seqmail::metrics::DelayCause;
 use seqmail::{ActorId, App, ClusterStatus, ShardId};
 
 use crate::Run;
-
-/// A younger turn has started since the previous status.
-const MIN_LONG_TURN_AGE: Duration = Duration::from_secs(1);
 
 pub struct StallMonitor {
     timeout: Duration,
@@ -92,7 +88,8 @@ impl StallMonitor {
 #[derive(Default)]
 pub struct InputWait {
     start_time: Mutex<Option<Instant>>,
-    activity: Mutex<Activity>,
+    /// When a status last showed a long turn.
+    long_turn_time: Mutex<Option<Instant>>,
 }
 
 impl InputWait {
@@ -112,10 +109,9 @@ impl InputWait {
         timeout: Duration,
     ) -> Option<String> {
         let nodes = status.nodes.iter().flat_map(|node| &node.status);
-        let metrics: Vec<_> = nodes.map(|node| &*node.metrics).collect();
-        let delays = metrics.iter().flat_map(|metrics| &metrics.delays);
-        let mut activity = self.activity.lock().unwrap_or_else(PoisonError::into_inner);
-        if activity.may_wait_for_turn(&metrics, Instant::now(), timeout) {
+        let delays = nodes.flat_map(|node| &node.metrics.delays);
+        let has_long_turn = delays.clone().any(|it| matches!(it.cause, DelayCause::Turn { .. }));
+        if self.may_wait_for_turn(has_long_turn, Instant::now(), timeout) {
             return None;
         }
         self.lock_start_time().filter(|time| time.elapsed() >= timeout)?;
@@ -136,42 +132,16 @@ impl InputWait {
         ))
     }
 
+    /// Whether the input may wait for a long turn, and not for the client. The room that the turn frees
+    /// takes some time to reach the input.
+    fn may_wait_for_turn(&self, has_long_turn: bool, now: Instant, timeout: Duration) -> bool {
+        let mut time = self.long_turn_time.lock().unwrap_or_else(PoisonError::into_inner);
+        *time = has_long_turn.then_some(now).or(*time);
+        time.is_some_and(|time| now - time <= timeout / 3)
+    }
+
     fn lock_start_time(&self) -> MutexGuard<'_, Option<Instant>> {
         self.start_time.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-}
-
-/// What earlier statuses have shown of the turns that could make room for the input.
-#[derive(Default)]
-struct Activity {
-    handled_count: u64,
-    /// When a turn last ran.
-    turn_time: Option<Instant>,
-    /// When a status last showed that turns may make room.
-    progress_time: Option<Instant>,
-}
-
-impl Activity {
-    /// Whether the input may wait for a turn, and not for the client. The room that a turn frees
-    /// takes some time to reach the input.
-    fn may_wait_for_turn(
-        &mut self,
-        nodes: &[&NodeMetrics],
-        now: Instant,
-        timeout: Duration,
-    ) -> bool {
-        let delays = || nodes.iter().flat_map(|node| &node.delays);
-        let turns = delays().filter(|delay| matches!(delay.cause, DelayCause::Turn { .. }));
-        let turn_age = turns.map(|delay| delay.duration).max();
-        let handled_count = nodes.iter().map(|node| node.counters.handled_count).sum();
-        // A short turn that handles no message can make room only by enabling a step.
-        let may_make_room = mem::replace(&mut self.handled_count, handled_count) != handled_count
-            || turn_age >= Some(MIN_LONG_TURN_AGE)
-            || nodes.iter().any(|node| !node.missing_votes.is_empty())
-            || delays().any(|delay| matches!(delay.cause, DelayCause::Voterless { .. }));
-        self.turn_time = turn_age.map(|_| now).or(self.turn_time);
-        self.progress_time = may_make_room.then_some(now).or(self.progress_time);
-        self.turn_time.min(self.progress_time).is_some_and(|time| now - time <= timeout / 3)
     }
 }
 
@@ -195,53 +165,16 @@ impl Gauge {
 
 #[cfg(test)]
 mod tests {
-    use seqmail::metrics::{Delay, MissingVote, Severity};
-
     use super::*;
-
-    const ACTOR: ActorId = ActorId { group: 1, key: 0 };
-
-    fn create_metrics(turn_milliseconds: Option<u64>, handled_count: u64) -> NodeMetrics {
-        let mut metrics = NodeMetrics::default();
-        metrics.counters.handled_count = handled_count;
-        metrics.delays.extend(turn_milliseconds.map(|milliseconds| Delay {
-            cause: DelayCause::Turn { actor: ACTOR },
-            duration: Duration::from_millis(milliseconds),
-            severity: Severity::Normal,
-            node_id: None,
-        }));
-        metrics
-    }
-
-    /// Each sample has its time in seconds. The timeout is 60 s.
-    fn list_excuses<const N: usize>(samples: [(NodeMetrics, u64); N]) -> [bool; N] {
-        let (mut activity, start) = (Activity::default(), Instant::now());
-        samples.map(|(metrics, seconds)| {
-            let now = start + Duration::from_secs(seconds);
-            activity.may_wait_for_turn(&[&metrics], now, Duration::from_secs(60))
-        })
-    }
 
     #[test]
     fn long_turn_excuses_the_wait_for_a_third_of_the_timeout_after_its_end() {
-        let samples = [(None, 0), (Some(1000), 1), (None, 2), (None, 22)]
-            .map(|(turn_age, seconds)| (create_metrics(turn_age, 0), seconds));
-        assert_eq!(list_excuses(samples), [false, true, true, false]);
-    }
-
-    #[test]
-    fn short_turns_excuse_the_wait_while_messages_are_handled() {
-        let samples = [(1, 0), (2, 30), (2, 50), (2, 51)]
-            .map(|(handled_count, seconds)| (create_metrics(Some(50), handled_count), seconds));
-        assert_eq!(list_excuses(samples), [true, true, true, false]);
-    }
-
-    #[test]
-    fn short_turns_excuse_the_wait_while_a_step_lacks_a_vote() {
-        let mut metrics = create_metrics(Some(50), 0);
-        let (voter, waiter, wait_time) = (ACTOR, ACTOR, Duration::from_secs(60));
-        metrics.missing_votes =
-            vec![MissingVote { voter, sequence: 0, waiter_count: 1, waiter, wait_time }];
-        assert_eq!(list_excuses([(metrics, 0)]), [true]);
+        let (wait, start) = (InputWait::default(), Instant::now());
+        let excuses =
+            [(false, 0), (true, 1), (false, 2), (false, 22)].map(|(has_turn, seconds)| {
+                let now = start + Duration::from_secs(seconds);
+                wait.may_wait_for_turn(has_turn, now, Duration::from_secs(60))
+            });
+        assert_eq!(excuses, [false, true, true, false]);
     }
 }
