@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{ActorRecord, Record};
 use crate::id::{ActorId, GroupId};
-use crate::turn::{Application, EdgeHistory};
+use crate::turn::Application;
 
 pub struct BaseCounts<'a> {
     application: &'a Application,
@@ -57,12 +57,12 @@ impl<'a> BaseCounts<'a> {
         }
     }
 
-    /// Gives an actor that starts at step 0 without any history the bases of its outbound pairs.
-    /// `add_record` must have had all records.
+    /// Gives an actor that starts at step 0 the missing bases of its outbound pairs. If it gains steps,
+    /// its history may be newer than those pairs. `add_record` must have had all records.
     pub fn complete_record(&self, record: &mut Record) {
         let Record::Actor(actor) = record else { return };
-        if actor.vote_history.is_some()
-            || actor.edge_history.is_some()
+        let has_history = actor.vote_history.is_some() || actor.edge_history.is_some();
+        if (has_history && actor.step_progress.is_some())
             || self.may_be_paused(actor.id)
             || !self.has_steps(actor.id)
             || find_next_step(actor) != Some(0)
@@ -73,8 +73,15 @@ impl<'a> BaseCounts<'a> {
         let base_counts = pairs.filter_map(|&(recipient, _)| {
             Some((recipient, *self.counts.get(&(actor.id, recipient))?))
         });
-        let history = EdgeHistory { base_counts: base_counts.collect(), ..EdgeHistory::default() };
-        actor.edge_history = Some(Box::new(history));
+        if !has_history {
+            actor.edge_history = Some(Box::default());
+        }
+        for (recipient, base_count) in base_counts {
+            let edges = actor.edge_history.get_or_insert_default();
+            if !edges.reclaimable_recipients.contains(&recipient) {
+                edges.base_counts.entry(recipient).or_insert(base_count);
+            }
+        }
     }
 
     /// Such an actor gets no step numbers, and the messages that it has handled count as votes.

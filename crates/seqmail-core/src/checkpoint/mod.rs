@@ -8,6 +8,7 @@ mod backlog;
 mod base_counts;
 mod file;
 mod import;
+mod queued_messages;
 mod record;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ pub use backlog::{Backlog, BacklogCounter, WindDown, WindDownAction};
 pub use base_counts::BaseCounts;
 pub use file::{CheckpointReader, CheckpointWriter, FileError, Manifest, RunDescription};
 pub use import::{ImportBatch, ImportRouter};
+pub use queued_messages::QueuedMessageCheck;
 pub use record::{ActorRecord, Delivery, Record, decode_records};
 pub use validation::{Inventory, ValidationError};
 

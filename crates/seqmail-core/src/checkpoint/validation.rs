@@ -25,6 +25,13 @@ pub enum ValidationError {
     MissingActor(ActorId),
     #[error("it has group {group} with Placement::{found:?}, and the application has another")]
     OtherPlacement { group: GroupId, found: Placement },
+    #[error(
+        "it has queued ordinary messages from actor {sender} to actor {recipient}, which this code \
+         would take for votes, because the sender's group is a new voter group (pairs with such \
+         messages: {pair_count}). Restore it with the earlier code, stop those sends, and write a \
+         checkpoint once the messages are handled"
+    )]
+    QueuedOrdinaryMessages { sender: ActorId, recipient: ActorId, pair_count: u64 },
 }
 
 impl Inventory {

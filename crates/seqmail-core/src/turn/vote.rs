@@ -87,7 +87,14 @@ impl<'a> Vote<'a> {
             1 => VoteStep::Counted,
             0 => VoteStep::Unknown,
         };
-        Ok(Self { step, value: (header & 1 == 1).then_some(reader.get_remainder()) })
+        match header & 1 {
+            1 => Ok(Self { step, value: Some(reader.get_remainder()) }),
+            _ if reader.is_empty() => Ok(Self { step, value: None }),
+            _ => Err(DecodeError(
+                "bytes follow an empty vote, so it is an ordinary message of code without this \
+                 voter group. Run that code until the message is handled",
+            )),
+        }
     }
 
     /// The value must follow.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
 use seqmail_core::checkpoint::{
-    CheckpointReader, FileError, Inventory, Manifest, Record, RunDescription,
+    CheckpointReader, FileError, Inventory, Manifest, QueuedMessageCheck, Record, RunDescription,
 };
 use serde_json::{Value, json};
 
@@ -55,7 +55,8 @@ impl Checkpoint {
         &self.manifest.description
     }
 
-    /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can.
+    /// Reads the whole file, and checks that `app` can resume it. Any version of `app` can,
+    /// unless its voter groups make votes of queued ordinary messages.
     pub fn validate(&self, app: &App) -> Result<(), CheckpointError> {
         self.read_inventory(app, |_| {}).map(drop)
     }
@@ -72,14 +73,23 @@ impl Checkpoint {
     ) -> Result<Inventory, CheckpointError> {
         check_application_name(app, self.get_description())?;
         let describe = |error| CheckpointError::Invalid { path: self.path.clone(), error };
+        let application = app.build_application();
         let mut inventory = Inventory::default();
+        let mut queue_check = QueuedMessageCheck::new(&application);
         self.visit_records(|record| {
             visit(&record);
+            queue_check.find_candidates(&record);
             inventory.add_record(&record).map_err(describe)
         })?;
-        let unknown_groups = (inventory
-            .check_application(&app.build_application(), &self.manifest.shard_map))
-        .map_err(describe)?;
+        let unknown_groups = (inventory.check_application(&application, &self.manifest.shard_map))
+            .map_err(describe)?;
+        if queue_check.has_candidates() {
+            self.visit_records(|record| {
+                queue_check.count_messages(&record);
+                Ok(())
+            })?;
+            queue_check.finish().map_err(describe)?;
+        }
         for group in unknown_groups {
             tracing::warn!(
                 "the application does not register group {group} of {}. Its actors are kept, and \
