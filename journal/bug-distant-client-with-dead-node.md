@@ -8,4 +8,4 @@
   whenever no node has answered, whatever the failures were.
 - **Cost.** A node that has just answered slowly is reported as silent up to 4 s later.
 - **Limit.** A single `status` does not wait for a handshake that takes over a second, since no round trip is known until it ends.
-- **Tests.** `crates/seqmail/tests/distant_client.rs`.
+- **Tests.** `crates/seqmail/tests/distant_client.rs`, with an expected failure for the limit.
