@@ -119,7 +119,7 @@ Deleting the grace was not enough. The first four rows were found on paper, and 
 
 Two consequences. A removal now commits only once the remaining voters hold it, so the message by which a
 removed voter passed on its state is gone. A learner whose promotion is pending can have the longest log
-while its vote is needed, so a learner that is polled by a shorter log campaigns, and resigns unless the
+while its vote is needed, so a learner that is polled by a voter with a shorter log campaigns, and resigns unless the
 promotion applies.
 
 `raft` commits with a bare majority and has no hook for another rule. The options, of which only the

@@ -33,7 +33,7 @@ pub struct Election {
     /// Zero until the first poll of this election.
     poll_interval: Duration,
     has_deferred: bool,
-    /// A member with a shorter log has polled this one.
+    /// A voter with a shorter log has polled this one.
     has_longer_log: bool,
     lease: Option<Lease>,
     responses: BTreeMap<NodeId, Response>,
@@ -202,7 +202,10 @@ impl<S: StateMachine> Consensus<S> {
             // The poller may need this member's support and cannot have it.
             let deadline = self.now + self.get_rank_delay(Some(sender.node_id));
             self.election.deadline = self.election.deadline.min(deadline);
-            self.election.has_longer_log = true;
+            // A former voter need not win, and may never catch up: a learner would win and resign
+            // after each of its polls.
+            self.election.has_longer_log |=
+                self.build_quorum().list_voters().contains(&sender.node_id);
         } else {
             self.defer_first_poll();
         }

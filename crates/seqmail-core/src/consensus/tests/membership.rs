@@ -219,6 +219,49 @@ fn learner_with_the_longest_log_completes_its_own_promotion() {
     });
 }
 
+/// The former voter has missed its removal, and keeps polling the learner. Each campaign of the
+/// learner would interrupt the survivor's wait for the declaration, which reaches the learner first.
+#[test]
+fn polls_of_a_former_voter_do_not_make_a_learner_campaign() {
+    for is_former_voter_a_learner in [false, true] {
+        run_scenario(&[4], |mut cluster| {
+            let lost = cluster.get_leader();
+            let [survivor, learner, former_voter] = cluster.get_followers()[..] else { panic!() };
+            let mut voters = vec![lost, survivor];
+            voters.sort_unstable();
+            cluster.partition(&[former_voter]);
+            cluster.set_desired_voters(&voters);
+            cluster.wait_for_convergence(to_duration(1000), &voters);
+            for node in
+                is_former_voter_a_learner.then_some(former_voter).into_iter().chain([learner])
+            {
+                voters.push(node);
+                cluster.set_desired_voters(&voters);
+                cluster.wait_until(to_duration(500), |cluster| {
+                    cluster.get_process(lost).get_members().contains(&node)
+                });
+            }
+            // Prevents the promotion.
+            cluster.set_desired_voters(&[]);
+            cluster.run_for(to_duration(500));
+            assert!(cluster.get_process(learner).get_log().membership.learners.contains(&learner));
+            assert!(cluster.get_process(former_voter).get_voters().contains(&learner));
+
+            let leaders = cluster.leaders_by_term.clone();
+            cluster.crash_all();
+            cluster.blocked_links.clear();
+            [survivor, learner, former_voter].into_iter().for_each(|node| cluster.restart(node));
+            cluster.call(learner, |process, _| process.set_lost_members(&[lost]));
+            cluster.run_for(to_duration(3000));
+            assert_eq!(cluster.leaders_by_term, leaders);
+            assert_eq!(cluster.get_process(survivor).list_awaited_members(), [lost]);
+            cluster.set_lost_members(&[lost]);
+            assert_eq!(cluster.wait_for_leader(to_duration(1000), None), survivor);
+            cluster.commit_commands(1);
+        });
+    }
+}
+
 /// The leader has heard from the silent voter recently, and that voter has the whole log.
 #[test]
 fn group_does_not_shrink_onto_a_voter_that_has_just_gone_silent() {
