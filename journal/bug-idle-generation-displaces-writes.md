@@ -9,13 +9,15 @@
   fork, so no stored format changes, and a generation of an earlier release counts as having sends.
 - **Rejected.** Marking the table when a send arrives: one that is in the journal at the partition commits with the takeover, and never arrives again.
   Marking it when a session opens: a client that only reconnects would make the idle half count.
+  The fix avoids that only for a client process that survives: see [the open case](bug-connect-ends-idleness.md).
 - **Found on the way.**
   - The first version left the winning half out of its own table. It had merged the floors of the generation that it then rejected,
     and reported them as lost commits. Frames of a later generation are now fenced until the node has adopted it.
   - A node journals floors up to 200 ms late, so one that crashed could join the other history without a report. It now also reports the floors of its
     replaced table.
   - A rejecting node without a quorum would have left the idle half serving without `failed`. It now has that half's controller record its floors.
-- **Cost.** The first send of each generation waits for one controller commit, and so for a quorum. Later responses of its shard wait behind it.
+- **Cost.** The first send of each generation, or the first new client of a name that has sent, waits for one controller commit, and so for a quorum.
+  Later responses of its shard wait behind it.
   A link that carries shard traffic ahead of a new generation's table is reset once.
 - **Failed attempt.** The rule at first also covered an old disk. That disk is a complete replica in the winning table, so it rejoined, and the takeover
   fetched its copy for the later epoch, which overwrote the sends. The rule now applies only if no complete replica has joined the other history.

@@ -1,7 +1,7 @@
 //! How a new client, or a node without a table, chooses among creations of its cluster.
 //!
 //! The first node to answer may be left over from before a `create` or `restore`. So the choice is the
-//! creation that most of the listed addresses have, or for a node, most of their machines.
+//! creation that most of the listed addresses have.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -46,16 +46,6 @@ impl FromIterator<CreationVote> for CreationVotes {
 }
 
 impl CreationVotes {
-    /// Counts one vote for each machine and creation, because one disk fault can affect all nodes of
-    /// a machine. That vote is joined if any of those nodes is.
-    pub fn count_machines<'a>(votes: impl Iterator<Item = (&'a str, CreationVote)>) -> Self {
-        let mut machines = BTreeMap::new();
-        for (machine, vote) in votes {
-            machines.entry((machine, vote.creation_id)).or_insert(vote).is_joined |= vote.is_joined;
-        }
-        machines.into_values().collect()
-    }
-
     /// Returns the addresses to ask. A sample is spread evenly, because a machine's nodes are adjacent.
     pub fn select_addresses<'a>(
         &self,

@@ -153,6 +153,17 @@ fn new_clients_ignore_a_listed_node_of_an_earlier_creation() {
 
 #[test]
 fn clients_and_emptied_nodes_choose_the_creation_of_most_addresses() {
+    check_creation_choice(["a", "b", "c", "d", "e"]);
+}
+
+/// Without the emptied node, the current creation has 4 addresses to 3, but 2 machines to 3.
+#[test]
+fn emptied_node_ignores_an_earlier_creation_with_more_machines_but_fewer_addresses() {
+    check_creation_choice(["a", "a", "b", "b", "c"]);
+}
+
+/// Creates a second cluster with a node for each of `machines`, and repeatedly empties the last.
+fn check_creation_choice(machines: [&str; 5]) {
     let mut cluster = start_cluster();
     add_to_counters(&cluster, 7);
     let old_addresses = cluster.file.get_addresses().to_vec();
@@ -162,15 +173,16 @@ fn clients_and_emptied_nodes_choose_the_creation_of_most_addresses() {
     let directory = TempDir::new().unwrap();
     let start_node = |cluster: &TestCluster, file, index: usize, machine: String| {
         let options = NodeOptions {
-            data_directory: directory.path().join(&machine),
+            data_directory: directory.path().join(format!("{machine}-{index}")),
             address: Some(addresses[index].clone()),
             machine: Some(machine),
             ..cluster.build_options(0)
         };
         Node::start(&cluster.app, file, options).unwrap()
     };
-    let mut nodes: Vec<_> =
-        (0..5).map(|index| start_node(&cluster, &new_file, index, index.to_string())).collect();
+    let mut nodes: Vec<_> = (0..5)
+        .map(|index| start_node(&cluster, &new_file, index, machines[index].to_owned()))
+        .collect();
     Client::create_cluster(&new_file, TIMEOUT).unwrap();
 
     // Both creations work, and each client starts at a random address.

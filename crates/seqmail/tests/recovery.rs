@@ -380,6 +380,21 @@ fn idle_generation_does_not_displace_an_earlier_one_with_accepted_sends() {
     assert_eq!(increment_counter(&cluster), 3);
 }
 
+/// An expected failure: the session tells the new client of the send from before the fork, which
+/// ends the idleness although both histories have that send.
+#[test]
+fn client_that_only_connects_does_not_make_a_generation_displace_accepted_sends() {
+    let (mut cluster, [earlier, later]) = fork_cluster();
+    assert_eq!(run_half(&mut cluster, earlier, increment_counter), 2);
+    run_half(&mut cluster, later, |cluster| {
+        assert_eq!(cluster.connect(NAME).read(COUNTER).unwrap().unwrap().0, 1);
+    });
+    cluster.start_all();
+    let is_send_kept = wait_for_merge(&cluster) == later;
+    assert!(!is_send_kept, "the bug is fixed: assert is_send_kept");
+    assert!(!connect_anonymously(&cluster).audit().unwrap().is_balanced());
+}
+
 #[test]
 fn generations_that_both_have_accepted_sends_report_the_loss() {
     let (mut cluster, halves @ [earlier, _]) = fork_cluster();

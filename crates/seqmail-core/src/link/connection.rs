@@ -74,15 +74,13 @@ impl Links {
         }
     }
 
-    /// Returns the creation that most listed machines have, and dials the addresses that have not voted.
+    /// Returns the creation that most listed addresses have, and dials those that have not voted.
     pub fn survey_creations(&mut self, now: Instant, config: &NodeConfig) -> Option<CreationId> {
         let (start, asked_addresses) = self.survey.get_or_insert_with(|| (now, BTreeSet::new()));
         let elapsed = now - *start;
         let seeds = self.links.values().filter(|link| link.is_seed);
-        let votes = CreationVotes::count_machines(seeds.filter_map(|link| {
-            let established = link.established.as_ref()?;
-            Some((established.hello.machine.as_str(), established.vote?))
-        }));
+        let votes: CreationVotes =
+            seeds.filter_map(|link| link.established.as_ref()?.vote).collect();
         let addresses: Vec<_> = (votes.select_addresses(&config.seed_addresses))
             .filter(|address| {
                 **address != config.address && asked_addresses.insert((*address).clone())
