@@ -179,7 +179,10 @@ def _wrap_property(function: Any, name: str, path: Path, seed: int) -> Any:
                 result = function(instance)
             if not streams.is_reproducible(result, lambda: function(instance)):
                 raise _build_draw_error("".join(path))
-            _add_instance_keys(result, streams)
+            if instance_path:
+                _add_instance_keys(result, streams, (), set())
+            else:
+                _add_instance_keys(result, streams, (instance,), _find_shared_ids([result]))
             # A save may precede the next comparison of the globals, and needs the result's path.
             if instance_path and type(result) not in ATOM_TYPES:
                 with scan.lock:
@@ -227,9 +230,11 @@ def _wrap_function(cached_function: Any, path: Path, seed: int, has_unique_name:
         ):
             raise _build_draw_error(name)
         if type(result) not in ATOM_TYPES and not isinstance(result, np.number):
-            _add_instance_keys(result, streams)
+            shared_ids = _find_shared_ids([result]) if watch and not is_immutable else set()
+            may_refer_to_state = _property_names and shared_ids and not streams.describe_call(None)
+            inputs = (*arguments, *options.values()) if may_refer_to_state else ()
+            _add_instance_keys(result, streams, inputs, shared_ids)
             if watch:
-                shared_ids = set() if is_immutable else _find_shared_ids([result])
                 watch.add_result(result, shared_ids)
         return result
 
@@ -266,24 +271,48 @@ def _build_draw_error(name: str) -> StateError:
     )
 
 
-def _add_instance_keys(result: Any, streams: _MissStreams) -> None:
-    """The cached properties of a result's new instances draw numbers that depend on its call."""
+def _add_instance_keys(
+    result: Any, streams: _MissStreams, inputs: tuple[Any, ...], shared_ids: set[int]
+) -> None:
+    """The cached properties of a result's new instances draw numbers that depend on its call.
+
+    Whatever `inputs` refer to may be the actor's state, which a miss must not affect.
+    """
 
     def is_new(value: Any) -> bool:
-        return id(value) not in instance_keys and not is_watched_object(value)
+        return not (
+            id(value) in input_ids or id(value) in instance_keys or is_watched_object(value)
+        )
+
+    def list_objects(should_enter: Callable[[Any], bool]) -> list[tuple[str, Any]]:
+        objects = walk_objects(result, "", should_enter)
+        return list(itertools.islice(objects, _MAX_KEYED_OBJECT_COUNT))
 
     if not _property_names:
         return
-    objects = itertools.islice(walk_objects(result, "", is_new), _MAX_KEYED_OBJECT_COUNT)
-    for path, value in list(objects):
-        if (
-            type(value).__weakrefoffset__
-            and any(hasattr(type(value), name) for name in _property_names)
-            and UNORDERED_LABEL not in path
-            and is_new(value)
-            and streams.owner
-        ):
-            set_instance_key(value, (streams.owner, path))
+    input_ids = set(map(id, inputs))
+    instances = {
+        id(value): (path, value)
+        for path, value in list_objects(is_new)
+        if type(value).__weakrefoffset__
+        and any(hasattr(type(value), name) for name in _property_names)
+        and UNORDERED_LABEL not in path
+        and is_new(value)
+        and streams.owner
+    }
+    if instances and inputs:
+        # The state may be large, so it is searched only for instances that may have another holder.
+        objects = list_objects(lambda value: id(value) not in shared_ids and is_new(value))
+        exclusive_ids = {id(value) for _, value in objects} - shared_ids
+        for instance_id in _find_reachable_ids(inputs, instances.keys() - exclusive_ids):
+            del instances[instance_id]
+    for path, value in instances.values():
+        set_instance_key(value, (streams.owner, path))
+
+
+def _find_reachable_ids(root: Any, candidate_ids: set[int]) -> list[int]:
+    ids = (id(value) for _, value in walk_objects(root, ""))
+    return list(itertools.islice(filter(candidate_ids.__contains__, ids), len(candidate_ids)))
 
 
 def _enter_miss() -> None:

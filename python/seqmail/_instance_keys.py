@@ -28,10 +28,11 @@ def add_key_to_reduction(instance: Any, reduced: Any) -> Any:
     if isinstance(reduced, str):
         return reduced
     create, arguments, *rest = reduced
-    return restore_keyed_instance, (create, arguments, instance_keys[id(instance)]), *rest
+    # A nested tuple would cost `pickle` one more level of recursion for each instance in a chain.
+    return restore_keyed_instance, (create, instance_keys[id(instance)], *arguments), *rest
 
 
-def restore_keyed_instance(create: Callable[..., Any], arguments: Any, key: InstanceKey) -> Any:
+def restore_keyed_instance(create: Callable[..., Any], key: InstanceKey, *arguments: Any) -> Any:
     instance = create(*arguments)
     if type(instance).__weakrefoffset__ and id(instance) not in instance_keys:
         set_instance_key(instance, key)

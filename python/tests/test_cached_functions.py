@@ -115,6 +115,33 @@ def get_encoders(key: int) -> list[Encoder]:
     return [Encoder(), Encoder()]
 
 
+class Adapter(Encoder):
+    def __init__(self, parent: Any) -> None:
+        self.parent = parent
+
+    def __reduce__(self) -> Any:
+        return Adapter, (self.parent,)
+
+    @functools.cached_property
+    def parts(self) -> Any:
+        return self.parent.parts
+
+
+@functools.cache
+def build_adapter_chain(length: int) -> Any:
+    return functools.reduce(lambda parent, _: Adapter(parent), range(length), None)
+
+
+@functools.cache
+def build_population(size: int) -> list[Encoder]:
+    return [Encoder() for _ in range(size)]
+
+
+@functools.cache
+def build_unordered_population() -> frozenset[Encoder]:
+    return frozenset([Encoder()])
+
+
 SAMPLERS = [functools.cache(Sampler().__call__) for _ in range(2)]
 get_second_code = functools.cache(get_code.__wrapped__)
 get_sample = functools.cache(Sampler())
@@ -490,6 +517,56 @@ def test_property_of_a_stored_result_keeps_its_numbers_through_restarts() -> Non
         expression = "[part.weight for part in (*get_encoders(1), get_encoders(1)[0].decoder)]"
         expected = client.request(address, expression)
         assert client.request(address, "[part.weight for part in self.parts]") == expected
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        "self.get_value('Adapter(self)')",
+        "self.get_value('Adapter(self.parts)')",
+        "self.get_value('self.parts[0]')",
+        "self.get_value('[Adapter(self)] * 2')[0].parts",
+    ],
+)
+def test_cached_method_leaves_the_state_its_actors_stream(
+    unused_nodes: Iterator[Node], call: str
+) -> None:
+    node = next(unused_nodes)
+    node.evaluate_expression(Module, "setattr(self, 'parts', [Encoder()])")
+    expression = f"bool({call}), np.random.seed(5), self.parts[0].weight"
+    assert node.evaluate_expression(Module, expression)[2] == np.random.RandomState(5).rand()
+
+
+def test_new_instances_of_a_cached_method_keep_their_numbers_through_a_restart() -> None:
+    call = "self.get_value('[Adapter(self), *[Adapter(self.weights)] * 2]')"
+    expression = f"[adapter.weight for adapter in {call}[1:]]"
+    with LocalCluster(app, 2) as cluster:
+        client, address = cluster.connect(), seqmail.Address(Module, 0)
+        expected = client.request(address, expression)
+        cluster.restart_all()
+        assert client.request(address, expression) == expected
+
+
+def test_stored_result_may_be_a_deep_chain(unused_nodes: Iterator[Node]) -> None:
+    node = next(unused_nodes)
+    client, address = node.cluster.connect(), seqmail.Address(Module, node.find_key(Module))
+    client.start_request(address, "setattr(self, 'tip', build_adapter_chain(400))")
+    node.cluster.wait_until(
+        lambda: client.read(address) or address in client.get_failures(), allow_failures=True
+    )
+    assert address not in client.get_failures()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the instance has no key")
+@pytest.mark.parametrize("call", ["build_population(1500)", "build_unordered_population()"])
+def test_every_instance_of_a_stored_result_gets_the_same_numbers(call: str) -> None:
+    with LocalCluster(app, 2) as cluster:
+        client, addresses = cluster.connect(), [seqmail.Address(Module, key) for key in (0, 1)]
+        for address in addresses:
+            client.request(address, f"setattr(self, 'parts', list({call}))")
+        cluster.restart_all()
+        first, second = (client.request(address, "self.parts[-1].weight") for address in addresses)
+        assert first == second
 
 
 MODEL = """
