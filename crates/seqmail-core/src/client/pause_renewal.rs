@@ -37,7 +37,11 @@ impl PauseRenewal {
             return;
         }
         // Each repeat goes through another node, because one may have a bad link to the leader.
-        let Some(connection) = links.find_connected(self.connection) else { return };
+        let Some(connection) = links.find_connected(self.connection) else {
+            // A restart extends the lease, and the next connection brings the current count.
+            self.target_count = seen_count;
+            return;
+        };
         (self.connection, self.repeat_time) = (Some(connection), links.now + REPEAT_INTERVAL);
         // Each compare-and-swap needs the previous one. If an older one is missing, the lease is over.
         let oldest_count = self.target_count.saturating_sub(RENEWALS_PER_LEASE.into());
@@ -47,5 +51,24 @@ impl PauseRenewal {
             let request = Administration::SetRunPhase { expected, phase };
             links.send(connection, &Request::Administer(request));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::id::NodeId;
+    use crate::link::tests::build_hello;
+
+    #[test]
+    fn renewals_do_not_run_ahead_of_the_table_during_an_outage() {
+        let start = Instant::default();
+        let mut links = Links::new(build_hello(NodeId(1), None), start);
+        let mut renewal = PauseRenewal::new(0, start);
+        for seconds in 1..=60 {
+            links.now = start + Duration::from_secs(seconds);
+            renewal.send_if_due(RunState::default(), 3, &mut links);
+        }
+        assert!(renewal.target_count <= 4, "no request would match the table's count");
     }
 }

@@ -75,7 +75,22 @@ impl Table<'_> {
         names: &mut Vec<String>,
         selection: Selection,
     ) -> Result<(), TopologyError> {
-        let field_count = self.rows.iter().map(Vec::len).max().unwrap_or(0);
+        let is_row_number = [0_usize, 1].into_iter().any(|start| {
+            self.rows
+                .iter()
+                .zip(start..)
+                .all(|(row, number)| row.first() == Some(&number.to_string()))
+        });
+        let mut field_count = self.rows.iter().map(Vec::len).max().unwrap_or(0);
+        // An empty last column must not hide a row index.
+        if is_row_number
+            && self.rows.len() > 1
+            && field_count == names.len()
+            && self.delimiter != WHITESPACE
+            && self.first_line.text.ends_with(&[self.delimiter])
+        {
+            field_count += 1;
+        }
         let offset = field_count.saturating_sub(names.len());
         let has_empty_last_name =
             self.delimiter != WHITESPACE && header.text.ends_with(&[self.delimiter]);
@@ -89,12 +104,6 @@ impl Table<'_> {
         let has_ids = |offset| columns.iter().all(|column| self.has_ids(column + offset));
         // R quotes the values of an index, and pandas indents the header.
         let is_marked = self.first_line.text.starts_with(b"\"") || header.text.starts_with(b" ");
-        let is_row_number = [0_usize, 1].into_iter().any(|start| {
-            self.rows
-                .iter()
-                .zip(start..)
-                .all(|(row, number)| row.first() == Some(&number.to_string()))
-        });
         // An index leaves few short rows, and a note after some edges leaves many.
         let long_row_count = self.rows.iter().filter(|row| row.len() > names.len()).count();
         let has_long_rows = 2 * long_row_count >= self.rows.len();

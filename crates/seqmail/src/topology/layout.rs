@@ -8,7 +8,9 @@ use super::columns::{Selection, Table, is_other_name, is_unique};
 use super::direction::{find_direction, find_named_columns, has_reversed_direction};
 use super::fields::{Splitter, WHITESPACE, is_attributes, parse_key, parse_number};
 use super::lines::{Line, quote_text};
-use super::numeric_header::{has_numbered_header, is_name_of_numbers, may_be_pandas_header};
+use super::numeric_header::{
+    has_numbered_header, has_numeric_first_column, is_name_of_numbers, may_be_pandas_header,
+};
 use super::{EdgeSink, RowOptions, TopologyError};
 
 pub struct Layout {
@@ -72,7 +74,7 @@ pub fn detect_layout(
         data_lines.clone().map(|line| splitter.split_to_strings(&line.text)).collect();
     // A row of data may resemble a numbered header, so an earlier header comes first.
     let field_count = rows[0].len();
-    let has_earlier_header = sample[..first_index].iter().any(|line| {
+    let earlier_header = sample[..first_index].iter().rfind(|line| {
         let names = split_header(line, &mut splitter, field_count, selection);
         let is_prose = splitter.delimiter == WHITESPACE && names.len() > field_count;
         let is_filled = line.get_comment().is_none() && count_filled(&names) >= field_count;
@@ -83,10 +85,16 @@ pub fn detect_layout(
     });
     let has_selected_names =
         selection.has_names() && selection.find_named_columns(&rows[0]).is_some();
+    // A comment or a title can also describe the columns of a numbered header.
+    let has_index_below = |line: &Line| {
+        has_numeric_first_column(&rows[1..]) && (line.get_comment().is_some() || rows[1][0] == "0")
+    };
     let has_numbered_names = options.has_numeric_header.is_none()
-        && (has_numbered_header(&rows) || has_weight_header(&rows));
+        && (has_weight_header(&rows)
+            || (has_numbered_header(&rows) && earlier_header.is_none_or(has_index_below)));
     let has_numeric_header = options.has_numeric_header == Some(true)
-        || (!has_earlier_header && (has_selected_names || has_numbered_names));
+        || has_numbered_names
+        || (has_selected_names && earlier_header.is_none());
     let header_index = if has_numeric_header {
         if rows.len() == 1 {
             return Err(TopologyError::Format("the file has no edges".to_owned()));
