@@ -271,6 +271,23 @@ fn restore_refuses_to_make_a_queued_vote_a_message() {
     result.expect_err("the restore is not refused");
 }
 
+/// A known issue with the same cause.
+#[test]
+#[should_panic(expected = "the restore is not refused")]
+fn restore_refuses_to_make_a_queued_message_of_a_former_voter_a_vote() {
+    let mut cluster = prepare_cluster(build_new_app());
+    Client::create_cluster(&cluster.file, TIMEOUT).unwrap();
+    run_first_step(&cluster);
+    let app = build_base_app().register::<Sensor>().register::<FailingReadout>();
+    restart_cluster(&mut cluster, app);
+    let client = cluster.connect("sender");
+    client.send(SENSOR, &Command::Send(VALID_VOTE)).unwrap();
+    wait_until("the readout is suspended", || read_faults(&client).next());
+    let directory = TempDir::new().unwrap();
+    let result = write_checkpoint(&cluster, &directory).validate(&build_new_app());
+    result.expect_err("the restore is not refused");
+}
+
 /// The readout has handled a message of the sensor, in data of version 2.
 fn write_old_checkpoint(directory: &TempDir) -> Checkpoint {
     let cluster = prepare_cluster(build_old_app());

@@ -7,7 +7,7 @@ use seqmail::testing::{TestCluster, read_faults, wait_until};
 use seqmail::{
     Actor, ActorId, Address, App, Checkpoint, Client, Context, Limits, StepActor, Votes,
 };
-use seqmail_core::checkpoint::{CheckpointReader, CheckpointWriter, Record};
+use seqmail_core::checkpoint::{ActorRecord, CheckpointReader, CheckpointWriter, Record};
 use seqmail_core::format::encode_value;
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -27,6 +27,7 @@ enum Command {
     SetVoter(u64),
     PingReadout,
     VoteForReadout(u64),
+    VoteForReadoutStep(u64),
     VoteForSensor,
     VoteInSteps,
     VoteForNewReadoutInSteps,
@@ -66,6 +67,9 @@ impl<const GROUP: u16, const VOTER_GROUP: u16> Actor for Module<GROUP, VOTER_GRO
             Command::SetVoters => context.set_voters([SENSOR]),
             Command::SetVoter(key) => context.set_voters([Address::<Sensor>::new(*key)]),
             Command::PingReadout => context.send(READOUT, &Command::Ping).unwrap(),
+            Command::VoteForReadoutStep(step) => {
+                context.send_empty_vote_for_step(*step, [READOUT]).unwrap()
+            }
             Command::VoteForReadout(key) => {
                 context.send_empty_vote([Address::<Readout>::new(*key)]).unwrap()
             }
@@ -148,13 +152,17 @@ fn messages_to_the_own_type_are_not_counted_as_votes() {
 
 /// Removes what format version 2 does not store.
 fn remove_histories(checkpoint: Checkpoint) -> Checkpoint {
+    edit_actors(checkpoint, |actor| (actor.vote_history, actor.edge_history) = (None, None))
+}
+
+fn edit_actors(checkpoint: Checkpoint, edit: impl Fn(&mut ActorRecord)) -> Checkpoint {
     let (reader, manifest) =
         CheckpointReader::new(File::open(checkpoint.get_path()).unwrap()).unwrap();
     let path = checkpoint.get_path().with_file_name("version-2");
     let mut writer = CheckpointWriter::new(File::create(&path).unwrap(), &manifest).unwrap();
     for mut record in reader.map(Result::unwrap) {
         if let Record::Actor(actor) = &mut record {
-            (actor.vote_history, actor.edge_history) = (None, None);
+            edit(actor);
         }
         writer.write_records(&encode_value(&record)).unwrap();
     }
@@ -227,9 +235,7 @@ fn start_on_journals_of_version_2() -> TestCluster {
     let mut cluster = prepare_cluster(build_old_app().register::<Readout>());
     Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
         .unwrap();
-    cluster.stop_all();
-    cluster.app = build_upgraded_app();
-    cluster.start_all();
+    restart_cluster(&mut cluster, build_upgraded_app());
     cluster
 }
 
@@ -248,6 +254,96 @@ fn votes_of_version_2_count_although_their_voter_has_handled_messages_of_its_new
     let client = cluster.connect("driver");
     client.send(NEIGHBOR, &Command::VoteForCell).unwrap();
     wait_for_steps(&client, CELL, 2);
+}
+
+/// Runs data of version 2 with unchanged step handlers. The sensor sends a message, but no vote.
+fn start_with_message_after_version_2() -> TestCluster {
+    let (directory, build_old_app) = (TempDir::new().unwrap(), || build_app().register::<Sensor>());
+    let checkpoint = remove_histories(write_sensor_checkpoint(build_old_app(), &directory));
+    let cluster = prepare_cluster(build_old_app().register::<Readout>());
+    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
+        .unwrap();
+    ping_neighbor(&cluster.connect("driver"));
+    cluster
+}
+
+#[test]
+fn votes_of_version_2_count_after_a_message_between_two_restores() {
+    let (cluster, directory) = (start_with_message_after_version_2(), TempDir::new().unwrap());
+    let checkpoint = cluster.connect("writer").write_checkpoint_and_stop(directory.path()).unwrap();
+    check_sensor_votes(&TestCluster::restore(build_upgraded_app(), &checkpoint, 2));
+}
+
+#[test]
+fn votes_of_version_2_count_after_a_message_and_an_upgrade_on_journals() {
+    let mut cluster = start_with_message_after_version_2();
+    restart_cluster(&mut cluster, build_upgraded_app());
+    check_sensor_votes(&cluster);
+}
+
+#[test]
+fn messages_after_a_reverted_upgrade_are_not_counted_as_votes() {
+    let build_old_app = || build_app().register::<Sensor>().register::<Readout>();
+    let mut cluster = prepare_cluster(build_old_app());
+    Client::create_cluster(&cluster.file, Duration::from_secs(120)).unwrap();
+    let ping_readout = |cluster: &TestCluster, message_count| {
+        let client = cluster.connect("driver");
+        client.send(SENSOR, &Command::PingReadout).unwrap();
+        wait_until("the ping is handled", || {
+            client.read(READOUT).unwrap().filter(|it| it.message_count == message_count)
+        });
+    };
+    ping_readout(&cluster, 1);
+    let app = build_app().register::<Sensor>().register_step_actor::<Readout>();
+    restart_cluster(&mut cluster, app);
+    let client = cluster.connect("driver");
+    client.send(SENSOR, &Command::Ping).unwrap();
+    wait_until("the sensor has run under the new code", || {
+        client.read(SENSOR).unwrap().filter(|sensor| sensor.message_count == 2)
+    });
+    drop(client);
+    restart_cluster(&mut cluster, build_old_app());
+    ping_readout(&cluster, 2);
+    restart_cluster(&mut cluster, build_upgraded_app());
+    let client = cluster.connect("driver");
+    client.send(READOUT, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForReadout(0)).unwrap();
+    wait_for_steps(&client, READOUT, 1);
+}
+
+/// A known issue: version 2 stores an actor that has gained steps like a step actor of version 1.
+#[test]
+#[should_panic(expected = "a vote was discarded")]
+fn messages_to_an_actor_that_gained_steps_in_version_2_are_not_counted_as_steps() {
+    let directories = [(); 2].map(|()| TempDir::new().unwrap());
+    let build_new_app = || build_app().register::<Sensor>().register_step_actor::<Readout>();
+    let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directories[0]);
+    let cluster = prepare_cluster(build_new_app());
+    Client::restore_cluster(&cluster.file, &cluster.app, &checkpoint, Duration::from_secs(120))
+        .unwrap();
+    let client = cluster.connect("driver");
+    client.send(READOUT, &Command::SetVoters).unwrap();
+    client.send(SENSOR, &Command::VoteForReadoutStep(0)).unwrap();
+    wait_for_steps(&client, READOUT, 1);
+    let checkpoint = client.write_checkpoint_and_stop(directories[1].path()).unwrap();
+    let checkpoint = edit_actors(checkpoint, |actor| {
+        (actor.vote_history, actor.edge_history, actor.step_progress) = (None, None, None);
+    });
+    let cluster = TestCluster::restore(build_new_app(), &checkpoint, 2);
+    let client = cluster.connect("driver");
+    for step in 1..4 {
+        client.send(SENSOR, &Command::VoteForReadoutStep(step)).unwrap();
+    }
+    let readout = wait_until("a step has taken the last vote", || {
+        client.read(READOUT).unwrap().filter(|it| it.last_step == Some(3) || it.step_count == 4)
+    });
+    assert_eq!(readout.step_count, 4, "a vote was discarded");
+}
+
+fn restart_cluster(cluster: &mut TestCluster, app: App) {
+    cluster.stop_all();
+    cluster.app = app;
+    cluster.start_all();
 }
 
 fn build_upgraded_app() -> App {

@@ -104,9 +104,18 @@ fn derive_steps(
     let (outbound, edges) = (actor.outbound.iter_pairs(), actor.get_edge_history());
     // The type of such an actor took no votes, so its messages to that type were ordinary.
     let has_gained_steps = actor.step_progress.is_none() && actor.vote_history.is_some();
+    // An actor without a vote in format version 3 may have earlier ones, but not for a group that it
+    // has since sent ordinary messages.
+    let has_only_messages = |group| {
+        let history = actor.get_vote_history();
+        actor.voters.is_empty()
+            && history.summary.source.is_none()
+            && history.send_sources.iter().any(|entry| entry.recipient_group == group)
+    };
     let outbound: Vec<_> = outbound
         .filter(|(recipient, _)| application.is_vote(actor.id.group, recipient.group))
         .filter(|(recipient, _)| !has_gained_steps || recipient.group != actor.id.group)
+        .filter(|(recipient, _)| !has_gained_steps || !has_only_messages(recipient.group))
         .map(|(id, sequence)| (id, edges.map_or(sequence, |it| it.count_votes(id, sequence))))
         .collect();
     let mut history = actor.vote_history.as_deref().cloned().unwrap_or_default();
@@ -132,9 +141,7 @@ fn derive_steps(
     // adds an edge history if they are not: see `checkpoint/base_counts.rs`.
     let may_have_stepped = handled_count > 0 && actor.vote_history.is_none() && edges.is_none();
     if actor.voters.is_empty() && !may_have_stepped {
-        if history.summary.source.is_some() || actor.vote_history.is_none() {
-            add_initial_votes(&mut history, 0, 0);
-        }
+        add_initial_votes(&mut history, 0, 0);
         history.base_counts = inbound;
         (Some(StepProgress::default()), history)
     } else if !actor.voters.is_empty() && is_regular(actor, &inbound, &outbound, handled_count) {
