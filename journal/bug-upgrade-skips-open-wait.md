@@ -14,4 +14,5 @@
   `launch.client_timeout`. An open wait of the hook's own thread costs one failed driver.
 - **Open.** An ended wait whose condition no longer holds is refused if no message confirms it, as when only a pool sends after it.
   Earlier releases resumed such a hook, but the files cannot tell it from one with an open wait.
+  A task that waits without sending first can still skip its open wait: see `bug-upgrade-skips-recorded-open-wait.md`.
 - **Test.** `input_log/upgrade_tests.rs`, with the expected failure `ended_wait_before_a_pool_needs_no_true_condition`.

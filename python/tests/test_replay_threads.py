@@ -368,7 +368,7 @@ def wait_after_another_task(run: Run) -> None:
     assert is_polled.is_set(), "the open wait has been skipped"
 
 
-def wait_behind_a_faster_worker(run: Run, next_call: str) -> None:
+def wait_behind_a_faster_worker(run: Run) -> None:
     """In the second driver, the worker reaches new input before the hook's thread starts."""
     is_ahead = threading.Event()
 
@@ -376,18 +376,13 @@ def wait_behind_a_faster_worker(run: Run, next_call: str) -> None:
         for index in range(1 + is_resumed()):
             run.send(Address(Cell, 1), index)
         is_ahead.set()
-        if next_call == "wait":
-            run.wait_until(lambda: True)
-        while next_call == "send" and is_resumed() and not is_done.wait(0.2):
-            run.send(Address(Cell, 2), 0)
+        run.wait_until(lambda: True)
 
-    is_done = threading.Event()
     future = POOL.submit(stream_values)
     is_ahead.wait()
     for index in range(3):
         run.send(Address(Cell, 0), index)
         run.wait_until(lambda: not is_resumed() or index == 2)  # noqa: B023
-    is_done.set()
     future.result()
 
 
@@ -395,17 +390,16 @@ def report_progress_beside_a_pool(run: Run) -> None:
     """The workers' order differs between the drivers. Each read starts between their messages."""
 
     def send_late(key: int) -> None:
-        is_reading.wait()
-        time.sleep(0.5)
+        has_read.wait(timeout=20)
         run.send(Address(Cell, key), 0)
 
-    is_reading = threading.Event()
+    has_read = threading.Event()
     POOL.submit(run.send, Address(Cell, int(is_resumed())), 0).result()
     future = POOL.submit(send_late, 1 - is_resumed())
-    if is_resumed():
-        is_reading.set()
-    count_values(run, 0)
-    is_reading.set()
+    try:
+        count_values(run, 0)
+    finally:
+        has_read.set()
     future.result()
 
 
@@ -542,15 +536,14 @@ def test_smaller_pool_is_refused_and_the_run_stays_resumable(tmp_path: Path) -> 
     assert workspace.count_accepted("run") == 4
 
 
-@pytest.mark.parametrize("next_call", ["wait", "send"])
-def test_new_message_of_a_worker_does_not_block_the_main_thread(
-    tmp_path: Path, next_call: str
-) -> None:
-    workspace = interrupt_hook(tmp_path, wait_behind_a_faster_worker, next_call)
-    workspace.write_config('launch.client_timeout = "10s"')
+@pytest.mark.xfail(strict=True, reason="the new message may be a joined pool's changed input")
+def test_new_message_of_a_worker_does_not_block_the_main_thread(tmp_path: Path) -> None:
+    workspace = interrupt_hook(tmp_path, wait_behind_a_faster_worker)
+    workspace.write_config('launch.client_timeout = "2s"')
     workspace.launch_run("run", 0)
 
 
+@pytest.mark.xfail(strict=True, reason="later input may depend on the value of the read")
 def test_main_thread_reports_progress_beside_a_pool(tmp_path: Path) -> None:
     interrupt_hook(tmp_path, report_progress_beside_a_pool).launch_run("run", 0)
 

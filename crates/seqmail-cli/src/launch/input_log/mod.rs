@@ -110,7 +110,6 @@ pub struct LiveCall {
     features: Option<Features>,
     stack_digest: Option<u64>,
     start_index: u64,
-    is_delayed: bool,
 }
 
 /// A wait that no earlier driver is known to have ended.
@@ -293,14 +292,7 @@ impl InputLog {
             let start_index = self.live_call_count;
             self.live_call_count += 1;
             let position = self.position;
-            return Ok(Err(LiveCall {
-                position,
-                key,
-                features,
-                stack_digest,
-                start_index,
-                is_delayed: false,
-            }));
+            return Ok(Err(LiveCall { position, key, features, stack_digest, start_index }));
         };
         let path = build_path(&self.directory, call.file_number);
         let value = retry_storage_errors(|| read_value(&path, call.offset));
@@ -308,19 +300,10 @@ impl InputLog {
         Ok(Ok(if call.is_failure { Err(value) } else { Ok(value) }))
     }
 
-    /// Returns true while `call` must not run yet.
-    pub fn poll_delayed_read(&mut self, call: &mut LiveCall) -> Result<bool> {
-        let is_delayed = self.check_replay(Replay::poll_delayed_read)? == Some(true);
-        if std::mem::replace(&mut call.is_delayed, is_delayed) {
-            call.position = self.position;
-        }
-        Ok(is_delayed)
-    }
-
     /// The result is written with the next message, so a hook that sends no more stores nothing.
     pub fn record_result(
         &mut self,
-        LiveCall { position, key, features, stack_digest, start_index, .. }: LiveCall,
+        LiveCall { position, key, features, stack_digest, start_index }: LiveCall,
         result: Result<&[u8], &[u8]>,
     ) {
         let (Ok(value) | Err(value)) = result;

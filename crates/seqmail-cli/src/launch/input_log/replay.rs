@@ -6,7 +6,7 @@
 use std::collections::{HashMap, HashSet};
 use std::mem;
 use std::thread::{self, ThreadId};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use seqmail::ActorId;
@@ -36,17 +36,9 @@ pub struct Replay {
     /// Whether nothing else can change the number of the hook's reads before its next message.
     depends_only_on_clock: bool,
     main_thread: ThreadId,
-    main_thread_message_count: u64,
     /// The key of a wait that the hook's own thread has skipped within input of version 1 or 2,
     /// until that thread repeats a message.
     unconfirmed_wait_key: Option<u64>,
-    is_main_thread_blocked: bool,
-    /// Whether a worker has been active during a call of the hook's own thread, which therefore
-    /// does not follow the end of all workers.
-    has_concurrent_worker: bool,
-    delayed_read: Option<DelayedRead>,
-    /// Cleared once the replay has needed a delayed read to go on.
-    may_delay_reads: bool,
     /// Of each thread that has sent a message.
     threads: HashMap<ThreadId, ThreadState>,
     /// The threads whose provisional skips keep the replay from ending, with their last recipients.
@@ -63,18 +55,6 @@ pub struct Replay {
 
 /// The digests of a call's function and thread.
 type FunctionKey = (u64, u64);
-
-/// A read of the hook's own thread that has no recorded value. It waits for the workers to complete
-/// the replay, as if that thread had been descheduled, so its live value is valid for any use.
-struct DelayedRead {
-    key: CallKey,
-    /// The last progress of the replay.
-    message_count: u64,
-    progress_time: Instant,
-}
-
-/// After this time without progress, the workers are assumed to depend on a delayed read.
-const DELAYED_READ_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 struct ThreadState {
@@ -109,12 +89,7 @@ impl Replay {
             matcher: CallMatcher::default(),
             wait_matcher,
             main_thread: thread::current().id(),
-            main_thread_message_count: 0,
             unconfirmed_wait_key: None,
-            is_main_thread_blocked: false,
-            has_concurrent_worker: false,
-            delayed_read: None,
-            may_delay_reads: true,
             threads: HashMap::new(),
             unconfirmed_threads: HashMap::new(),
             inserted_message: None,
@@ -138,13 +113,8 @@ impl Replay {
         position: Position,
     ) -> Result<()> {
         let (id, count) = (thread::current().id(), prefix.count);
-        if id == self.main_thread {
-            self.main_thread_message_count += 1;
-            if self.has_message(recipient, count) {
-                self.unconfirmed_wait_key = None;
-            }
-        } else {
-            self.has_concurrent_worker |= self.is_main_thread_blocked;
+        if id == self.main_thread && self.has_message(recipient, count) {
+            self.unconfirmed_wait_key = None;
         }
         let thread = self.threads.entry(id).or_default();
         let input = self.earlier.recipients.get(&recipient);
@@ -200,7 +170,7 @@ impl Replay {
         self.check_order()
     }
 
-    /// Returns `None` if the call has no recorded value, and may run after `poll_delayed_read`.
+    /// Returns `None` if the call has no recorded value, and may run.
     pub fn find_call(
         &mut self,
         key: CallKey,
@@ -213,7 +183,7 @@ impl Replay {
             && thread != self.main_thread
             && !self.threads.contains_key(&thread);
         if !is_observer && self.inserted_message.is_some() {
-            return self.start_live_call(key, kind).map(|()| None);
+            return Err(self.build_order_error(kind.get_name()));
         }
         let call = self.matcher.take_match(key, description, kind == CallKind::Read, is_observer);
         if let Some(site) = self.matcher.get_site_with_stacks(key)
@@ -223,44 +193,6 @@ impl Replay {
         }
         if call.is_some() || is_observer || kind == CallKind::Version1Request {
             return Ok(call);
-        }
-        self.start_live_call(key, kind).map(|()| None)
-    }
-
-    /// Returns whether the current thread's read must still wait for the workers.
-    pub fn poll_delayed_read(&mut self) -> Result<bool> {
-        let is_main_thread = thread::current().id() == self.main_thread;
-        let Some(read) = self.delayed_read.as_mut().filter(|_| is_main_thread) else {
-            return Ok(false);
-        };
-        if read.message_count != self.position.message_count {
-            (read.message_count, read.progress_time) =
-                (self.position.message_count, Instant::now());
-        }
-        let (key, idle_time) = (read.key, read.progress_time.elapsed());
-        if self.assess_stall(idle_time, DELAYED_READ_TIMEOUT) != Stall::Permanent {
-            return Ok(true);
-        }
-        (self.delayed_read, self.may_delay_reads) = (None, false);
-        self.start_live_call(key, CallKind::Read).map(|()| false)
-    }
-
-    /// Delays a call without a recorded value, or fails unless it may run within the replay.
-    fn start_live_call(&mut self, key: CallKey, kind: CallKind) -> Result<()> {
-        let can_workers_complete = match self.remaining_payload_digest_count {
-            0 => self.main_thread_recipient_count == 0,
-            _ => self.has_sending_worker() || self.earlier.has_worker_messages,
-        };
-        if kind == CallKind::Read
-            && thread::current().id() == self.main_thread
-            && self.may_delay_reads
-            && can_workers_complete
-        {
-            let (message_count, progress_time) = (self.position.message_count, Instant::now());
-            self.delayed_read = Some(DelayedRead { key, message_count, progress_time });
-            return Ok(());
-        } else if self.inserted_message.is_some() {
-            return Err(self.build_order_error(kind.get_name()));
         }
         ensure!(
             !self.has_unverified_input,
@@ -279,22 +211,14 @@ impl Replay {
             self.position.message_count
         );
         self.live_functions.insert((key.function_digest, key.thread_digest));
-        self.check_order()
+        self.check_order().map(|()| None)
     }
 
     /// Returns whether a call that waits for the cluster may go on before the replay is complete.
     /// Fails if it may not, and no other thread can complete the replay.
-    pub fn check_wait(&mut self, name: &str, needs_own_messages: bool) -> Result<bool> {
+    pub fn check_wait(&self, name: &str, needs_own_messages: bool) -> Result<bool> {
         let id = thread::current().id();
-        // A new message of a worker that has ended may precede this call, in a changed hook.
-        let may_pass_workers = self.has_concurrent_worker
-            && self.main_thread_recipient_count > 0
-            && !self.earlier.polled_wait_keys.contains(&self.main_thread_message_count)
-            // A request of version 1 may run again, so it must not pass a deferred message.
-            && (needs_own_messages || self.remaining_version_1_count == 0);
-        let is_blocked = (id == self.main_thread
-            && self.inserted_message.is_some()
-            && !may_pass_workers)
+        let is_blocked = (id == self.main_thread && self.inserted_message.is_some())
             || self.threads.get(&id).is_some_and(|thread| {
                 thread.has_inserted_message || (needs_own_messages && thread.has_deferred_message)
             });
@@ -304,10 +228,6 @@ impl Replay {
             && self.remaining_payload_digest_count == 0;
         if is_blocked && owes_input && !self.has_sending_worker() {
             return Err(self.build_order_error(name));
-        } else if id == self.main_thread {
-            self.is_main_thread_blocked = is_blocked;
-        } else {
-            self.has_concurrent_worker |= is_blocked;
         }
         Ok(!is_blocked)
     }
@@ -321,6 +241,8 @@ impl Replay {
             recipient.is_some_and(|id| self.remaining_counts.contains_key(&id));
         // Versions 1 and 2 have recorded neither waits nor threads.
         let may_be_unrecorded = self.remaining_payload_digest_count > 0;
+        // A task's recorded counts take precedence: the last recipient may be another task's.
+        let is_task_recorded = self.wait_matcher.has_key(counts[0].0);
         let (key, own) = counts[counts.len() - 1];
         if id == self.main_thread && self.main_thread_recipient_count > 0 {
             if is_awaited == Some(false) && self.has_other_order {
@@ -334,13 +256,12 @@ impl Replay {
                 self.unconfirmed_wait_key = Some(key);
             }
             WaitStatus::Ended
-        } else if id != self.main_thread && recipient.is_some_and(|id| self.has_payload_digest(id))
+        } else if !is_task_recorded
+            && id != self.main_thread
+            && recipient.is_some_and(|id| self.has_payload_digest(id))
         {
             WaitStatus::PresumedEnded
-        } else if may_be_unrecorded
-            && is_awaited != Some(false)
-            && !self.wait_matcher.has_key(counts[0].0)
-        {
+        } else if !is_task_recorded && may_be_unrecorded && is_awaited != Some(false) {
             match has_remaining_input {
                 true => WaitStatus::PresumedEnded,
                 false => self.wait_matcher.add_unknown_wait(key, own),

@@ -2,34 +2,47 @@
 
 use tempfile::tempdir;
 
-use super::upgrade_tests::{AGENTS, open_log, run_in_worker};
+use super::upgrade_tests::{AGENTS, open_log, run_in_worker, skip_training_wait};
 use super::*;
 
-/// Returns whether the hook's own thread may pass its wait after a worker's new message.
-fn pass_new_message(is_worker_blocked: bool) -> bool {
+#[test]
+fn main_thread_waits_for_a_new_message_of_a_joined_pool_beside_a_concurrent_worker() {
     let directory = tempdir().unwrap();
     let mut log = open_log(directory.path(), [0, 0]);
     log.record_message(AGENTS[0], "").unwrap();
     log.sync_file().unwrap();
 
     let mut log = open_log(directory.path(), [1, 0]);
+    run_in_worker(|| log.record_message(AGENTS[1], "").unwrap());
     run_in_worker(|| {
-        log.record_message(AGENTS[1], "").unwrap();
-        assert!(!is_worker_blocked || !log.check_wait("", true).unwrap());
+        log.record_message(ActorId { group: 1, key: 2 }, "").unwrap();
+        assert!(!log.check_wait("", true).unwrap());
     });
-    log.check_wait("", true).unwrap()
+    assert!(!log.check_wait("", true).unwrap());
 }
 
+/// Expected failure: the thread's last recipient has input left, but is another task's.
 #[test]
-fn main_thread_passes_a_new_message_only_of_a_worker_that_is_not_joined() {
-    assert_eq!([true, false].map(pass_new_message), [true, false]);
-}
+#[should_panic(expected = "the open wait is skipped")]
+fn unreached_wait_is_polled_after_the_message_of_another_task() {
+    let directory = tempdir().unwrap();
+    let mut log = open_log(directory.path(), [0, 0]);
+    run_in_worker(|| {
+        for _ in 0..2 {
+            log.record_message(AGENTS[0], "").unwrap();
+            let wait = log.start_wait(&CallDescription::default()).unwrap();
+            log.record_wait(&wait);
+        }
+        log.record_message(AGENTS[1], "").unwrap();
+    });
+    log.sync_file().unwrap();
 
-/// Expected failure: the worker cannot be told from a joined pool with other input.
-#[test]
-#[should_panic(expected = "the replay stalls")]
-fn main_thread_passes_the_last_message_of_a_concurrent_worker() {
-    assert!(pass_new_message(false), "the replay stalls");
+    let mut log = open_log(directory.path(), [2, 1]);
+    let is_skipped = run_in_worker(|| {
+        log.verify_message(AGENTS[0], "").unwrap();
+        skip_training_wait(&mut log)
+    });
+    assert!(!is_skipped, "the open wait is skipped");
 }
 
 /// Two drivers run `steps`, in which `r` is a read of the hook's own thread, and a digit is a
@@ -45,12 +58,7 @@ fn resume_reads(steps: [&str; 2]) -> Result<()> {
                     [0, 0] => log.record_message(agent, ""),
                     _ => log.verify_message(agent, ""),
                 })?;
-            } else if let Err(mut call) =
-                log.start_call(CallKind::Read, b"", &Default::default())?
-            {
-                while log.poll_delayed_read(&mut call)? {
-                    thread::sleep(Duration::from_millis(50));
-                }
+            } else if let Err(call) = log.start_call(CallKind::Read, b"", &Default::default())? {
                 log.record_result(call, Ok(b""));
             }
         }
@@ -66,13 +74,12 @@ fn read_between_reordered_pools_is_refused() {
 }
 
 #[test]
-fn timed_read_between_pools_runs_after_its_delay() {
+fn timed_read_between_pools_runs() {
     resume_reads(["0101", "10r10"]).unwrap();
 }
 
-/// Expected failure: the second pool may depend on the value of the first one's progress read.
 #[test]
-#[should_panic(expected = "after other messages")]
-fn progress_reads_beside_two_successive_pools_resume() {
-    resume_reads(["0r101", "10r10"]).unwrap();
+fn read_after_a_new_message_of_a_worker_is_refused() {
+    let error = resume_reads(["00", "01r0"]).unwrap_err().to_string();
+    assert!(error.contains("after the new message"), "{error}");
 }

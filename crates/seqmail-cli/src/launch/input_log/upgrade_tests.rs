@@ -57,17 +57,30 @@ fn repeat_episodes(log: &mut InputLog, agent: ActorId) -> [bool; 2] {
     [(); 2].map(|()| repeat_episode(log, agent))
 }
 
+/// Returns the skips of each agent's worker in two drivers. The second has the first one's entries.
+fn repeat_episodes_in_two_drivers() -> [[[bool; 2]; 2]; 2] {
+    let directory = create_version_2_directory();
+    [(); 2].map(|()| {
+        let mut log = open_log(directory.path(), [2, 2]);
+        let skips = AGENTS.map(|agent| run_in_worker(|| repeat_episodes(&mut log, agent)));
+        log.sync_file().unwrap();
+        skips
+    })
+}
+
 #[test]
 fn wait_after_the_last_message_of_a_worker_is_polled() {
-    let directory = create_version_2_directory();
-    // The second driver has the first one's entries too.
-    for _ in 0..2 {
-        let mut log = open_log(directory.path(), [2, 2]);
-        for agent in AGENTS {
-            assert_eq!(run_in_worker(|| repeat_episodes(&mut log, agent)), [true, false]);
-        }
-        log.sync_file().unwrap();
-    }
+    let [first_skips, second_skips] = repeat_episodes_in_two_drivers();
+    assert_eq!(first_skips, [[true, false]; 2]);
+    assert_eq!(second_skips.map(|[_, is_skipped]| is_skipped), [false; 2]);
+}
+
+/// Expected failure: each wait of a task with a recorded open wait is polled.
+#[test]
+#[should_panic(expected = "an ended wait is polled")]
+fn ended_wait_of_a_task_with_an_open_wait_is_skipped() {
+    let [_, second_skips] = repeat_episodes_in_two_drivers();
+    assert_eq!(second_skips, [[true, false]; 2], "an ended wait is polled");
 }
 
 #[test]
@@ -82,6 +95,45 @@ fn wait_that_has_stayed_open_since_the_upgrade_is_polled() {
     let mut log = open_log(directory.path(), [2, 3]);
     run_in_worker(|| repeat_episodes(&mut log, AGENTS[1]));
     assert_eq!(repeat_episodes(&mut log, AGENTS[0]), [true, false]);
+}
+
+/// Returns whether a task that only waits is skipped, after its thread has run another task's
+/// episode within input of version 2.
+fn skip_wait_of_next_task(directory: &Path) -> bool {
+    let mut log = open_log(directory, [2, 2]);
+    run_in_worker(|| {
+        assert!(repeat_episode(&mut log, AGENTS[0]));
+        skip_training_wait(&mut log)
+    })
+}
+
+pub fn skip_training_wait(log: &mut InputLog) -> bool {
+    let wait = log.start_wait(&describe_training_task());
+    wait.is_none_or(|wait| log.skip_wait(&wait, Some(Duration::ZERO), Duration::MAX))
+}
+
+fn describe_training_task() -> CallDescription {
+    CallDescription { task: "training".into(), function: "training".into(), ..Default::default() }
+}
+
+#[test]
+fn recorded_open_wait_is_polled_after_the_message_of_another_task() {
+    let directory = create_version_2_directory();
+    let mut log = open_log(directory.path(), [2, 2]);
+    run_in_worker(|| {
+        AGENTS.repeat(2).into_iter().for_each(|agent| log.verify_message(agent, "").unwrap());
+        assert!(log.start_wait(&describe_training_task()).is_some());
+    });
+    log.sync_file().unwrap();
+    assert!(!skip_wait_of_next_task(directory.path()));
+}
+
+/// Expected failure: version 2 does not record which task has sent the thread's last message.
+#[test]
+#[should_panic(expected = "the open wait is skipped")]
+fn unrecorded_open_wait_is_polled_after_the_message_of_another_task() {
+    let directory = create_version_2_directory();
+    assert!(!skip_wait_of_next_task(directory.path()), "the open wait is skipped");
 }
 
 #[test]

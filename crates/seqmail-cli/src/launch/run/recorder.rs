@@ -8,7 +8,6 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use anyhow::{Result, ensure};
 use seqmail::{CallRecorder, ClientError};
 
-use super::RECEIVE_INTERVAL;
 use super::failure::{decode_failure, encode_failure};
 use super::stack::compute_stack_digest;
 use crate::launch::input_log::{CallDescription, CallKind, InputLog};
@@ -56,14 +55,11 @@ impl Recorder {
             return Ok(run_skippable(compute));
         };
         let call = self.update_log(|log| log.start_call(kind, arguments, &description));
-        let mut call = match call.transpose()? {
+        let call = match call.transpose()? {
             Some(Ok(result)) => return Ok(result.map_err(|bytes| decode_error(&bytes))),
             Some(Err(call)) => call,
             None => return Ok(run_skippable(compute)),
         };
-        while self.update_log(|log| log.poll_delayed_read(&mut call)).transpose()? == Some(true) {
-            std::thread::sleep(RECEIVE_INTERVAL);
-        }
         let result = run_skippable(compute);
         let failure = result.as_ref().err().and_then(encode_error);
         if let Some(encoded) = result.as_deref().ok().map(Ok).or(failure.as_deref().map(Err)) {
