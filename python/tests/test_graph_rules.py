@@ -476,3 +476,8 @@ def test_quoted_empty_field_between_spaces_keeps_its_column(tmp_path: Path, text
 def test_quoted_ids_between_spaces_may_contain_commas(tmp_path: Path) -> None:
     topology = load_text(tmp_path, '"0,1" "1,1"\n"1,1" "2,1"\n', has_text_header=False)
     assert list_edges(topology) == [("0,1", "1,1"), ("1,1", "2,1")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the bytes of another graph")
+def test_unnamed_index_above_an_empty_last_column_is_not_the_source(tmp_path: Path) -> None:
+    assert list_edges(load_text(tmp_path, "i,j,note\n7,2,10,\n9,10,3,\n", **BY_NAME)) == EDGES
