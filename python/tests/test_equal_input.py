@@ -112,9 +112,10 @@ def supply_input(run: Run) -> None:
         run.send(Address(Sink, 0), build_graph_set(nx.frucht_graph(), driver_number, {}))
     if Path("deep").exists():
         sys.setrecursionlimit(1_000_000)
-        run.send(
-            Address(Sink, 0), functools.reduce(lambda tail, _: Label([tail]), range(8000), Label(0))
-        )
+        # These versions limit the calls through C, and so `pickle`, whatever the stack's size.
+        depth = 1200 if (3, 12) <= sys.version_info < (3, 14) else 8000
+        chain = functools.reduce(lambda tail, _: Label([tail]), range(depth), Label(0))
+        run.send(Address(Sink, 0), chain)
     tree = LabeledTree(np.arange(600.0).reshape(200, 3))
     tree.label = Path("relabeled").exists()
     run.send(Address(Sink, 2), tree)

@@ -311,10 +311,8 @@ fn messages_after_a_reverted_upgrade_are_not_counted_as_votes() {
     wait_for_steps(&client, READOUT, 1);
 }
 
-/// A known issue: version 2 stores an actor that has gained steps like a step actor of version 1.
-#[test]
-#[should_panic(expected = "a vote was discarded")]
-fn messages_to_an_actor_that_gained_steps_in_version_2_are_not_counted_as_steps() {
+/// Returns the readout's number of steps after its fourth vote, or the error that suspends it.
+fn continue_readout_that_gained_steps_in_version_2() -> Result<u64, String> {
     let directories = [(); 2].map(|()| TempDir::new().unwrap());
     let build_new_app = || build_app().register::<Sensor>().register_step_actor::<Readout>();
     let checkpoint = write_sensor_checkpoint(build_app().register::<Sensor>(), &directories[0]);
@@ -334,10 +332,25 @@ fn messages_to_an_actor_that_gained_steps_in_version_2_are_not_counted_as_steps(
     for step in 1..4 {
         client.send(SENSOR, &Command::VoteForReadoutStep(step)).unwrap();
     }
-    let readout = wait_until("a step has taken the last vote", || {
-        client.read(READOUT).unwrap().filter(|it| it.last_step == Some(3) || it.step_count == 4)
-    });
-    assert_eq!(readout.step_count, 4, "a vote was discarded");
+    wait_until("a step has taken the last vote, or the readout is suspended", || {
+        let error = client.list_suspended_actors().unwrap().pop().map(|(_, error)| Err(error));
+        let readout = client.read(READOUT).unwrap();
+        let readout = readout.filter(|it| it.last_step == Some(3) || it.step_count == 4);
+        error.or(readout.map(|it| Ok(it.step_count)))
+    })
+}
+
+/// A known issue: version 2 stores an actor that has gained steps like a step actor of version 1.
+#[test]
+#[should_panic(expected = "two votes for step")]
+fn messages_to_an_actor_that_gained_steps_in_version_2_are_not_counted_as_steps() {
+    assert_eq!(continue_readout_that_gained_steps_in_version_2().unwrap(), 4);
+}
+
+#[test]
+fn vote_for_a_step_that_an_upgrade_has_counted_is_not_discarded() {
+    let result = continue_readout_that_gained_steps_in_version_2();
+    assert!(matches!(result, Ok(4) | Err(_)), "a vote was discarded: {result:?}");
 }
 
 fn restart_cluster(cluster: &mut TestCluster, app: App) {

@@ -148,8 +148,8 @@ fn derive_steps(
         let step = handled_count;
         add_initial_votes(&mut history, step, step);
         history.base_counts = inbound.into_keys().map(|sender| (sender, 0)).collect();
-        let (next_step, first_step, voters_step) = (step, step, step);
-        (Some(StepProgress { next_step, first_step, voters_step, ..Default::default() }), history)
+        // The voters apply from step 0, so another vote for a counted step is an error.
+        (Some(StepProgress { next_step: step, first_step: step, ..Default::default() }), history)
     } else {
         history.summary.is_unnumbered = true;
         (None, history)

@@ -21,9 +21,8 @@ fn main_thread_waits_for_a_new_message_of_a_joined_pool_beside_a_concurrent_work
     assert!(!log.check_wait("", true).unwrap());
 }
 
-/// Expected failure: the thread's last recipient has input left, but is another task's.
+/// The thread's last recipient has input left, but is another task's.
 #[test]
-#[should_panic(expected = "the open wait is skipped")]
 fn unreached_wait_is_polled_after_the_message_of_another_task() {
     let directory = tempdir().unwrap();
     let mut log = open_log(directory.path(), [0, 0]);

@@ -114,9 +114,13 @@ impl WaitMatcher {
         let may_have_ended = task.is_some()
             || is_awaited == Some(true)
             || self.earlier.get(&key).is_some_and(|function| function.ended_count > 0);
+        // Without a record of the function, either no driver has reached it or the code has changed.
+        let is_recorded = task.is_some() || self.has_key(key);
         if !may_have_ended {
             WaitStatus::Open
-        } else if has_remaining_input && (is_awaited == Some(true) || self.has_ended_wait(key, own))
+        } else if has_remaining_input
+            && is_recorded
+            && (is_awaited == Some(true) || self.has_ended_wait(key, own))
         {
             WaitStatus::PresumedEnded
         } else {
