@@ -5,3 +5,4 @@ mod cleanup;
 mod connect;
 mod harness;
 mod runs;
+mod subcommands;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use seqmail_core::placement::{ShardHealth, get_generation};
 use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 /// Far longer than any timeout.
 const ABSENCE: Duration = seconds(20);

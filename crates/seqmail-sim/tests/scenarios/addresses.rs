@@ -2,7 +2,7 @@
 
 use seqmail_sim::{DiskCondition, Fault, World, WorldConfig, assert_scenario, run_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 const MACHINE_COUNT: usize = 5;
 const NODES_PER_MACHINE: usize = 12;

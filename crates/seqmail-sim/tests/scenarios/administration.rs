@@ -4,7 +4,7 @@ use seqmail_core::format::client::Administration;
 use seqmail_core::placement::RunPhase;
 use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 #[test]
 fn delayed_drain_request_does_not_undo_its_cancellation() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail_sim::{Fault, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 /// Blocks the connection between two nodes, and returns whether one is evicted within `timeout`.
 fn block_connection(world: &mut World, nodes: [usize; 2], timeout: Duration) -> Outcome<bool> {

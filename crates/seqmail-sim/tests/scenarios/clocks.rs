@@ -5,7 +5,7 @@ use std::time::Duration;
 use seqmail_core::id::{ActorId, ShardId};
 use seqmail_sim::{Fault, Reaction, Violation, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 const DELAY: Duration = Duration::from_secs(15);
 const MAX_ERROR: Duration = Duration::from_millis(200);

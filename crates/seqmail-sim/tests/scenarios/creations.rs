@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use seqmail_core::id::ShardId;
 use seqmail_sim::{Fault, Property, World, WorldConfig, assert_scenario, run_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 const LEFTOVER_MACHINE: usize = 1;
 

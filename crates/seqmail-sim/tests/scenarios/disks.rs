@@ -7,7 +7,7 @@ use seqmail_sim::{
     DiskCondition, Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario, run_scenario,
 };
 
-use crate::support::*;
+use super::support::*;
 
 /// The smallest journal, so that it is truncated all the time.
 fn build_small_journal(seed: u64) -> WorldConfig {

@@ -6,7 +6,7 @@ use seqmail_core::format::peer::LaneMessage;
 use seqmail_core::id::ActorId;
 use seqmail_sim::{DiskCondition, Fault, MessageId, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn is_pause(message: &LaneMessage) -> bool {
     matches!(message, LaneMessage::Pause { is_paused: true, .. })

@@ -2,7 +2,7 @@
 
 use seqmail_sim::{Fault, Reaction, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 /// The confirmed copy ends in a record that never committed, so the other replica is behind the
 /// fork and still has every commit.

@@ -6,7 +6,7 @@ use seqmail_core::id::{ActorId, ShardId};
 use seqmail_core::placement::{Divergence, ShardHealth, get_generation};
 use seqmail_sim::{Fault, SendOutcome, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 /// Has a client see a commit in every shard, so that the checkers notice any rollback.
 fn commit_to_every_shard(world: &mut World) -> Outcome {

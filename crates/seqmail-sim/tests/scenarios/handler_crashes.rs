@@ -3,7 +3,7 @@
 use seqmail_core::id::ShardId;
 use seqmail_sim::{Fault, Reaction, World, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn is_suspended(world: &World, shard: ShardId) -> bool {
     let primary = world.get_replicas(shard)[0];

@@ -5,7 +5,7 @@ use seqmail_sim::{
     DiskCondition, Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario,
 };
 
-use crate::support::*;
+use super::support::*;
 
 /// Stalls of a few hundred milliseconds then evict nobody.
 fn build_config(seed: u64) -> WorldConfig {

@@ -3,7 +3,7 @@
 use seqmail_core::id::ActorId;
 use seqmail_sim::{Fault, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn build_scaled_buffers(seed: u64) -> WorldConfig {
     let mut config = build_five_machines(seed);

@@ -4,8 +4,8 @@ use seqmail_core::id::ShardId;
 use seqmail_core::metrics::{Counters, Delay, DelayCause, MissingVote, NodeMetrics, Severity};
 use seqmail_sim::{Fault, Reaction, Violation, World, WorldConfig, assert_scenario};
 
-use crate::steps::{build_graph, get_vertex};
-use crate::support::*;
+use super::steps::{build_graph, get_vertex};
+use super::support::*;
 
 fn iter_metrics(world: &World) -> impl Iterator<Item = NodeMetrics> {
     (0..world.get_node_count()).filter_map(|node| Some(*world.get_status(node)?.metrics))

@@ -5,7 +5,7 @@ use seqmail_sim::{
     DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario, run_scenario,
 };
 
-use crate::support::*;
+use super::support::*;
 
 /// Six machines keep five controller members while one is drained.
 fn build_config(seed: u64) -> WorldConfig {

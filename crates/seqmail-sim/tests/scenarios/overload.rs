@@ -4,7 +4,7 @@ use seqmail_core::config::Limits;
 use seqmail_core::id::ActorId;
 use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn assert_no_eviction(world: &World) {
     assert!((0..5).all(|node| is_up(world, node) && get_join_version(world, node) == 1));

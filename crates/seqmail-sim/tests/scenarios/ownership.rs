@@ -3,7 +3,7 @@
 use seqmail_core::id::ShardId;
 use seqmail_sim::{Fault, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 #[test]
 fn nodes_that_boot_together_with_different_tables_activate_an_actor_once() {

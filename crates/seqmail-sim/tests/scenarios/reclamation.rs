@@ -3,7 +3,7 @@
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_sim::{Fault, MessageId, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn build_config(seed: u64) -> WorldConfig {
     let mut config = build_five_machines(seed);

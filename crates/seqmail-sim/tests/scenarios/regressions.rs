@@ -5,7 +5,7 @@ use std::time::Duration;
 use seqmail_core::id::ShardId;
 use seqmail_sim::{DiskCondition, Fault, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 fn build_config(seed: u64) -> WorldConfig {
     WorldConfig::new(seed, 3)

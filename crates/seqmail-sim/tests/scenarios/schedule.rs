@@ -7,8 +7,8 @@ use seqmail_core::config::Limits;
 use seqmail_core::format::peer::LaneMessage;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, WorldConfig, assert_scenario};
 
-use crate::steps::get_vertex;
-use crate::support::*;
+use super::steps::get_vertex;
+use super::support::*;
 
 const MESH_SIZE: usize = 60;
 

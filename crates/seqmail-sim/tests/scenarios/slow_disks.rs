@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use seqmail_sim::{DiskCondition, Fault, Reaction, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 #[test]
 fn silent_machine_is_evicted_while_every_disk_is_slow() {

@@ -5,7 +5,7 @@ use seqmail_sim::{
     Fault, Reaction, SendOutcome, World, WorldConfig, assert_scenario, run_scenario,
 };
 
-use crate::support::*;
+use super::support::*;
 
 const BYTES_PER_SECOND: usize = 125_000;
 /// It takes 8 s to cross a link.

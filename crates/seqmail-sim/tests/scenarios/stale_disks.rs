@@ -6,7 +6,7 @@ use seqmail_core::id::ShardId;
 use seqmail_core::placement::ShardHealth;
 use seqmail_sim::{DiskImage, Fault, Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 const STATE_PATTERN: [u8; 16] = *b"committed state.";
 

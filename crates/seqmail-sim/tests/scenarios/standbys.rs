@@ -3,7 +3,7 @@
 use seqmail_core::format::peer::{PeerMessage, ReplicationMessage};
 use seqmail_sim::{CapturedMessage, Reaction, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 #[test]
 fn standby_is_not_probed_again_after_a_delta_that_took_long_to_send() {

@@ -8,7 +8,7 @@ use seqmail_core::id::ActorId;
 use seqmail_core::status::ShardStatus;
 use seqmail_sim::{Fault, Reaction, StepGraph, Vertex, World, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 pub fn build_graph(voters: &[&[usize]], step_count: usize) -> StepGraph {
     let build_vertex =

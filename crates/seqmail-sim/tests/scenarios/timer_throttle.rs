@@ -3,7 +3,7 @@
 use seqmail_core::id::ActorId;
 use seqmail_sim::{Reaction, World, WorldConfig, assert_scenario};
 
-use crate::support::*;
+use super::support::*;
 
 const LANE_QUEUE_BYTES: usize = 32 << 10;
 const TICK_COUNT: u32 = 20;
