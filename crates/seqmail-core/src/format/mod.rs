@@ -24,11 +24,11 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 /// The version of the data directory. `docs/journal-format.md` has the rule for changing it.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 /// The versions of the data directory that this program opens.
 pub const READABLE_FORMAT_VERSIONS: RangeInclusive<u32> = 1..=FORMAT_VERSION;
 /// The version of the protocols in `docs/wire-format.md`. Changing it leaves stored data readable.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 
 /// Bytes from a peer or a disk do not follow the format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

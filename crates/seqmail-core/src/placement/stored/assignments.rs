@@ -1,0 +1,94 @@
+//! The released layouts of [`Assignment`].
+
+use serde::Deserialize;
+
+use super::recovery::ForkVersion3;
+use crate::id::{Epoch, NodeId, Position};
+use crate::placement::Assignment;
+
+#[derive(Deserialize)]
+pub(super) struct AssignmentVersion3 {
+    epoch: Epoch,
+    primary_epoch: Epoch,
+    primary: Option<NodeId>,
+    backup: Option<NodeId>,
+    standby: Option<NodeId>,
+    is_standby_ready: bool,
+    complete: [NodeId; 2],
+    complete_epoch: Epoch,
+    floor: Position,
+    confirmed_position: Option<Position>,
+    is_halted: bool,
+    home: NodeId,
+    load_home: Option<NodeId>,
+    witness: Option<NodeId>,
+    witness_change_version: Option<u64>,
+    unconfirmed_position: Option<Position>,
+    forks: Vec<ForkVersion3>,
+}
+
+#[derive(Deserialize)]
+pub(super) struct AssignmentVersion1 {
+    epoch: Epoch,
+    primary_epoch: Epoch,
+    primary: Option<NodeId>,
+    backup: Option<NodeId>,
+    standby: Option<NodeId>,
+    is_standby_ready: bool,
+    complete: [NodeId; 2],
+    complete_epoch: Epoch,
+    floor: Position,
+    is_halted: bool,
+    home: NodeId,
+    load_home: Option<NodeId>,
+}
+
+impl From<AssignmentVersion3> for Assignment {
+    fn from(entry: AssignmentVersion3) -> Self {
+        Self {
+            epoch: entry.epoch,
+            primary_epoch: entry.primary_epoch,
+            primary: entry.primary,
+            backup: entry.backup,
+            standby: entry.standby,
+            is_standby_ready: entry.is_standby_ready,
+            complete: entry.complete,
+            complete_epoch: entry.complete_epoch,
+            floor: entry.floor,
+            confirmed_position: entry.confirmed_position,
+            is_halted: entry.is_halted,
+            home: entry.home,
+            load_home: entry.load_home,
+            witness: entry.witness,
+            witness_change_version: entry.witness_change_version,
+            unconfirmed_position: entry.unconfirmed_position,
+            forks: entry.forks.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+/// Version 1 released output without a witness, so its shards resume only with both replicas, or
+/// once the absent one is lost.
+impl From<AssignmentVersion1> for AssignmentVersion3 {
+    fn from(entry: AssignmentVersion1) -> Self {
+        Self {
+            epoch: entry.epoch,
+            primary_epoch: entry.primary_epoch,
+            primary: entry.primary,
+            backup: entry.backup,
+            standby: entry.standby,
+            is_standby_ready: entry.is_standby_ready,
+            complete: entry.complete,
+            complete_epoch: entry.complete_epoch,
+            floor: entry.floor,
+            confirmed_position: (entry.complete_epoch == Epoch(0)).then(Position::default),
+            is_halted: entry.is_halted,
+            home: entry.home,
+            load_home: entry.load_home,
+            witness: None,
+            witness_change_version: None,
+            unconfirmed_position: None,
+            forks: Vec::new(),
+        }
+    }
+}
